@@ -1,0 +1,133 @@
+//! Errors as a driver sees them: one of MongoDB's codes, and a message for a person.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    pub code: Code,
+    pub message: String,
+    /// A BSON document of further fields for the reply, such as a duplicate key's `keyValue`.
+    pub details: Option<Box<[u8]>>,
+}
+
+impl Error {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), details: None }
+    }
+
+    /// For a MongoDB feature that Waybill lacks, which must never be silently ignored.
+    pub fn unsupported(feature: impl fmt::Display) -> Self {
+        Self::new(Code::NotImplemented, format!("Waybill does not support {feature}"))
+    }
+
+    pub fn with_details(mut self, details: bson::RawDocumentBuf) -> Self {
+        self.details = Some(details.into_bytes().into());
+        self
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.code.name(), self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<bson::error::Error> for Error {
+    fn from(error: bson::error::Error) -> Self {
+        Self::new(Code::InvalidBSON, error.to_string())
+    }
+}
+
+/// MongoDB's number for an error. Many have no name, and are written `Code(40324)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Code(pub i32);
+
+macro_rules! named_codes {
+    ($($name:ident = $number:literal,)*) => {
+        #[allow(non_upper_case_globals)]
+        impl Code {
+            $(pub const $name: Code = Code($number);)*
+
+            pub fn name(self) -> String {
+                match self.0 {
+                    $($number => stringify!($name).to_owned(),)*
+                    number => format!("Location{number}"),
+                }
+            }
+        }
+    };
+}
+
+named_codes! {
+    InternalError = 1,
+    BadValue = 2,
+    HostUnreachable = 6,
+    UnknownError = 8,
+    FailedToParse = 9,
+    Unauthorized = 13,
+    TypeMismatch = 14,
+    Overflow = 15,
+    InvalidLength = 16,
+    IllegalOperation = 20,
+    InvalidBSON = 22,
+    AlreadyInitialized = 23,
+    LockTimeout = 24,
+    NamespaceNotFound = 26,
+    IndexNotFound = 27,
+    PathNotViable = 28,
+    ConflictingUpdateOperators = 40,
+    CursorNotFound = 43,
+    NamespaceExists = 48,
+    MaxTimeMSExpired = 50,
+    DollarPrefixedFieldName = 52,
+    InvalidIdField = 53,
+    NotSingleValueField = 54,
+    EmptyFieldName = 56,
+    CommandNotFound = 59,
+    ShardKeyNotFound = 61,
+    ImmutableField = 66,
+    CannotCreateIndex = 67,
+    ShardNotFound = 70,
+    InvalidOptions = 72,
+    InvalidNamespace = 73,
+    UnknownReplWriteConcern = 79,
+    IndexOptionsConflict = 85,
+    IndexKeySpecsConflict = 86,
+    OperationFailed = 96,
+    UnsatisfiableWriteConcern = 100,
+    WriteConflict = 112,
+    CommandNotSupported = 115,
+    ConflictingOperationInProgress = 117,
+    NamespaceNotSharded = 118,
+    DocumentValidationFailure = 121,
+    ExceededMemoryLimit = 146,
+    InvalidPipelineOperator = 168,
+    CannotIndexParallelArrays = 171,
+    QueryPlanKilled = 175,
+    InvalidIndexSpecificationOption = 197,
+    ClusterTimeFailsRateLimiter = 205,
+    TransactionTooOld = 225,
+    CursorKilled = 237,
+    NotImplemented = 238,
+    SnapshotTooOld = 239,
+    ConversionFailure = 241,
+    SnapshotUnavailable = 246,
+    NoSuchTransaction = 251,
+    TransactionCommitted = 256,
+    TransactionTooLarge = 257,
+    ExceededTimeLimit = 262,
+    OperationNotSupportedInTransaction = 263,
+    QueryExceededMemoryLimitNoDiskUseAllowed = 292,
+    CursorInUse = 303,
+    IngressRequestRateLimitExceeded = 462,
+    BSONObjectTooLarge = 10334,
+    DuplicateKey = 11000,
+    Interrupted = 11601,
+    OutOfDiskSpace = 14031,
+}

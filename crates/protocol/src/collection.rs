@@ -1,0 +1,61 @@
+//! What a group knows of a collection. The catalog is the authority; routers carry its definitions to the groups.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CollectionId, Document, IndexId, Timestamp};
+
+/// The version of a collection by which a router planned a request. A group serves only the version that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionRef {
+    pub id: CollectionId,
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collection {
+    pub id: CollectionId,
+    /// Rises with every change to the collection's indexes or ranges.
+    pub version: u64,
+    /// `database.collection`, for messages.
+    pub namespace: String,
+    /// A group refuses an update that would change a document's shard key.
+    pub shard_key: Option<Document>,
+    /// All but the index on `_id`.
+    pub indexes: Vec<Index>,
+    /// When ranges last changed groups. Reads at earlier times fail, since their versions stayed behind. A group
+    /// that installs the definition raises its clock to this, so as not to write beneath the last owner's reads.
+    pub placed_at: Timestamp,
+    /// Final: the group deletes the collection's data, and answers every later request with `Failure::StaleRouting`.
+    pub dropped: bool,
+}
+
+impl Collection {
+    pub fn reference(&self) -> CollectionRef {
+        CollectionRef { id: self.id, version: self.version }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    pub id: IndexId,
+    /// As `listIndexes` shows it: `{v, key, name, unique, ...}`.
+    pub spec: Document,
+}
+
+/// Gives a group a definition. It has no effect on a group that holds the same version or a later one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Install {
+    pub collection: Collection,
+    /// For a change that takes ranges away from this group, which is safe only while the collection is empty here.
+    /// If it has a document or a transaction's write, the group installs this other definition in its place. Both
+    /// carry the same version, so the choice is made once, whoever asks. If `collection` is chosen, the group sets
+    /// its `placed_at`.
+    pub unless_empty: Option<Collection>,
+}
+
+/// The answer to `Install`, sent once it is majority-committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    /// What the group now holds.
+    pub collection: Collection,
+}

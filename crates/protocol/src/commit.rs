@@ -1,0 +1,90 @@
+//! Two-phase commit with one round before the reply.
+//!
+//! Invariant: an attempt is committed exactly when every group on its list has a majority-committed prepare record,
+//! and its time is then the highest of theirs. Each group votes once, by a prepare or a refusal, whichever its log
+//! has first. So anyone who collects the votes reaches the same decision, and no coordinator keeps a record.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, GroupId, Participation, StatementResult, Timestamp, TransactionId};
+
+/// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    /// `sequence` may be 0 for a group that only holds the receipt.
+    pub participation: Participation,
+    /// Every group that was sent a write statement. If that is this one alone, it commits at once; otherwise it
+    /// prepares.
+    pub groups: Vec<GroupId>,
+    /// The commit is later than this.
+    pub snapshot: Timestamp,
+    pub receipt: Option<Receipt>,
+}
+
+/// A retryable statement that a router ran as a transaction of its own, because it spans groups.
+///
+/// The group that is sent this refuses the transaction if it has that statement's receipt already, or has fenced it,
+/// or has prepared another transaction for it. So only one such transaction commits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub id: TransactionId,
+    pub statement: u32,
+    pub result: StatementResult,
+}
+
+/// A group's word on a transaction, sent only once the records behind it are majority-committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    Prepared {
+        ballot: Ballot,
+        time: Timestamp,
+    },
+    /// `time` is the exact commit time. It is absent once every participant has finished, and for a retryable write.
+    /// The clock on the reply is at or above the commit time in any case.
+    Committed {
+        time: Option<Timestamp>,
+    },
+    /// It has not committed here and never will. The reason is for people.
+    Refused {
+        reason: String,
+    },
+}
+
+/// All that is needed to collect an attempt's votes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub id: TransactionId,
+    pub attempt: Attempt,
+    pub groups: Vec<GroupId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    Commit(Timestamp),
+    /// A listed group has refused.
+    Abort,
+    /// A listed group says that the ID committed, but no longer knows when, and none refused. Either this attempt has
+    /// finished everywhere, or a different one committed. A participant that still has it prepared aborts it, but
+    /// only after confirming that it leads: a deposed primary may simply have missed the commit.
+    Superseded,
+}
+
+/// Ballots that a primary wants settled: their router is silent, they were inherited, or they are overdue.
+///
+/// Any router will do. It polls the listed groups, sends each the decision, and when all have acknowledged that,
+/// tells them to forget the outcome. The primary asks again, and asks other routers, until that has happened.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InDoubt {
+    pub ballots: Vec<Ballot>,
+}
+
+/// Why an open transaction is making no progress, as told to the groups where it holds locks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stall {
+    #[default]
+    Running,
+    /// A statement has been in flight for some milliseconds, perhaps in a deadlock: an older waiter may abort it.
+    Waiting,
+    /// It needs a group that has no primary: any waiter may abort it, so that the outage does not spread.
+    Stranded,
+}

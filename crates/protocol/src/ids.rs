@@ -1,0 +1,70 @@
+//! Identities. Each has a type of its own, so that two numbers cannot be swapped unnoticed.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+number! {
+    /// A replica group, numbered by the catalog.
+    GroupId(u32);
+    /// A node within its group, from 1.
+    MemberId(u64);
+    /// A group has at most one primary in each term.
+    Term(u64);
+    /// An entry's place in its group's log.
+    LogIndex(u64);
+    /// One run of one router process: drawn at random when it starts.
+    RouterId(u64);
+    /// One connection from a router, as the node that accepted it knows it. Never reused while the node runs.
+    LinkId(u64);
+    /// Pairs a reply with its request, on one link.
+    RequestId(u64);
+    /// Never reused: a collection that is dropped and made again has a new one.
+    CollectionId(u32);
+    /// Never reused within its collection.
+    IndexId(u32);
+}
+
+impl GroupId {
+    pub const CATALOG: GroupId = GroupId(u32::MAX);
+}
+
+impl IndexId {
+    /// The index on `_id`, which is the documents themselves.
+    pub const PRIMARY: IndexId = IndexId(0);
+}
+
+/// A driver's `lsid`, or a session that a router made for its own use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub [u8; 16]);
+
+/// Names a transaction or a retryable write: drivers number both from one counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransactionId {
+    pub session: SessionId,
+    pub number: u64,
+}
+
+/// One execution of a transaction by one router.
+///
+/// A first statement can reach two routers under one `TransactionId`. Locks and votes name the attempt, so that the
+/// pieces of two executions never add up to a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub router: RouterId,
+    pub serial: u64,
+}

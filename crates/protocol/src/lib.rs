@@ -1,0 +1,30 @@
+//! What routers and nodes say to each other, and the identities and clocks that they say it with.
+//!
+//! Any message may be lost, repeated, delayed or reordered. Routers resend until they are answered, so every request
+//! is safe to repeat.
+
+mod clock;
+mod codec;
+mod collection;
+mod commit;
+mod ids;
+mod message;
+mod read;
+mod rule;
+mod write;
+
+pub use clock::{Clock, Instant, Now, Timestamp};
+pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into};
+pub use collection::{Collection, CollectionRef, Index, Install, Placement};
+pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
+pub use ids::{
+    Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, RequestId, RouterId, SessionId, Term,
+    TransactionId,
+};
+pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
+pub use read::{Page, Query, Read, ReadTime, Yield};
+pub use rule::Rule;
+pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Write, WriteScope, Written};
+
+/// The bytes of one BSON document, validated where it entered the cluster.
+pub type Document = bytes::Bytes;

@@ -1,0 +1,113 @@
+//! The messages on a link between a router and a node. Routers dial; nodes of different groups never meet.
+
+use serde::{Deserialize, Serialize};
+use waybill_document::Error;
+
+use crate::{
+    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, MemberId, Page, Placement, Read,
+    RequestId, RouterId, Seal, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write, Written,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RouterMessage {
+    /// Sent to a group's primary four times a second, and to all its members while the primary is unknown or silent.
+    /// Answered with `Leadership`. A router that is silent for two seconds loses its open transactions.
+    Ping {
+        router: RouterId,
+        /// The oldest time that this router's cursors and transactions still read at; versions are kept for it.
+        oldest_snapshot: Option<Timestamp>,
+    },
+    /// May be resent under the same `id`, and may then be answered more than once.
+    Request { id: RequestId, request: Request },
+    /// Nobody waits for this request any more. If it is still queued for a lock, it is dropped.
+    Cancel { id: RequestId },
+    /// A hint, which may be lost.
+    Stalled { attempt: Attempt, stall: Stall },
+    /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
+    Forget { attempt: Attempt },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with `Page`.
+    Read(Read),
+    /// Answered with `Written`.
+    Write(Write),
+    /// Answered with `Vote`.
+    Seal(Seal),
+    /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is
+    /// reported as a refusal. Answered with `Vote`.
+    Poll { id: TransactionId, attempt: Option<Attempt> },
+    /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once.
+    Decide { attempt: Attempt, decision: Decision },
+    /// Drops an attempt that was never sealed, and its locks. Answered with `Done`.
+    Release { attempt: Attempt },
+    /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
+    /// with an error if the ID is fenced or too old.
+    Recall { id: TransactionId, statement: u32 },
+    /// Answered with `Placement`.
+    Install(Install),
+    /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
+    /// stopped it.
+    AwaitIndex { collection: CollectionId, index: IndexId },
+}
+
+impl Request {
+    pub fn collection(&self) -> Option<CollectionRef> {
+        match self {
+            Request::Read(read) => Some(read.collection),
+            Request::Write(write) => Some(write.collection),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeMessage {
+    /// Answers `Ping`, and a request sent to a node that is not primary. A node also sends it on all its links when
+    /// it becomes primary or stops being so. `primary` is the sender only once it is ready to serve.
+    ///
+    /// A primary that steps down drops its unanswered requests; routers resend them to its successor.
+    Leadership {
+        term: Term,
+        primary: Option<MemberId>,
+    },
+    /// `clock` is at or above every time that the request saw or wrote.
+    Reply {
+        id: RequestId,
+        clock: Timestamp,
+        result: Result<Reply, Failure>,
+    },
+    InDoubt(InDoubt),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Page(Page),
+    Written(Written),
+    Vote(Vote),
+    Receipt(Option<StatementResult>),
+    Placement(Placement),
+    Done,
+}
+
+/// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Failure {
+    /// The group holds a later version of the collection: reload it from the catalog. Statements of a write that ran
+    /// before the change have their receipts.
+    StaleRouting,
+    /// The group holds an earlier version or none: `Install` it, and ask again.
+    UnknownCollection,
+    /// Too much is queued: ask again after a pause.
+    Overloaded,
+    /// For the client. Inside a transaction it ends the transaction; `WriteConflict`, `NoSuchTransaction`,
+    /// `SnapshotTooOld` and `SnapshotUnavailable` mean that running it again may succeed.
+    Error(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Failure::Error(error)
+    }
+}

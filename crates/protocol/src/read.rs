@@ -1,0 +1,73 @@
+//! Reads. A group keeps no cursor: each page says where the next begins, so a scan outlives a failover.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{CollectionRef, Document, Participation, Timestamp};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    pub filter: Document,
+    pub sort: Option<Document>,
+    /// `{hint: <index name or key pattern>}`.
+    pub hint: Option<Document>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub collection: CollectionRef,
+    pub query: Query,
+    pub time: ReadTime,
+    /// Present once the reading transaction has written to this group, so that it sees its own writes. Its
+    /// `sequence` is that of the next write.
+    pub transaction: Option<Participation>,
+    pub yields: Yield,
+    /// How many more documents the whole scan could need from this group: the query's skip plus its limit, less what
+    /// earlier ordered pages gave. On reaching it, an ordered scan is complete.
+    pub limit: Option<u64>,
+    /// A page ends at this many documents, or sooner when it is large or has examined many.
+    pub page_documents_max: u32,
+    /// From the previous page, whose time must then be given as `ReadTime::At`.
+    pub resume: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadTime {
+    At(Timestamp),
+    /// The group picks a time, no earlier than this, that covers every write acknowledged before the request arrived.
+    Fresh {
+        floor: Timestamp,
+    },
+}
+
+/// What a page holds for each matching document.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Yield {
+    Documents,
+    /// The document under this `find` projection. With a sort, it must keep the fields that the router merges by.
+    Projected(Document),
+    /// `{_id}` alone.
+    Ids,
+    /// Nothing but `Page::matched`.
+    Count,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub documents: Vec<Document>,
+    pub matched: u64,
+    /// The time that was read at. Nothing will ever be written at or beneath it in what was examined.
+    pub time: Timestamp,
+    /// The same read would have given the same page at every time from this one to `time`. It lets a router join
+    /// pages that groups read at different times, and lets a transaction check that a read still holds. It equals
+    /// `time` on a fresh read with pages to come.
+    pub unchanged_since: Timestamp,
+    /// Whether this scan's pages follow the query's sort; always, if it has none. If not, the router must read them
+    /// all and sort. Such a page leaves out documents that `limit` others in it precede.
+    pub ordered: bool,
+    /// Absent when the scan is complete. A page may be empty and still have a successor.
+    pub resume: Option<Bytes>,
+    /// For `explain`.
+    pub index: Option<crate::IndexId>,
+    pub examined: u32,
+}

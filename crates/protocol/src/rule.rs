@@ -1,0 +1,63 @@
+//! The rules that the promises rest on, each of which a test build can switch off to show that some test notices.
+//!
+//! Without the `sabotage` feature there is no switch: `holds` is the constant `true`.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A vote is sent only once its prepare record is majority-committed.
+    ReplicatePrepare,
+    /// A new primary takes over the locks of prepared transactions.
+    InheritLocks,
+    /// A group that has refused a transaction never prepares or commits it.
+    WriteOnceVote,
+    /// A group keeps an outcome until every participant has its own.
+    KeepOutcome,
+    /// A new primary's clock starts above every time that its predecessor could have read at.
+    Ceiling,
+    /// A read raises the group's clock, so that nothing is later written beneath it.
+    ReadRaisesClock,
+    /// A commit raises the group's clock before it unlocks.
+    CommitRaisesClock,
+    /// A read waits for the prepared writes that overlap it.
+    WaitForPrepared,
+    /// No reply reveals a log entry that is not majority-committed.
+    HideOverlay,
+    /// A fresh read is answered only by a primary that has confirmed that it still leads.
+    ConfirmLeadership,
+    /// A group that lost a transaction's earlier statements refuses the rest.
+    CountStatements,
+    /// A repeated write is answered from its receipt.
+    ReplayReceipts,
+    /// A transaction's snapshot moves only if all that it has read still holds.
+    ValidateAdvance,
+    /// After the first prepare is sent, only a refusal aborts.
+    AbortOnlyOnRefusal,
+    /// A member syncs its log before it acknowledges or votes.
+    SyncBeforeAcknowledging,
+    /// A restarted member proves its disk current before it takes part.
+    RestartGate,
+}
+
+impl Rule {
+    #[cfg(not(feature = "sabotage"))]
+    #[inline(always)]
+    pub const fn holds(self) -> bool {
+        true
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn holds(self) -> bool {
+        SWITCHED_OFF.get() != Some(self)
+    }
+
+    /// Switches one rule off, or none, for all that runs on this thread.
+    #[cfg(feature = "sabotage")]
+    pub fn switch_off(rule: Option<Rule>) {
+        SWITCHED_OFF.set(rule);
+    }
+}
+
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static SWITCHED_OFF: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+}

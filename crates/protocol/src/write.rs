@@ -1,0 +1,109 @@
+//! Writes. A statement changes at most one document; routers turn `updateMany` into a read and a statement for each.
+
+use serde::{Deserialize, Serialize};
+use waybill_document::Error;
+
+use crate::{Attempt, CollectionRef, Document, Query, Term, Timestamp, TransactionId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    pub collection: CollectionRef,
+    pub scope: WriteScope,
+    /// Run in order. Routers send at most about a thousand, or a few megabytes, at a time.
+    pub statements: Vec<Statement>,
+    /// Stop at the first statement that fails. Inside a transaction it always does.
+    pub ordered: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WriteScope {
+    /// Each statement commits alone, on the latest data and later than `floor`, with a receipt under
+    /// `(id, Statement::number)`. A repeat is answered from the receipt. Routers lend an id of their own to writes
+    /// that have none, so that these too can be resent across an election.
+    Alone { id: TransactionId, floor: Timestamp },
+    /// The statements see `snapshot`, take locks, and stay in the primary's memory until the transaction is sealed.
+    Transaction {
+        participation: Participation,
+        snapshot: Timestamp,
+        /// Lower is older. Of two transactions that may be deadlocked, the younger is aborted.
+        age: Timestamp,
+        /// Whether a statement that finds its document changed since `snapshot` may run at a later time, in place of
+        /// failing. Only for a lone statement with nothing else in flight; see `Written::advanced_to`.
+        may_advance: bool,
+    },
+}
+
+/// What a router believes that a group holds of a transaction. A group that holds anything else refuses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Participation {
+    pub id: TransactionId,
+    pub attempt: Attempt,
+    /// How many `Write` requests of this attempt the group has answered with `Written`.
+    pub sequence: u32,
+    /// The term that answered the first of them; absent when `sequence` is 0.
+    pub term: Option<Term>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    /// Its place in the client's command.
+    pub number: u32,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// The document is fit to store, with `_id` as its first field.
+    Insert(Document),
+    Update {
+        target: Target,
+        /// `{u: <operators, a replacement or a pipeline>, arrayFilters?: [...]}`; other fields are ignored.
+        update: Document,
+        /// To insert if nothing matches: the ObjectId to use if neither the filter nor the update gives an `_id`.
+        upsert: Option<[u8; 12]>,
+        image: Option<Image>,
+    },
+    Delete {
+        target: Target,
+        image: bool,
+    },
+}
+
+/// The first document that matches the query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    pub query: Query,
+    /// `{_id}`: consider only this document, which an earlier read found.
+    pub only: Option<Document>,
+}
+
+/// Which state of the document `findAndModify` returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Image {
+    Before,
+    After,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Written {
+    /// One for each statement that ran, in order. There are fewer than were sent after an ordered failure, or a
+    /// `SearchTooLong`.
+    pub results: Vec<StatementResult>,
+    pub term: Term,
+    /// The statement ran at this later snapshot, which is now the transaction's. Before it shows the result, the
+    /// router must check that every earlier read, and every earlier statement that matched nothing, is unchanged
+    /// since the old one; otherwise it must abort.
+    pub advanced_to: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatementResult {
+    /// `matched` is also true for an insert, and false for an upsert that inserted.
+    Done { matched: bool, modified: bool, upserted_id: Option<Document>, image: Option<Document> },
+    /// The statement had no effect and left no receipt.
+    Failed(Error),
+    /// Finding the target would hold the group up. Nothing was done, and no later statement ran: the router must
+    /// find the document with a `Read`, and name it in `Target::only`. (With `upsert` and no match, `only` names an
+    /// `_id` that no document has.)
+    SearchTooLong,
+}

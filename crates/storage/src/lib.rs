@@ -1,0 +1,13 @@
+//! A node's disk: the log, and the store that majority-committed entries are applied to.
+//!
+//! This crate knows rows and bytes. It never looks inside a document.
+
+mod batch;
+mod memory;
+mod retention;
+mod store;
+
+pub use batch::{Batch, Mutation};
+pub use memory::MemoryStore;
+pub use retention::{HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key};
+pub use store::{Rows, Scan, Store, StoreError, Table};

@@ -1,0 +1,92 @@
+//! How rows carry time, and which of them no read can need any more.
+//!
+//! The *horizon* is the earliest time that the group still reads at. It is a row like any other, so it survives a
+//! failover. Clean-up costs no log entries: each member drops old rows as it compacts them.
+
+use waybill_protocol::Timestamp;
+
+use crate::Table;
+
+/// The horizon's row in `Table::Records`: a timestamp, big-endian.
+pub const HORIZON_KEY: &[u8] = b"h";
+
+pub const VERSION_SUFFIX_BYTES: usize = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VersionKind {
+    Whole = 0,
+    /// A change to the version before it.
+    Delta = 1,
+    Deleted = 2,
+}
+
+/// A document's key, then its time inverted, so that the newest version comes first.
+pub fn version_key(document: &[u8], time: Timestamp, kind: VersionKind) -> Vec<u8> {
+    [document, &(!time.0).to_be_bytes(), &[kind as u8]].concat()
+}
+
+pub fn split_version(key: &[u8]) -> Option<(&[u8], Timestamp, VersionKind)> {
+    let (document, [time @ .., kind]) = key.split_last_chunk::<VERSION_SUFFIX_BYTES>()?;
+    let kind = *[VersionKind::Whole, VersionKind::Delta, VersionKind::Deleted].get(usize::from(*kind))?;
+    Some((document, Timestamp(!u64::from_be_bytes(*time)), kind))
+}
+
+/// The value of an index entry.
+///
+/// Entries have no versions. One says only that its document may have that key, and a reader checks the document.
+/// So an update costs one blind write for each key that it gains or loses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexEntry {
+    Live,
+    /// The document has not had this key since then.
+    DeadSince(Timestamp),
+}
+
+impl IndexEntry {
+    pub fn decode(value: &[u8]) -> Self {
+        value.try_into().map_or(Self::Live, |time| Self::DeadSince(Timestamp(u64::from_be_bytes(time))))
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        match self {
+            Self::Live => Vec::new(),
+            Self::DeadSince(time) => time.0.to_be_bytes().to_vec(),
+        }
+    }
+}
+
+/// Picks out the rows to drop, from any subset of one table's rows given in key order.
+///
+/// A `Deleted` version is never dropped here, since older versions outside the subset would reappear. The primary
+/// logs its removal.
+#[derive(Debug)]
+pub struct Sweeper {
+    table: Table,
+    horizon: Timestamp,
+    /// The document whose remaining versions are hidden by one at or below the horizon.
+    covered: Vec<u8>,
+}
+
+impl Sweeper {
+    /// Any majority-committed `horizon` will do: a member applies them all before it serves reads.
+    pub fn new(table: Table, horizon: Timestamp) -> Self {
+        Self { table, horizon, covered: Vec::new() }
+    }
+
+    pub fn is_garbage(&mut self, key: &[u8], value: &[u8]) -> bool {
+        match self.table {
+            Table::Records => false,
+            Table::Indexes => matches!(IndexEntry::decode(value), IndexEntry::DeadSince(time) if time <= self.horizon),
+            Table::Documents => {
+                let Some((document, time, kind)) = split_version(key) else { return false };
+                if document == self.covered {
+                    return kind != VersionKind::Deleted;
+                }
+                if time <= self.horizon && kind != VersionKind::Delta {
+                    document.clone_into(&mut self.covered);
+                }
+                false
+            }
+        }
+    }
+}

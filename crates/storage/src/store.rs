@@ -1,0 +1,52 @@
+//! The ordered tables that hold a group's state.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Table {
+    /// Versions of documents; see `version_key`.
+    Documents,
+    /// Entries of secondary indexes; see `IndexEntry`.
+    Indexes,
+    /// Everything else: prepares, outcomes, sessions, collections and clocks.
+    Records,
+}
+
+impl Table {
+    pub const ALL: [Table; 3] = [Table::Documents, Table::Indexes, Table::Records];
+}
+
+/// A local failure. It is never an answer: the node must stop serving.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    #[error("the store failed: {0}")]
+    Failed(String),
+}
+
+/// The keys from `start` up to but not including `end`.
+#[derive(Clone, Copy, Debug)]
+pub struct Scan<'a> {
+    pub table: Table,
+    pub start: &'a [u8],
+    pub end: &'a [u8],
+    pub reverse: bool,
+    /// The range lies within one document's versions, so a store may use its filters to skip files.
+    pub one_document: bool,
+}
+
+/// Reading the store.
+pub trait Store {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Starts before the first row; the rows do not change while the scan is open.
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a>;
+}
+
+pub trait Rows {
+    /// Moves to the next row, and says whether there is one.
+    fn advance(&mut self) -> Result<bool, StoreError>;
+    fn key(&self) -> &[u8];
+    fn value(&self) -> &[u8];
+}
