@@ -1,0 +1,36 @@
+# Each target installs what it lacks, beyond Rust, Python and a C++ compiler.
+
+CARGO := scripts/cargo
+export WAYBILL := $(CURDIR)/target/release/waybill
+
+.PHONY: build demo test lint test-rust test-drivers drill build-tools test-tools
+.NOTPARALLEL:
+
+# Naming the package keeps the simulator's `sabotage` feature out: Cargo merges the features of all that it builds.
+build: build-tools
+	$(CARGO) build --locked --release --package waybill
+
+demo: build
+	$(WAYBILL) demo
+
+test: lint test-rust test-drivers
+
+lint: test-tools
+	cargo fmt --all --check
+	$(CARGO) clippy --locked --workspace --all-targets -- -D warnings
+	@! cargo tree --locked --package waybill --edges normal --format '{p} {f}' | grep sabotage
+
+test-rust: build-tools
+	$(CARGO) test --locked --workspace
+
+test-drivers: test-tools build
+	.venv/bin/python -m pytest tests
+
+drill: test-tools build
+	@scripts/drill $(NAME) $(ARGS)
+
+build-tools:
+	@scripts/install-missing build
+
+test-tools:
+	@scripts/install-missing test
