@@ -3,11 +3,19 @@
 //! This crate knows rows and bytes. It never looks inside a document.
 
 mod batch;
+mod fs;
+mod log;
+mod mark;
 mod memory;
+mod replica_store;
 mod retention;
 mod store;
 
 pub use batch::{Batch, Mutation};
+pub use fs::{LogDirectory, TmpfsMark};
+pub use log::{FileNumber, LogError, LogFiles, LogJob, LogStep};
+pub use mark::{Mark, MarkFile};
 pub use memory::MemoryStore;
+pub use replica_store::{CheckpointFile, LogPosition, ReplicaStore};
 pub use retention::{HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key};
 pub use store::{Rows, Scan, Store, StoreError, Table};

@@ -23,6 +23,9 @@ pub enum StoreError {
     Damaged(String),
     #[error("the store failed: {0}")]
     Failed(String),
+    /// Only from a write, which changed nothing. The node waits for space and tries again.
+    #[error("the store's disk is full")]
+    Full,
 }
 
 /// The keys from `start` up to but not including `end`.

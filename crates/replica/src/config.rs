@@ -1,0 +1,57 @@
+//! A replica's identity and tuning. No setting here can cost a right answer.
+
+use std::time::Duration;
+
+use waybill_protocol::{GroupId, MemberId};
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    pub group: GroupId,
+    pub member: MemberId,
+    /// The whole group, this member included.
+    pub members: Vec<MemberId>,
+    /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
+    pub seed: u64,
+    /// The operator is forming a new group, so an empty disk is new rather than lost. It has no effect on a disk
+    /// that holds a log. Set it for the first start only: with it, a group cannot tell that it has lost two disks.
+    pub bootstrap: bool,
+
+    /// The most log that is kept for a member that is away. One that falls further behind resyncs.
+    pub log_retention_bytes: u64,
+    /// Recent entries kept in memory for backups that lag. Older ones are read from the log's files.
+    pub entry_cache_bytes: usize,
+    /// With less free space than this, the group refuses new client writes, and keeps the rest for decisions.
+    pub disk_reserve_bytes: u64,
+
+    pub heartbeat: Duration,
+    /// A backup stands for election after hearing nothing for between 1 and 1.4 times this.
+    pub election_timeout: Duration,
+    /// A commit needs only one backup, so the other is sent its entries this often, and syncs them together.
+    pub second_backup_delay: Duration,
+
+    pub resync_bytes_per_second: u64,
+    pub resync_chunk_bytes: usize,
+}
+
+const MIB: u64 = 1 << 20;
+
+impl ReplicaConfig {
+    /// Production settings for one of members 1, 2 and 3.
+    pub fn new(group: GroupId, member: MemberId, seed: u64) -> Self {
+        Self {
+            group,
+            member,
+            members: (1..=3).map(MemberId).collect(),
+            seed,
+            bootstrap: false,
+            log_retention_bytes: 1024 * MIB,
+            entry_cache_bytes: 4 << 20,
+            disk_reserve_bytes: 256 * MIB,
+            heartbeat: Duration::from_millis(150),
+            election_timeout: Duration::from_millis(1000),
+            second_backup_delay: Duration::from_millis(10),
+            resync_bytes_per_second: 64 * MIB,
+            resync_chunk_bytes: 256 << 10,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The log's files and the mark on a real file system. This is the only module here that does I/O.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::{FileNumber, LogFiles, Mark, MarkFile};
+
+/// `LogFiles` in a directory. Open it twice: once for the node, and once for the thread that writes.
+#[derive(Debug)]
+pub struct LogDirectory {
+    path: PathBuf,
+    current: Option<OpenFile>,
+}
+
+#[derive(Debug)]
+struct OpenFile {
+    number: FileNumber,
+    file: File,
+    name_synced: bool,
+}
+
+const EXTENSION: &str = ".log";
+
+impl LogDirectory {
+    /// Creates the directory if need be.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(missing) {
+            File::open(parent)?.sync_all()?;
+        }
+        Ok(Self { path, current: None })
+    }
+
+    fn path_of(&self, file: FileNumber) -> PathBuf {
+        self.path.join(format!("{:08}{EXTENSION}", file.0))
+    }
+
+    fn switch_to(&mut self, number: FileNumber) -> io::Result<&mut OpenFile> {
+        let open = match self.current.take() {
+            Some(open) if open.number == number => open,
+            _ => OpenFile { number, file: open_for_writing(&self.path_of(number))?, name_synced: false },
+        };
+        Ok(self.current.insert(open))
+    }
+}
+
+impl LogFiles for LogDirectory {
+    fn list(&self) -> io::Result<Vec<(FileNumber, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let number = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok()).map(FileNumber);
+            if let Some(number) = number.filter(|number| self.path_of(*number) == entry.path()) {
+                files.push((number, entry.metadata()?.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        File::open(self.path_of(file))?.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.switch_to(file)?.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self, file: FileNumber) -> io::Result<()> {
+        let open = self.switch_to(file)?;
+        open.file.sync_data()?;
+        if !std::mem::replace(&mut open.name_synced, true) {
+            File::open(&self.path)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, file: FileNumber) -> io::Result<()> {
+        self.current.take_if(|open| open.number == file);
+        match fs::remove_file(self.path_of(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
+
+/// A `MarkFile` at a path that should be on tmpfs, such as under `/dev/shm`, and must be outside the data directory.
+///
+/// A mark is one small write within one page, so killing the process cannot tear it.
+#[derive(Debug)]
+pub struct TmpfsMark {
+    file: File,
+}
+
+const MARK_BYTES: usize = 20;
+
+impl TmpfsMark {
+    /// Creates the file and its directory if need be.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        if let Some(parent) = path.as_ref().parent() {
+            fs::create_dir_all(parent)?;
+        }
+        Ok(Self { file: open_for_writing(path.as_ref())? })
+    }
+}
+
+impl MarkFile for TmpfsMark {
+    fn load(&self) -> Option<Mark> {
+        let mut bytes = [0; MARK_BYTES];
+        self.file.read_exact_at(&mut bytes, 0).ok()?;
+        let token = u64::from_le_bytes(*bytes.first_chunk()?);
+        let mark = Mark { token, syncs: u64::from_le_bytes(*bytes[8..].first_chunk()?) };
+        (encode_mark(mark) == bytes).then_some(mark)
+    }
+
+    fn store(&mut self, mark: Option<Mark>) -> io::Result<()> {
+        match mark {
+            Some(mark) => self.file.write_all_at(&encode_mark(mark), 0),
+            None => self.file.set_len(0),
+        }
+    }
+}
+
+fn encode_mark(mark: Mark) -> [u8; MARK_BYTES] {
+    let mut bytes = [0; MARK_BYTES];
+    bytes[..8].copy_from_slice(&mark.token.to_le_bytes());
+    bytes[8..16].copy_from_slice(&mark.syncs.to_le_bytes());
+    let checksum = crc32c::crc32c(&bytes[..16]);
+    bytes[16..].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+fn open_for_writing(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)
+}

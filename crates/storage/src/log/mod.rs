@@ -1,0 +1,5 @@
+//! The log.
+
+mod files;
+
+pub use files::{FileNumber, LogError, LogFiles, LogJob, LogStep};

@@ -1,0 +1,23 @@
+//! The mark: the identity of a node's latest sync, kept where restoring its data directory cannot turn it back.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+/// Holds one `Mark`. It must outlive the process, and must never go back to an earlier value: losing it is safe, as a
+/// reboot does, but restoring it is not.
+pub trait MarkFile {
+    /// `None` if absent or unreadable.
+    fn load(&self) -> Option<Mark>;
+
+    /// Called after every sync, so it must be cheap. `None` erases the mark.
+    fn store(&mut self, mark: Option<Mark>) -> io::Result<()>;
+}
+
+/// A term and an index would not do: they miss a forgotten vote, and pass a longer log from before a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Drawn at random for each start, so that an old disk cannot count its way up to a match.
+    pub token: u64,
+    pub syncs: u64,
+}

@@ -1,0 +1,66 @@
+//! The store's write side: applying the log, and copying a whole store to a member that the log no longer reaches.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{LogIndex, Term};
+
+use crate::{Store, StoreError};
+
+/// All calls come from the thread that runs the node. Only `install` and `wipe` may take long.
+///
+/// A crash may lose any suffix of the applied entries, as long as rows and `applied` go back together. A store that is
+/// too damaged to open should be replaced with an empty one: the node then refills it from its log or its peers.
+pub trait ReplicaStore: Store {
+    /// The last entry applied; the default if none. Asked at the start, and after `install`.
+    fn applied(&self) -> Result<LogPosition, StoreError>;
+
+    /// Applies each entry's `Batch::mutations` in order and records `through`, in one atomic, unsynced write. After
+    /// `StoreError::Full` nothing has changed, and the call is made again later.
+    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError>;
+
+    /// An applied index that would survive a power loss. The log is kept from here on. Asked a few times a second
+    /// while the log has something to drop.
+    fn persisted(&self) -> Result<LogIndex, StoreError>;
+
+    /// Starts making all that is applied durable, without waiting. May be called again before it has finished.
+    fn request_flush(&mut self) -> Result<(), StoreError>;
+
+    /// The files of the one frozen copy of this store. If there is none, starts making one that holds at least all
+    /// that is applied now. Returns `None` until it is ready; the node asks again.
+    fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError>;
+
+    /// Exactly `length` bytes of a file that `checkpoint` listed.
+    fn read_checkpoint(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError>;
+
+    /// Discards the checkpoint, finished or not, if there is one. One left over from before a restart is never reused.
+    fn drop_checkpoint(&mut self) -> Result<(), StoreError>;
+
+    /// Up to `length` bytes of a staged file: fewer at its end, and none if it does not exist. Staged files should
+    /// outlive a restart but need not be intact, since the node compares them with the source before relying on them.
+    fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError>;
+
+    /// Writes part of a peer's checkpoint beside the live store, creating the file if need be. `name` has no path in
+    /// it. Parts arrive roughly in order; syncing now and then keeps `install` short.
+    fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError>;
+
+    /// Replaces the store with the staged `files`, each cut to its listed size (or created, if that is 0), and discards
+    /// any others. Durable on return; a crash leaves the old store or the new one. If the copy is no good, returns
+    /// `StoreError::Damaged`, and the node will `wipe` and copy again.
+    fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError>;
+
+    /// Durably replaces a damaged store with an empty one. Staged files stay.
+    fn wipe(&mut self) -> Result<(), StoreError>;
+}
+
+/// Names one log entry. Of two logs, the one that ends at the greater position is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointFile {
+    pub name: String,
+    pub size_bytes: u64,
+}
