@@ -31,6 +31,14 @@ pub enum Mutation<'a> {
         #[serde(with = "serde_bytes")]
         end: &'a [u8],
     },
+    /// Every version of one document from the row `newest` back, earlier mutations of this entry included.
+    ///
+    /// Members compact at different times, so the primary cannot list them; and they are too common to cost a range
+    /// tombstone each.
+    DeleteVersions {
+        #[serde(with = "serde_bytes")]
+        newest: &'a [u8],
+    },
 }
 
 /// A log entry being put together: a count of operations, then its mutations.

@@ -17,5 +17,7 @@ pub use log::{FileNumber, LogError, LogFiles, LogJob, LogStep};
 pub use mark::{Mark, MarkFile};
 pub use memory::MemoryStore;
 pub use replica_store::{CheckpointFile, LogPosition, ReplicaStore};
-pub use retention::{HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key};
+pub use retention::{
+    HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key, versions_end,
+};
 pub use store::{Rows, Scan, Store, StoreError, Table};

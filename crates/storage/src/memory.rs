@@ -5,7 +5,9 @@ use std::ops::Bound;
 
 use waybill_protocol::Timestamp;
 
-use crate::{Batch, HORIZON_KEY, Mutation, Rows, Scan, Store, StoreError, Sweeper, Table};
+use crate::{
+    Batch, HORIZON_KEY, Mutation, Rows, Scan, Store, StoreError, Sweeper, Table, VERSION_SUFFIX_BYTES, versions_end,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryStore {
@@ -22,6 +24,11 @@ impl MemoryStore {
                 Mutation::Delete { table, key } => drop(self.tables[table as usize].remove(key)),
                 Mutation::DeleteRange { table, start, end } => {
                     self.tables[table as usize].retain(|key, _| !(start..end).contains(&key.as_slice()));
+                }
+                Mutation::DeleteVersions { newest } => {
+                    let document = &newest[..newest.len().saturating_sub(VERSION_SUFFIX_BYTES)];
+                    let versions = newest.to_vec()..versions_end(document);
+                    self.tables[Table::Documents as usize].extract_if(versions, |_, _| true).for_each(drop);
                 }
             }
         }

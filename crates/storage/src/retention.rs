@@ -25,6 +25,11 @@ pub fn version_key(document: &[u8], time: Timestamp, kind: VersionKind) -> Vec<u
     [document, &(!time.0).to_be_bytes(), &[kind as u8]].concat()
 }
 
+/// A key above all of a document's versions, and below the next document's.
+pub fn versions_end(document: &[u8]) -> Vec<u8> {
+    [document, &[0xFF; VERSION_SUFFIX_BYTES]].concat()
+}
+
 pub fn split_version(key: &[u8]) -> Option<(&[u8], Timestamp, VersionKind)> {
     let (document, [time @ .., kind]) = key.split_last_chunk::<VERSION_SUFFIX_BYTES>()?;
     let kind = *[VersionKind::Whole, VersionKind::Delta, VersionKind::Deleted].get(usize::from(*kind))?;
