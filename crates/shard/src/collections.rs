@@ -1,0 +1,141 @@
+//! The collections that this group holds, and how far each of their indexes is built.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_document::{Error, IndexSpec, KeyPattern, trusted};
+use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId, Timestamp};
+use waybill_storage::{Scan, Store, StoreError, Table};
+
+use crate::halt::{damaged, decode_row};
+use crate::keys;
+use crate::overlay::{EntryNumber, Overlay};
+
+pub(crate) struct Collections {
+    /// Shared, so that a request can hold one while it changes the rest of the shard.
+    by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct CollectionState {
+    pub(crate) definition: Collection,
+    pub(crate) shard_key: Option<Arc<KeyPattern>>,
+    pub(crate) indexes: Vec<Index>,
+    pub(crate) written_in: EntryNumber,
+}
+
+#[derive(Clone)]
+pub(crate) struct Index {
+    pub(crate) id: IndexId,
+    pub(crate) spec: Arc<IndexSpec>,
+    pub(crate) state: IndexState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct IndexState {
+    /// Some document has had an array on an indexed path, which loosens the bounds that a plan may use.
+    pub(crate) multikey: bool,
+    pub(crate) build: Build,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Build {
+    /// Writes have kept the index since `since`; documents from the key `next` on may predate that.
+    Running {
+        since: Timestamp,
+        next: Bytes,
+    },
+    /// It serves reads at this time or later. Versions replaced before then have no entries.
+    Ready(Timestamp),
+    Failed(Error),
+}
+
+impl CollectionState {
+    pub(crate) fn new(definition: Collection, states: Vec<IndexState>) -> Result<Self, Error> {
+        let shard_key = definition.shard_key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose()?;
+        let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
+            Ok(Index { id: index.id, spec: IndexSpec::parse(trusted(&index.spec))?.into(), state })
+        };
+        let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
+        Ok(Self { definition, shard_key: shard_key.map(Arc::new), indexes, written_in: EntryNumber::NONE })
+    }
+
+    pub(crate) fn id(&self) -> CollectionId {
+        self.definition.id
+    }
+
+    pub(crate) fn index(&self, id: IndexId) -> Option<&Index> {
+        self.indexes.iter().find(|index| index.id == id)
+    }
+
+    pub(crate) fn maintained_indexes(&self) -> impl Iterator<Item = &Index> {
+        self.indexes.iter().filter(|index| !matches!(index.state.build, Build::Failed(_)))
+    }
+}
+
+impl Collections {
+    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        let [start, end] = keys::COLLECTIONS;
+        let mut rows = store.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
+        let mut by_id = BTreeMap::new();
+        while rows.advance()? {
+            let (definition, states) = decode_row(rows.value())?;
+            let state = CollectionState::new(definition, states).map_err(damaged)?;
+            by_id.insert(state.id(), Arc::new(state));
+        }
+        Ok(Self { by_id })
+    }
+
+    /// Dropped collections too: they are remembered, so that a stale router cannot install one again.
+    pub(crate) fn known(&self, id: CollectionId) -> Option<&Arc<CollectionState>> {
+        self.by_id.get(&id)
+    }
+
+    pub(crate) fn live(&self, id: CollectionId) -> Option<&Arc<CollectionState>> {
+        self.known(id).filter(|state| !state.definition.dropped)
+    }
+
+    /// The collection that a request names, if its router and this group agree on the version.
+    pub(crate) fn routed(&self, overlay: &Overlay, wanted: CollectionRef) -> Result<Arc<CollectionState>, Failure> {
+        match self.known(wanted.id) {
+            Some(held) if held.definition.dropped || held.definition.version > wanted.version => {
+                Err(Failure::StaleRouting)
+            }
+            Some(held) if held.definition.version == wanted.version => {
+                overlay.note_seen(held.written_in);
+                Ok(held.clone())
+            }
+            _ => Err(Failure::UnknownCollection),
+        }
+    }
+
+    pub(crate) fn save(&mut self, overlay: &mut Overlay, mut state: CollectionState) {
+        let states: Vec<_> = state.indexes.iter().map(|index| &index.state).collect();
+        overlay.log_record(&keys::collection(state.id()), &(&state.definition, states));
+        if self.known(state.id()).is_none_or(|held| held.definition.version != state.definition.version) {
+            state.written_in = overlay.latest();
+        }
+        self.by_id.insert(state.id(), Arc::new(state));
+    }
+
+    pub(crate) fn change_index(
+        &mut self,
+        overlay: &mut Overlay,
+        collection: CollectionId,
+        index: IndexId,
+        change: impl FnOnce(&mut IndexState),
+    ) {
+        let mut state = CollectionState::clone(&self.by_id[&collection]);
+        change(&mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state);
+        self.save(overlay, state);
+    }
+
+    pub(crate) fn unbuilt_indexes(&self) -> impl Iterator<Item = (CollectionId, IndexId)> {
+        self.by_id.iter().flat_map(|(&collection, state)| {
+            let unbuilt = state.indexes.iter().filter(|index| matches!(index.state.build, Build::Running { .. }));
+            unbuilt.map(move |index| (collection, index.id))
+        })
+    }
+}

@@ -1,0 +1,226 @@
+//! This group's side of a commit: voting, and carrying out the decision.
+//!
+//! Invariant: the group votes once on each transaction ID, by whichever of a prepare, a commit or a refusal is staged
+//! first. Every vote is looked up before anything else is checked, and is sent only once it is majority-committed.
+
+use std::time::Duration;
+
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, Ballot, Decision, Receipt, Rule, Seal, StatementResult, Timestamp, TransactionId, Vote,
+};
+use waybill_storage::{Store, StoreError};
+
+use crate::halt::{Result, fail};
+use crate::locks::LockKey;
+use crate::open::LOST_WITH_PRIMARY;
+use crate::overlay::Secrecy;
+use crate::sealed::Unsealed;
+use crate::sessions::Fate;
+use crate::shard::{Progress, Shard};
+use crate::waiting::Wait;
+
+const FENCED: &str = "its status was asked for, it was settled without its router, or its session has moved on";
+
+fn refused(reason: &str) -> Vote {
+    Vote::Refused { reason: reason.to_owned() }
+}
+
+impl Shard {
+    pub(crate) fn seal(&mut self, store: &dyn Store, seal: &Seal) -> Result<Vote> {
+        let (id, attempt) = (seal.participation.id, seal.participation.attempt);
+        match self.vote_cast(store, id, Some(attempt))? {
+            Some(Vote::Refused { .. }) if !Rule::WriteOnceVote.holds() => {}
+            // This attempt's writes are still here, so it was some other that committed.
+            Some(Vote::Committed { .. }) if self.open.get(attempt).is_some() => {
+                self.abort_open(attempt, "its number had already been used");
+                return Ok(refused("its number had already been used"));
+            }
+            Some(vote) => return Ok(vote),
+            None => {}
+        }
+        if let Some(reason) = self.grounds_to_refuse(store, seal)? {
+            self.abort_open(attempt, reason);
+            return Ok(self.refuse(store, id, reason)?);
+        }
+
+        let (edits, mut locks) =
+            self.open.remove(attempt).map(|open| (open.writes.edits, open.locks)).unwrap_or_default();
+        let edits = edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
+        if let Some(Receipt { id, statement, .. }) = seal.receipt {
+            self.locks.acquire(LockKey::Receipt(id, statement), attempt);
+            locks.push(LockKey::Receipt(id, statement));
+        }
+        let contents = Unsealed { id, edits, receipt: seal.receipt.clone(), locks };
+        self.timeline.observe(seal.snapshot);
+        let time = self.tick();
+        self.overlay.count_operation();
+        if seal.groups == [self.group] {
+            self.carry_out(store, contents, time, Secrecy::UntilCommitted)?;
+            return Ok(Vote::Committed { time: Some(time) });
+        }
+        let ballot = Ballot { id, attempt, groups: seal.groups.clone() };
+        let doubt_at = self.now.instant + self.config.decision_overdue;
+        self.sealed.prepare(&mut self.overlay, ballot.clone(), time, contents, doubt_at);
+        Ok(Vote::Prepared { ballot, time })
+    }
+
+    fn grounds_to_refuse(&mut self, store: &dyn Store, seal: &Seal) -> Result<Option<&'static str>, StoreError> {
+        let participation = &seal.participation;
+        let reason = match self.held_for(participation) {
+            _ if !Rule::CountStatements.holds() => None,
+            Ok(open) if open.sequence == participation.sequence && open.partial.is_empty() => None,
+            Ok(_) => Some("a statement was still running"),
+            // A group that only keeps the receipt was sent no statements.
+            Err(LOST_WITH_PRIMARY) if participation.sequence == 0 => None,
+            Err(reason) => Some(reason),
+        };
+        let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
+        let claimed = self.locks.holder(&LockKey::Receipt(receipt.id, receipt.statement)).is_some();
+        let unused = matches!(self.look_up_receipt(store, receipt.id, receipt.statement)?, Ok(None));
+        Ok((claimed || !unused).then_some("another copy of the same retryable write came first"))
+    }
+
+    pub(crate) fn poll(&mut self, store: &dyn Store, id: TransactionId, attempt: Option<Attempt>) -> Result<Vote> {
+        if let Some(lock) = self.sealed.receipt_lock(id) {
+            return Err(Wait::ToRead(lock).into());
+        }
+        match self.vote_cast(store, id, attempt)? {
+            Some(vote) => Ok(vote),
+            None => Ok(self.refuse(store, id, FENCED)?),
+        }
+    }
+
+    fn vote_cast(
+        &mut self,
+        store: &dyn Store,
+        id: TransactionId,
+        attempt: Option<Attempt>,
+    ) -> Result<Option<Vote>, StoreError> {
+        if let Some(sealed) = self.sealed.attempt_of(id).and_then(|held| self.sealed.get(held)) {
+            return Ok(Some(match sealed.committed_at {
+                _ if attempt.is_some_and(|asked| asked != sealed.ballot.attempt) => {
+                    refused("its number had already been used")
+                }
+                Some(time) => Vote::Committed { time: Some(time) },
+                None => Vote::Prepared { ballot: sealed.ballot.clone(), time: sealed.prepared_at },
+            }));
+        }
+        Ok(match self.sessions.fate(self.overlay.view(store), id)? {
+            Fate::Undecided => None,
+            Fate::Committed => Some(Vote::Committed { time: None }),
+            Fate::Refused => {
+                Some(self.refuse(store, id, attempt.and_then(|it| self.open.why_ended(it)).unwrap_or(FENCED))?)
+            }
+        })
+    }
+
+    fn refuse(&mut self, store: &dyn Store, id: TransactionId, reason: &'static str) -> Result<Vote, StoreError> {
+        if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number == id.number)
+            && Rule::WriteOnceVote.holds()
+        {
+            self.abort_open(attempt, reason);
+        }
+        self.sessions.refuse(store, &mut self.overlay, id)?;
+        Ok(refused(reason))
+    }
+
+    /// Returns whether this primary has a record of the attempt. If it has none, it may be one that was replaced before
+    /// the prepare was sent, and its acknowledgement must not let the others forget.
+    pub(crate) fn decide(
+        &mut self,
+        store: &dyn Store,
+        attempt: Attempt,
+        decision: Decision,
+        progress: &mut Progress,
+    ) -> Result<bool> {
+        match self.sealed.get(attempt) {
+            Some(sealed) if sealed.committed_at.is_none() => {}
+            Some(_) => return Ok(true),
+            None => {
+                self.abort_open(attempt, "another group refused it");
+                return Ok(false);
+            }
+        }
+        if decision == Decision::Superseded {
+            let round = *progress.round.get_or_insert_with(|| self.outbox.request_round());
+            if !self.outbox.is_confirmed(round) {
+                return Err(Wait::Until(self.now.instant + Duration::from_millis(10)).into());
+            }
+        }
+        let committed_at = match decision {
+            Decision::Commit(time) => Some(time),
+            Decision::Abort | Decision::Superseded => None,
+        };
+        let doubt_at = self.now.instant + self.config.decision_overdue;
+        let contents = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
+        self.overlay.count_operation();
+        match committed_at {
+            Some(time) => {
+                if Rule::CommitRaisesClock.holds() {
+                    self.timeline.observe(time);
+                    self.timeline.cover(&mut self.overlay, self.now, time);
+                }
+                self.carry_out(store, contents, time, Secrecy::Decided)?;
+            }
+            None => {
+                self.sessions.refuse(store, &mut self.overlay, contents.id)?;
+                self.locks.release(contents.locks);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The locks go at once: whatever is written next follows these rows in the same log.
+    fn carry_out(
+        &mut self,
+        store: &dyn Store,
+        contents: Unsealed,
+        time: Timestamp,
+        secrecy: Secrecy,
+    ) -> Result<(), StoreError> {
+        for edit in contents.edits {
+            self.stage_edit(edit, time, secrecy);
+        }
+        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new())?;
+        if let Some(Receipt { id, statement, result }) = contents.receipt {
+            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)])?;
+        }
+        self.locks.release(contents.locks);
+        self.counters.transactions_committed += 1;
+        Ok(())
+    }
+
+    pub(crate) fn recall(
+        &mut self,
+        store: &dyn Store,
+        id: TransactionId,
+        statement: u32,
+    ) -> Result<Option<StatementResult>> {
+        let lock = LockKey::Receipt(id, statement);
+        if self.locks.holder(&lock).is_some() {
+            return Err(Wait::ToRead(lock).into());
+        }
+        self.look_up_receipt(store, id, statement)?
+    }
+
+    fn look_up_receipt(
+        &mut self,
+        store: &dyn Store,
+        id: TransactionId,
+        statement: u32,
+    ) -> Result<Result<Option<StatementResult>>, StoreError> {
+        let view = self.overlay.view(store);
+        let session = self.sessions.take(view, id.session)?;
+        let usable = !session.has_passed(id.number) && session.fate(view, id.number)? != Fate::Refused;
+        let receipt = session.receipt(id.number, statement).cloned();
+        self.sessions.put_back(session);
+        Ok(if usable { Ok(receipt) } else { Err(too_old(id)) })
+    }
+}
+
+pub(crate) fn too_old(id: TransactionId) -> crate::halt::Halt {
+    let message =
+        format!("Write {} of this session cannot run: a later one has, or its status was asked for", id.number);
+    fail(Code::TransactionTooOld, message)
+}

@@ -1,0 +1,45 @@
+//! Tuning. None of it changes an answer, only how soon it comes or whether a transaction must be run again.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ShardConfig {
+    /// For the latest versions of documents, and sessions.
+    pub cache_bytes: usize,
+    /// How long replaced versions stay readable.
+    pub history: Duration,
+    /// How far the logged ceiling runs ahead of the clock. A successor's clock may jump by this much.
+    pub ceiling_lead: Duration,
+    /// How many deltas may follow a whole version. A cold read pays for each.
+    pub deltas_max: u8,
+    /// How many rows one request may examine before others get a turn.
+    pub rows_per_turn: u32,
+    /// Writes are refused while this much waits for a majority.
+    pub overlay_bytes_max: usize,
+    pub transaction_bytes_max: usize,
+    pub transaction_lifetime: Duration,
+    /// How long a transaction's statement waits for a lock.
+    pub lock_wait_max: Duration,
+    /// A router silent for this long is lost.
+    pub router_silence_max: Duration,
+    /// A prepare or an outcome that has stood this long is reported as in doubt, even if its router is alive.
+    pub decision_overdue: Duration,
+}
+
+impl Default for ShardConfig {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 64 << 20,
+            history: Duration::from_secs(300),
+            ceiling_lead: Duration::from_millis(500),
+            deltas_max: 16,
+            rows_per_turn: 1000,
+            overlay_bytes_max: 64 << 20,
+            transaction_bytes_max: 32 << 20,
+            transaction_lifetime: Duration::from_secs(60),
+            lock_wait_max: Duration::from_secs(2),
+            router_silence_max: Duration::from_secs(2),
+            decision_overdue: Duration::from_secs(1),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Installing a collection's definition.
+
+use bytes::Bytes;
+use waybill_protocol::{Collection, CollectionId, Install, Placement, Timestamp};
+use waybill_storage::{Mutation, Store, StoreError, Table};
+
+use crate::collections::{Build, CollectionState, IndexState};
+use crate::documents::DocumentScan;
+use crate::halt::Result;
+use crate::keys::{collection_prefix, index_prefix, prefix_end};
+use crate::shard::Shard;
+
+/// A collection with more deleted documents than this awaiting removal is not searched further, and counts as in use.
+const DELETED_EXAMINED_MAX: usize = 100_000;
+
+impl Shard {
+    pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
+        let id = install.collection.id;
+        if let Some(held) = self.collections.known(id)
+            && (held.definition.dropped || held.definition.version >= install.collection.version)
+        {
+            return Ok(Placement { collection: held.definition.clone() });
+        }
+        let collection = match &install.unless_empty {
+            None => install.collection.clone(),
+            Some(fallback) if !self.is_empty(store, id)? => fallback.clone(),
+            Some(_) => Collection { placed_at: self.tick(), ..install.collection.clone() },
+        };
+        self.redefine(collection.clone())?;
+        Ok(Placement { collection })
+    }
+
+    fn redefine(&mut self, mut definition: Collection) -> Result<()> {
+        let id = definition.id;
+        self.timeline.observe(definition.placed_at);
+        if definition.dropped {
+            definition.indexes.clear();
+        }
+        let held = self.collections.known(id).cloned();
+        let held_index = |index| held.as_ref().and_then(|held| held.index(index));
+        let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none());
+        let build = match held {
+            Some(_) => Build::Running { since: self.tick(), next: Bytes::copy_from_slice(&collection_prefix(id)) },
+            None => Build::Ready(Timestamp::ZERO),
+        };
+        let unbuilt = IndexState { multikey: false, build };
+        let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
+        let states = states.cloned().collect();
+        let state = CollectionState::new(definition, states)?;
+
+        if state.definition.dropped || gains_index {
+            // Their edits were planned against the old indexes.
+            for attempt in self.open.writing_to(id) {
+                self.abort_open(attempt, "a collection that it wrote to was dropped or gained an index");
+            }
+        }
+        if state.definition.dropped {
+            self.delete_prefix(Table::Documents, &collection_prefix(id));
+        }
+        for index in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
+            self.delete_prefix(Table::Indexes, &index_prefix(id, index.id));
+        }
+        self.collections.save(&mut self.overlay, state);
+        self.overlay.count_operation();
+        self.builds.extend(self.collections.unbuilt_indexes().filter(|(collection, _)| *collection == id));
+        Ok(())
+    }
+
+    fn delete_prefix(&mut self, table: Table, prefix: &[u8]) {
+        self.overlay.log(Mutation::DeleteRange { table, start: prefix, end: &prefix_end(prefix) });
+    }
+
+    fn is_empty(&self, store: &dyn Store, id: CollectionId) -> Result<bool, StoreError> {
+        if !self.open.writing_to(id).is_empty() || self.sealed.edits_in(id).next().is_some() {
+            return Ok(false);
+        }
+        let prefix = collection_prefix(id);
+        let mut scan =
+            DocumentScan::new(self.overlay.view(store), prefix.to_vec(), prefix_end(&prefix), false, Timestamp::MAX);
+        for _ in 0..DELETED_EXAMINED_MAX {
+            match scan.next()? {
+                None => return Ok(true),
+                Some((_, version)) if version.body.is_some() => break,
+                Some(_) => {}
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,163 @@
+//! The versions of documents.
+//!
+//! Invariant: a document's versions rise in time in the order in which they are logged, so each delta applies to the
+//! row after it. Writers hold the document's lock, and a commit raises the clock before it unlocks.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use waybill_protocol::{Document, Timestamp};
+use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
+
+use crate::cache::Cache;
+use crate::delta;
+use crate::halt::damaged;
+use crate::keys::DocumentKey;
+use crate::overlay::{EntryNumber, View, ViewRows};
+
+/// A document's state from `time` on. The default is that of a document that never existed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Version {
+    pub(crate) time: Timestamp,
+    pub(crate) body: Option<Document>,
+    /// How many deltas lie between this version and a whole one.
+    pub(crate) deltas: u8,
+    pub(crate) reveal_after: EntryNumber,
+}
+
+/// Holds the latest version of recently used documents, so that a busy one is neither sought nor rebuilt.
+pub(crate) struct Documents {
+    latest: Cache<DocumentKey, Version>,
+}
+
+impl Documents {
+    pub(crate) fn new(cache_bytes: usize) -> Self {
+        Self { latest: Cache::new(cache_bytes) }
+    }
+
+    pub(crate) fn latest(&mut self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+        self.at(view, key, Timestamp::MAX, true)
+    }
+
+    /// A long scan passes `remember: false`, so as not to push out the documents that are really in use.
+    pub(crate) fn at(
+        &mut self,
+        view: View<'_>,
+        key: &DocumentKey,
+        time: Timestamp,
+        remember: bool,
+    ) -> Result<Version, StoreError> {
+        let latest = match self.latest.get(key) {
+            Some(latest) => Some(latest.clone()),
+            None if remember => {
+                let latest = load(view, key, Timestamp::MAX)?;
+                if latest.body.is_some() {
+                    self.remember(key.clone(), latest.clone());
+                }
+                Some(latest)
+            }
+            None => None,
+        };
+        let version = match latest {
+            Some(latest) if latest.time <= time => latest,
+            _ => load(view, key, time)?,
+        };
+        view.note_seen(version.reveal_after);
+        Ok(version)
+    }
+
+    pub(crate) fn remember(&mut self, key: DocumentKey, latest: Version) {
+        let bytes = key.bytes().len() + latest.body.as_ref().map_or(0, Bytes::len);
+        self.latest.insert(key, latest, bytes);
+    }
+}
+
+fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {
+    let (start, end) = (version_key(key.bytes(), time, VersionKind::Whole), versions_end(key.bytes()));
+    let mut rows =
+        view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
+    if rows.advance()? { assemble(&mut rows, key) } else { Ok(Version::default()) }
+}
+
+fn split(rows: &ViewRows<'_>) -> Result<(Timestamp, VersionKind), StoreError> {
+    split_version(rows.key()).map(|(_, time, kind)| (time, kind)).ok_or_else(|| damaged("a version's key"))
+}
+
+/// Builds the version that `rows` is on, and leaves `rows` on the whole version that it rests on.
+fn assemble(rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, StoreError> {
+    let (time, mut kind) = split(rows)?;
+    let reveal_after = rows.reveal_after();
+    if kind == VersionKind::Deleted {
+        return Ok(Version { time, reveal_after, ..Version::default() });
+    }
+    let broken = || damaged(format_args!("the versions of {key:?} before {time:?}"));
+    let mut deltas = SmallVec::<[Vec<u8>; 16]>::new();
+    while kind != VersionKind::Whole {
+        deltas.push(rows.value().to_vec());
+        if kind == VersionKind::Deleted || !rows.advance()? || !rows.key().starts_with(key.bytes()) {
+            return Err(broken());
+        }
+        (_, kind) = split(rows)?;
+    }
+    let mut body = None;
+    for delta in deltas.iter().rev() {
+        body = Some(delta::apply(body.as_deref().unwrap_or(rows.value()), delta).ok_or_else(broken)?);
+    }
+    let body = body.unwrap_or_else(|| rows.value().to_vec()).into();
+    Ok(Version { time, body: Some(body), deltas: deltas.len().try_into().unwrap_or(u8::MAX), reveal_after })
+}
+
+/// The documents in a range of keys, each as it was at one time. Deleted ones are included, without a body.
+pub(crate) struct DocumentScan<'a> {
+    view: View<'a>,
+    start: Vec<u8>,
+    end: Vec<u8>,
+    reverse: bool,
+    time: Timestamp,
+    /// Going forwards, the open rows and the document that they were last on.
+    position: Option<(ViewRows<'a>, DocumentKey)>,
+}
+
+/// Stepping over this many versions costs about as much as seeking past them.
+const STEPS_BEFORE_SEEK: usize = 16;
+
+impl<'a> DocumentScan<'a> {
+    pub(crate) fn new(view: View<'a>, start: Vec<u8>, end: Vec<u8>, reverse: bool, time: Timestamp) -> Self {
+        Self { view, start, end, reverse, time, position: None }
+    }
+
+    pub(crate) fn next(&mut self) -> Result<Option<(DocumentKey, Version)>, StoreError> {
+        let Some(mut rows) = self.rows_on_next_document()? else { return Ok(None) };
+        let (document, newest, _) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
+        let key = DocumentKey::from_row(document);
+        let version = if self.reverse || newest > self.time {
+            load(self.view, &key, self.time)?
+        } else {
+            assemble(&mut rows, &key)?
+        };
+        self.view.note_seen(version.reveal_after);
+        if self.reverse {
+            self.end = key.bytes().to_vec();
+        } else {
+            self.position = Some((rows, key.clone()));
+        }
+        Ok(Some((key, version)))
+    }
+
+    fn rows_on_next_document(&mut self) -> Result<Option<ViewRows<'a>>, StoreError> {
+        if let Some((mut rows, last)) = self.position.take() {
+            for _ in 0..STEPS_BEFORE_SEEK {
+                if !rows.advance()? {
+                    self.start.clone_from(&self.end);
+                    return Ok(None);
+                } else if !rows.key().starts_with(last.bytes()) {
+                    return Ok(Some(rows));
+                }
+            }
+            self.start = versions_end(last.bytes());
+        }
+        let Self { start, end, reverse, .. } = self;
+        let mut rows =
+            self.view.scan(Scan { table: Table::Documents, start, end, reverse: *reverse, one_document: false });
+        Ok(rows.advance()?.then_some(rows))
+    }
+}

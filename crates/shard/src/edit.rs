@@ -1,0 +1,150 @@
+//! A change to one document, from the statement that makes it to the rows that record it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_document::{IndexKeys, trusted};
+use waybill_protocol::{Document, Timestamp};
+use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
+
+use crate::collections::CollectionState;
+use crate::delta;
+use crate::documents::Version;
+use crate::halt::{Result, damaged};
+use crate::keys::{self, DocumentKey, EntryKey};
+use crate::overlay::{EntryNumber, Secrecy};
+use crate::shard::Shard;
+
+/// A delta saves too little on a document smaller than this.
+const DELTA_WORTHWHILE_BYTES: usize = 256;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Edit {
+    pub(crate) key: DocumentKey,
+    /// The latest committed version. It stays so while the edit's transaction holds the lock.
+    pub(crate) before: Version,
+    pub(crate) after: Option<Document>,
+    pub(crate) entries: Vec<EntryChange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct EntryChange {
+    pub(crate) entry: EntryKey,
+    pub(crate) gained: bool,
+    /// Both gaining and losing a unique key lock it.
+    pub(crate) unique: bool,
+}
+
+/// An edit as a prepare record holds it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoredEdit {
+    pub(crate) key: DocumentKey,
+    pub(crate) row: VersionRow,
+    pub(crate) entries: Vec<EntryChange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum VersionRow {
+    Whole(Document),
+    Delta(Bytes),
+    Deleted,
+}
+
+/// A stored edit with the documents on either side of it, which readers test their filters against.
+#[derive(Clone, Debug)]
+pub(crate) struct SealedEdit {
+    pub(crate) stored: StoredEdit,
+    pub(crate) before: Version,
+    pub(crate) after: Option<Document>,
+}
+
+impl Edit {
+    pub(crate) fn seal(self, deltas_max: u8) -> SealedEdit {
+        let row = match (&self.before.body, &self.after) {
+            (_, None) => VersionRow::Deleted,
+            (Some(before), Some(after)) if self.before.deltas < deltas_max && after.len() >= DELTA_WORTHWHILE_BYTES => {
+                let delta = delta::diff(before, after);
+                if delta.len() < after.len() / 2 {
+                    VersionRow::Delta(delta.into())
+                } else {
+                    VersionRow::Whole(after.clone())
+                }
+            }
+            (_, Some(after)) => VersionRow::Whole(after.clone()),
+        };
+        let stored = StoredEdit { key: self.key, row, entries: self.entries };
+        SealedEdit { stored, before: self.before, after: self.after }
+    }
+}
+
+impl StoredEdit {
+    pub(crate) fn restore(self, before: Version) -> Result<SealedEdit, StoreError> {
+        let after = match &self.row {
+            VersionRow::Whole(document) => Some(document.clone()),
+            VersionRow::Deleted => None,
+            VersionRow::Delta(delta) => {
+                let after = before.body.as_ref().and_then(|before| delta::apply(before, delta));
+                Some(after.ok_or_else(|| damaged(format_args!("the prepared change to {:?}", self.key)))?.into())
+            }
+        };
+        Ok(SealedEdit { stored: self, before, after })
+    }
+}
+
+impl Shard {
+    /// Works out what replacing `before` with `after` does to the collection's indexes.
+    pub(crate) fn plan_edit(
+        &mut self,
+        collection: &CollectionState,
+        key: DocumentKey,
+        before: Version,
+        after: Option<Document>,
+    ) -> Result<Edit> {
+        let mut entries = Vec::new();
+        for index in collection.maintained_indexes() {
+            let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index.spec.keys(trusted(body)));
+            let new = keys_of(&after).transpose()?;
+            // An old version that cannot be indexed has no entries: it will fail the index's build.
+            let old = keys_of(&before.body).and_then(Result::ok);
+            if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
+                self.collections
+                    .change_index(&mut self.overlay, key.collection(), index.id, |state| state.multikey = true);
+            }
+            let (old, new) = (sorted_keys(&old), sorted_keys(&new));
+            for (these, others, gained) in [(old, new, false), (new, old, true)] {
+                entries.extend(these.iter().filter(|this| others.binary_search(this).is_err()).map(|this| {
+                    EntryChange { entry: EntryKey::new(index.id, this, &key), gained, unique: index.spec.is_unique() }
+                }));
+            }
+        }
+        Ok(Edit { key, before, after, entries })
+    }
+
+    /// Makes an edit part of the group's state at `time`.
+    pub(crate) fn stage_edit(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
+        let SealedEdit { stored: StoredEdit { key, row, entries }, before, after } = edit;
+        // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
+        let Some(collection) = self.collections.live(key.collection()) else { return };
+        let (kind, value, deltas) = match row {
+            VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
+            VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
+            VersionRow::Deleted => {
+                self.overlay.put_record(keys::deletion(time, key.bytes()), &());
+                (VersionKind::Deleted, Bytes::new(), 0)
+            }
+        };
+        self.overlay.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
+        for EntryChange { entry, gained, .. } in entries {
+            if collection.index(entry.index()).is_some() {
+                let state = if gained { IndexEntry::Live } else { IndexEntry::DeadSince(time) };
+                self.overlay.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
+            }
+        }
+        let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { self.overlay.latest() };
+        self.documents.remember(key, Version { time, body: after, deltas, reveal_after });
+        self.timeline.note_write(time);
+    }
+}
+
+fn sorted_keys(keys: &Option<IndexKeys>) -> &[Vec<u8>] {
+    keys.as_ref().map_or(&[], |keys| &keys.keys)
+}

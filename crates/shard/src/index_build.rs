@@ -1,0 +1,120 @@
+//! Building an index on live data, a few documents at a time between requests.
+//!
+//! Writes keep the index from the moment that it is defined, so the build only adds entries for documents as they now
+//! stand. Its position is logged with those entries, and a new primary goes on from there.
+
+use std::time::Duration;
+
+use waybill_document::{Code, trusted};
+use waybill_protocol::{CollectionId, Failure, IndexId, Timestamp};
+use waybill_storage::{IndexEntry, Store, StoreError, Table};
+
+use crate::collections::{Build, CollectionState, Index};
+use crate::documents::DocumentScan;
+use crate::halt::{Halt, Result, fail};
+use crate::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
+use crate::locks::LockKey;
+use crate::overlay::Secrecy;
+use crate::shard::Shard;
+use crate::waiting::Wait;
+
+/// The pause between steps, which leaves most of the primary's time to live traffic.
+pub(crate) const BUILD_PAUSE: Duration = Duration::from_millis(3);
+
+impl Shard {
+    pub(crate) fn await_index(&self, collection: CollectionId, index: IndexId) -> Result<()> {
+        let collection = self.collections.known(collection).ok_or(Failure::UnknownCollection)?;
+        match collection.index(index).map(|index| &index.state.build) {
+            Some(Build::Ready(_)) => Ok(()),
+            Some(Build::Running { .. }) => Err(Wait::Until(self.now.instant + BUILD_PAUSE).into()),
+            Some(Build::Failed(error)) => Err(error.clone().into()),
+            None => Err(fail(Code::IndexNotFound, "the index was dropped before it was built")),
+        }
+    }
+
+    pub(crate) fn continue_builds(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        if self.disk_full || self.overlay.bytes() > self.config.overlay_bytes_max / 16 {
+            return Ok(());
+        }
+        for (collection, index) in std::mem::take(&mut self.builds) {
+            let Some(collection) = self.collections.live(collection).cloned() else { continue };
+            let Some(index) = collection.index(index) else { continue };
+            let Build::Running { since, next } = &index.state.build else { continue };
+            // Transactions prepared before the index was defined will write no entries for it.
+            let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since);
+            let build = if drained { self.build_step(store, &collection, index, *since, next)? } else { None };
+            if !matches!(build, Some(Build::Ready(_) | Build::Failed(_))) {
+                self.builds.insert((collection.id(), index.id));
+            }
+            if let Some(build) = build {
+                self.collections
+                    .change_index(&mut self.overlay, collection.id(), index.id, |state| state.build = build);
+                self.overlay.mark_boundary();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the build's new state, if it moved.
+    fn build_step(
+        &mut self,
+        store: &dyn Store,
+        collection: &CollectionState,
+        index: &Index,
+        since: Timestamp,
+        next: &[u8],
+    ) -> Result<Option<Build>, StoreError> {
+        let end = prefix_end(&collection_prefix(collection.id()));
+        let mut scan = DocumentScan::new(self.overlay.view(store), next.to_vec(), end, false, Timestamp::MAX);
+        let step = self.config.rows_per_turn as usize / 4 + 2;
+        let documents = std::iter::from_fn(|| scan.next().transpose()).take(step).collect::<Result<Vec<_>, _>>()?;
+        drop(scan);
+        for (done, (key, version)) in documents.iter().enumerate() {
+            let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone() });
+            if done + 1 == step {
+                return Ok(stop_here());
+            }
+            let Some(body) = &version.body else { continue };
+            match self.index_document(store, collection, index, key, body) {
+                Ok(()) => {}
+                Err(Halt::Fail(Failure::Error(error))) => return Ok(Some(Build::Failed(error))),
+                Err(Halt::Store(error)) => return Err(error),
+                Err(Halt::Wait(_) | Halt::Fail(_)) => return Ok(stop_here()),
+            }
+        }
+        Ok(Some(Build::Ready(self.tick())))
+    }
+
+    fn index_document(
+        &mut self,
+        store: &dyn Store,
+        collection: &CollectionState,
+        index: &Index,
+        key: &DocumentKey,
+        body: &[u8],
+    ) -> Result<()> {
+        let keys = index.spec.keys(trusted(body))?;
+        let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
+        for entry in entries.iter().filter(|_| index.spec.is_unique()) {
+            // A transaction that is taking this key checked it before this document had an entry.
+            self.locks.check_free(LockKey::unique(entry), None)?;
+            if self.other_holder(store, entry, None)?.document.is_some() {
+                return Err(index.spec.duplicate_key_error(&collection.definition.namespace, trusted(body)).into());
+            }
+        }
+        if keys.multikey
+            && self
+                .collections
+                .live(collection.id())
+                .and_then(|held| held.index(index.id))
+                .is_some_and(|held| !held.state.multikey)
+        {
+            self.collections.change_index(&mut self.overlay, collection.id(), index.id, |state| state.multikey = true);
+        }
+        for entry in entries {
+            let live = IndexEntry::Live.encode().into();
+            self.overlay.put(Table::Indexes, entry.bytes().clone(), live, Secrecy::UntilCommitted);
+        }
+        Ok(())
+    }
+}

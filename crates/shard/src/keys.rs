@@ -1,0 +1,171 @@
+//! Where each kind of row lives. Numbers are big-endian, so that keys sort as they do.
+//!
+//! ```text
+//! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
+//! Indexes    collection, index, key, _id, _id length  live, or dead since a time
+//! Records    c, collection                            its definition, and the state of its indexes
+//!            d, time, document                        a deletion whose versions await removal
+//!            h                                        the horizon
+//!            l, session, block                        which of 512 numbers committed or were refused
+//!            m                                        where the live `d` and `p` rows begin
+//!            p, prepare time                          a prepared transaction, then its outcome
+//!            r, session, n                            receipts beyond those in the `s` row
+//!            s, session                               its highest number, with that block and those receipts
+//!            t                                        the ceiling
+//! ```
+
+use bson::RawBsonRef;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_document::{Code, Error};
+use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
+
+pub(crate) const CEILING: &[u8] = b"t";
+pub(crate) const MARKS: &[u8] = b"m";
+pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
+pub(crate) const SEALED_END: &[u8] = b"q";
+
+const COLLECTION_BYTES: usize = 4;
+const INDEX_PREFIX_BYTES: usize = COLLECTION_BYTES + 4;
+
+/// Follows the `_id`. A plan's ranges hold for keys followed by another encoded value, but not by arbitrary bytes.
+const ID_END: u8 = 0x80;
+
+/// Names a document within the group.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct DocumentKey(Bytes);
+
+impl DocumentKey {
+    pub(crate) fn new(collection: CollectionId, encoded_id: &[u8]) -> Self {
+        Self([&collection.0.to_be_bytes(), encoded_id, &[ID_END]].concat().into())
+    }
+
+    pub(crate) fn for_id(collection: CollectionId, id: RawBsonRef<'_>) -> Result<Self, Error> {
+        let mut encoded = Vec::with_capacity(32);
+        waybill_document::key::encode(id, &mut encoded);
+        if encoded.len() > usize::from(u16::MAX) {
+            return Err(Error::new(Code::InvalidIdField, "an _id may be at most 64 KiB long"));
+        }
+        Ok(Self::new(collection, &encoded))
+    }
+
+    pub(crate) fn from_row(document: &[u8]) -> Self {
+        Self(Bytes::copy_from_slice(document))
+    }
+
+    pub(crate) fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub(crate) fn collection(&self) -> CollectionId {
+        CollectionId(u32::from_be_bytes(*self.0.first_chunk().expect("a document key starts with its collection")))
+    }
+
+    pub(crate) fn encoded_id(&self) -> &[u8] {
+        &self.0[COLLECTION_BYTES..self.0.len() - 1]
+    }
+}
+
+impl std::borrow::Borrow<[u8]> for DocumentKey {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// What the keys of all of a collection's documents and index entries start with.
+pub(crate) fn collection_prefix(collection: CollectionId) -> [u8; COLLECTION_BYTES] {
+    collection.0.to_be_bytes()
+}
+
+pub(crate) fn index_prefix(collection: CollectionId, index: IndexId) -> [u8; INDEX_PREFIX_BYTES] {
+    (u64::from(collection.0) << 32 | u64::from(index.0)).to_be_bytes()
+}
+
+/// The least key above all that start with `prefix`.
+pub(crate) fn prefix_end(prefix: &[u8]) -> Vec<u8> {
+    match prefix.iter().rposition(|&byte| byte != 0xFF) {
+        Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat(),
+        None => [prefix, &[0xFF; 8]].concat(),
+    }
+}
+
+/// The key of an index entry.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryKey(Bytes);
+
+impl EntryKey {
+    pub(crate) fn new(index: IndexId, key: &[u8], document: &DocumentKey) -> Self {
+        let id = document.encoded_id();
+        let id_bytes = u16::try_from(id.len()).expect("a stored _id was checked for length");
+        Self([&index_prefix(document.collection(), index), key, id, &id_bytes.to_be_bytes()].concat().into())
+    }
+
+    pub(crate) fn from_row(key: &[u8]) -> Self {
+        Self(Bytes::copy_from_slice(key))
+    }
+
+    pub(crate) fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    fn ids(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("an entry starts with its collection and index"))
+    }
+
+    pub(crate) fn index(&self) -> IndexId {
+        IndexId(self.ids() as u32)
+    }
+
+    fn id_range(&self) -> std::ops::Range<usize> {
+        let (rest, id_bytes) = self.0.split_last_chunk().expect("an entry ends with its _id's length");
+        rest.len() - usize::from(u16::from_be_bytes(*id_bytes))..rest.len()
+    }
+
+    /// What the entries of all documents with this key start with.
+    pub(crate) fn shared_prefix(&self) -> Bytes {
+        self.0.slice(..self.id_range().start)
+    }
+
+    pub(crate) fn key(&self) -> &[u8] {
+        &self.0[INDEX_PREFIX_BYTES..self.id_range().start]
+    }
+
+    pub(crate) fn document(&self) -> DocumentKey {
+        DocumentKey::new(CollectionId((self.ids() >> 32) as u32), &self.0[self.id_range()])
+    }
+}
+
+impl std::borrow::Borrow<[u8]> for EntryKey {
+    fn borrow(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
+    [b"c".as_slice(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn deletion(time: Timestamp, document: &[u8]) -> Vec<u8> {
+    [b"d".as_slice(), &time.0.to_be_bytes(), document].concat()
+}
+
+pub(crate) fn split_deletion(key: &[u8]) -> Option<(Timestamp, &[u8])> {
+    let ([_, time @ ..], document) = key.split_first_chunk::<9>()?;
+    Some((Timestamp(u64::from_be_bytes(*time)), document))
+}
+
+pub(crate) fn sealed(prepare_time: Timestamp) -> Vec<u8> {
+    [b"p".as_slice(), &prepare_time.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn session(session: SessionId) -> Vec<u8> {
+    [b"s".as_slice(), &session.0].concat()
+}
+
+pub(crate) fn ledger(session: SessionId, block: u64) -> Vec<u8> {
+    [b"l".as_slice(), &session.0, &block.to_be_bytes()].concat()
+}
+
+pub(crate) fn receipts(session: SessionId, row: u32) -> Vec<u8> {
+    [b"r".as_slice(), &session.0, &row.to_be_bytes()].concat()
+}

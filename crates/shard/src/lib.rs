@@ -1,0 +1,40 @@
+//! What only a group's primary does: reads, writes, locks and votes.
+//!
+//! A `Shard` lives for one term. It is built from the store once every earlier entry has been applied, and dropped on
+//! step-down with its open transactions, its waiters and its unsent replies. So nothing here handles a change of role.
+//!
+//! Each request runs to its end against the store plus an overlay of rows that are not yet majority-committed, and its
+//! reply is held until all that it saw is. A request that meets a lock is parked, and later run again from the start.
+
+mod cache;
+mod collections;
+mod commit;
+mod config;
+mod define;
+mod delta;
+mod documents;
+mod edit;
+mod halt;
+mod index_build;
+mod keys;
+mod locks;
+mod open;
+mod outbox;
+mod overlay;
+mod read;
+mod routers;
+mod sealed;
+mod search;
+mod sessions;
+mod shard;
+mod statement;
+mod timeline;
+mod upkeep;
+mod waiting;
+mod write;
+
+pub use config::ShardConfig;
+pub use outbox::Round;
+pub use overlay::EntryNumber;
+pub use sealed::count_prepared;
+pub use shard::{Shard, ShardCounters, ShardStatus};

@@ -1,0 +1,203 @@
+//! Transactions that are still sending statements. They live only in the primary's memory.
+//!
+//! Invariant: a transaction whose statements were lost, with a primary or to a wound, never commits without them. Each
+//! request says how many came before it and in which term, and a group that holds anything else refuses it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, CollectionId, Instant, Participation, Rule, SessionId, Stall, StatementResult, Timestamp, TransactionId,
+    Written,
+};
+use waybill_storage::Store;
+
+use crate::edit::Edit;
+use crate::halt::{Halt, Result, fail};
+use crate::keys::{DocumentKey, EntryKey};
+use crate::locks::LockKey;
+use crate::overlay::EntryNumber;
+use crate::sessions::Fate;
+use crate::shard::Shard;
+use crate::waiting::Ticket;
+
+pub(crate) struct Open {
+    pub(crate) id: TransactionId,
+    pub(crate) age: Timestamp,
+    pub(crate) snapshot: Timestamp,
+    pub(crate) began: Instant,
+    pub(crate) writes: Writes,
+    pub(crate) locks: Vec<LockKey>,
+    /// How many requests have been answered.
+    pub(crate) sequence: u32,
+    /// The results so far of a request that had to wait part-way. They are kept here and not with the request, since
+    /// a copy of it may arrive on another link.
+    pub(crate) partial: Vec<StatementResult>,
+    /// For a repeat of the last request.
+    pub(crate) last_reply: Option<Written>,
+    /// The latest entry that its statements have seen.
+    pub(crate) seen: EntryNumber,
+    /// What its router last said, and when.
+    pub(crate) stall: (Stall, Instant),
+    /// Its request that is waiting for a lock here, and since when.
+    pub(crate) parked: Option<(Ticket, Instant)>,
+}
+
+/// A transaction's own changes, arranged for its reads to merge in.
+#[derive(Default)]
+pub(crate) struct Writes {
+    pub(crate) edits: BTreeMap<DocumentKey, Edit>,
+    /// Every index entry that an edit has gained. Like stored entries, they are checked against their documents.
+    pub(crate) entries: BTreeSet<EntryKey>,
+    pub(crate) bytes: usize,
+}
+
+impl Writes {
+    pub(crate) fn insert(&mut self, edit: Edit) {
+        let size = |edit: &Edit| {
+            let entries: usize = edit.entries.iter().map(|change| change.entry.bytes().len()).sum();
+            edit.key.bytes().len() + edit.after.as_ref().map_or(0, |after| after.len()) + entries
+        };
+        self.entries.extend(edit.entries.iter().filter(|change| change.gained).map(|change| change.entry.clone()));
+        self.bytes += size(&edit);
+        self.bytes -= self.edits.insert(edit.key.clone(), edit).as_ref().map_or(0, size);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct OpenTransactions {
+    by_attempt: FxHashMap<Attempt, Open>,
+    by_session: FxHashMap<SessionId, Attempt>,
+    /// Why recent attempts ended. It also stops a late copy of a first statement from taking locks again.
+    ended: FxHashMap<Attempt, &'static str>,
+    ended_order: VecDeque<(Instant, Attempt)>,
+}
+
+impl OpenTransactions {
+    pub(crate) fn len(&self) -> usize {
+        self.by_attempt.len()
+    }
+
+    pub(crate) fn get(&self, attempt: Attempt) -> Option<&Open> {
+        self.by_attempt.get(&attempt)
+    }
+
+    pub(crate) fn get_mut(&mut self, attempt: Attempt) -> Option<&mut Open> {
+        self.by_attempt.get_mut(&attempt)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Attempt, &Open)> {
+        self.by_attempt.iter().map(|(&attempt, open)| (attempt, open))
+    }
+
+    /// The attempt that a session has open, and its number.
+    pub(crate) fn of_session(&self, session: SessionId) -> Option<(Attempt, u64)> {
+        self.by_session.get(&session).map(|&attempt| (attempt, self.by_attempt[&attempt].id.number))
+    }
+
+    pub(crate) fn writing_to(&self, collection: CollectionId) -> Vec<Attempt> {
+        let writes_to = |open: &Open| open.writes.edits.keys().any(|key| key.collection() == collection);
+        self.iter().filter(|(_, open)| writes_to(open)).map(|(attempt, _)| attempt).collect()
+    }
+
+    pub(crate) fn remove(&mut self, attempt: Attempt) -> Option<Open> {
+        let open = self.by_attempt.remove(&attempt)?;
+        self.by_session.remove(&open.id.session);
+        Some(open)
+    }
+
+    pub(crate) fn why_ended(&self, attempt: Attempt) -> Option<&'static str> {
+        self.ended.get(&attempt).copied()
+    }
+
+    pub(crate) fn forget_ended(&mut self, expired: impl Fn(Instant) -> bool) {
+        while let Some((_, attempt)) = self.ended_order.pop_front_if(|(at, _)| expired(*at)) {
+            self.ended.remove(&attempt);
+        }
+    }
+}
+
+pub(crate) const LOST_WITH_PRIMARY: &str = "a group that it wrote to has changed primary";
+
+pub(crate) fn aborted(reason: &str) -> Halt {
+    fail(Code::NoSuchTransaction, format!("The transaction was aborted: {reason}"))
+}
+
+impl Shard {
+    /// Checks that this primary holds what the router thinks it does, and that the router is not ahead of it.
+    pub(crate) fn held_for(&self, participation: &Participation) -> Result<&Open, &'static str> {
+        let same_term = participation.sequence == 0 || participation.term == Some(self.term);
+        let held =
+            |open: &&Open| (same_term && participation.sequence <= open.sequence) || !Rule::CountStatements.holds();
+        let open = self.open.get(participation.attempt).filter(held);
+        open.ok_or_else(|| self.open.why_ended(participation.attempt).unwrap_or(LOST_WITH_PRIMARY))
+    }
+
+    /// Opens the transaction if this is its first request here.
+    pub(crate) fn join(
+        &mut self,
+        store: &dyn Store,
+        participation: &Participation,
+        snapshot: Timestamp,
+        age: Timestamp,
+    ) -> Result<()> {
+        let Participation { id, attempt, sequence, .. } = *participation;
+        if self.open.get(attempt).is_some() || (sequence > 0 && Rule::CountStatements.holds()) {
+            return self.held_for(participation).map(drop).map_err(aborted);
+        }
+        if let Some(reason) = self.open.why_ended(attempt) {
+            return Err(aborted(reason));
+        }
+        let fate = self.sessions.fate(self.overlay.view(store), id)?;
+        if self.sealed.attempt_of(id).is_some() || fate == Fate::Committed {
+            let message = "This transaction number has already been used to commit";
+            return Err(fail(Code::ConflictingOperationInProgress, message));
+        }
+        if fate == Fate::Refused && Rule::WriteOnceVote.holds() {
+            return Err(aborted("its status was asked for, or its session has moved on"));
+        }
+        self.supersede_open(id);
+        if self.open.of_session(id.session).is_some() {
+            return Err(aborted("its session has the same or a later transaction open elsewhere"));
+        }
+        let open = Open {
+            id,
+            age,
+            snapshot,
+            began: self.now.instant,
+            writes: Writes::default(),
+            locks: Vec::new(),
+            sequence,
+            partial: Vec::new(),
+            last_reply: None,
+            seen: EntryNumber::NONE,
+            stall: (Stall::Running, self.now.instant),
+            parked: None,
+        };
+        self.open.by_attempt.insert(attempt, open);
+        self.open.by_session.insert(id.session, attempt);
+        Ok(())
+    }
+
+    /// A session that uses a higher number has given up on its open transaction.
+    pub(crate) fn supersede_open(&mut self, id: TransactionId) {
+        if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number < id.number) {
+            self.abort_open(attempt, "its session started a later transaction");
+        }
+    }
+
+    /// Needs no log entry: a transaction that this group has lost cannot get its vote.
+    pub(crate) fn abort_open(&mut self, attempt: Attempt, reason: &'static str) {
+        if let std::collections::hash_map::Entry::Vacant(vacant) = self.open.ended.entry(attempt) {
+            vacant.insert(reason);
+            self.open.ended_order.push_back((self.now.instant, attempt));
+        }
+        if let Some(open) = self.open.remove(attempt) {
+            self.locks.release(open.locks);
+            if let Some((ticket, _)) = open.parked {
+                self.waiting.interrupt(ticket, self.now.instant);
+            }
+        }
+    }
+}

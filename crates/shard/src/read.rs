@@ -1,0 +1,145 @@
+//! Serving one page of a read.
+
+use std::ops::ControlFlow;
+
+use bson::RawDocumentBuf;
+use waybill_document::{Code, Projection, field, trusted};
+use waybill_protocol::{Document, Page, Read, ReadTime, Timestamp, Yield, decode, encode};
+use waybill_storage::Store;
+
+use crate::collections::CollectionState;
+use crate::halt::{Result, fail};
+use crate::open::aborted;
+use crate::search::{Bookmark, Search, Source};
+use crate::shard::{Progress, Shard};
+use crate::waiting::Wait;
+
+const PAGE_BYTES: usize = 4 << 20;
+
+impl Shard {
+    pub(crate) fn read(&mut self, store: &dyn Store, read: &Read, progress: &mut Progress) -> Result<Page> {
+        let collection = self.collections.routed(&self.overlay, read.collection)?;
+        let bookmark: Option<Bookmark> =
+            read.resume.as_deref().map(decode).transpose().map_err(|error| fail(Code::BadValue, error.to_string()))?;
+        let (time, search) = match (read.time, progress.read_time) {
+            (ReadTime::At(time), _) | (_, Some(time)) => {
+                (time, Search::new(collection, &read.query, time, bookmark.as_ref())?)
+            }
+            (ReadTime::Fresh { floor }, None) => {
+                self.timeline.observe(floor.max(self.now.wall));
+                let time = self.timeline.clock();
+                let search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
+                // A transaction prepared before this read arrived may have been acknowledged already, with a commit
+                // time far above our clock. Its decision raises the clock, so the time is picked only after that.
+                if let Some(lock) = search.overlapping(&self.sealed, *progress.arrival_time.get_or_insert(time)) {
+                    return Err(Wait::ToRead(lock).into());
+                }
+                (*progress.read_time.insert(time), search)
+            }
+        };
+        self.read_at(&search.collection, time)?;
+        if progress.arrival_time != Some(time)
+            && let Some(lock) = search.overlapping(&self.sealed, time)
+        {
+            return Err(Wait::ToRead(lock).into());
+        }
+        if let Some(participation) = read.transaction.filter(|participation| participation.sequence > 0) {
+            self.held_for(&participation).map_err(aborted)?;
+        }
+        self.page(store, read, &search, bookmark, time)
+    }
+
+    /// Checks that the versions at `time` are still here, and promises to write no more of them.
+    pub(crate) fn read_at(&mut self, collection: &CollectionState, time: Timestamp) -> Result<()> {
+        if time < self.timeline.horizon() {
+            let message =
+                format!("Time {time:?} is older than the versions kept, which start at {:?}", self.timeline.horizon());
+            return Err(fail(Code::SnapshotTooOld, message));
+        }
+        if time < collection.definition.placed_at {
+            let message = format!("{} has been sharded or moved since time {time:?}", collection.definition.namespace);
+            return Err(fail(Code::SnapshotUnavailable, message));
+        }
+        self.timeline.read_at(&mut self.overlay, self.now, time);
+        Ok(())
+    }
+
+    fn page(
+        &mut self,
+        store: &dyn Store,
+        read: &Read,
+        search: &Search,
+        bookmark: Option<Bookmark>,
+        time: Timestamp,
+    ) -> Result<Page> {
+        let ordered = search.is_ordered();
+        let mut page = Page {
+            documents: Vec::new(),
+            matched: 0,
+            time,
+            unchanged_since: self.timeline.horizon().max(search.collection.definition.placed_at),
+            ordered,
+            resume: None,
+            index: search.index(),
+            examined: 0,
+        };
+        let limit = read.limit.unwrap_or(u64::MAX);
+        // Out of order, a page is cut down to the limit afterwards, so it may as well take in all that it can.
+        let top = search.sort.as_ref().filter(|_| !ordered && read.limit.is_some());
+        let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        let source = Source {
+            view: self.overlay.view(store),
+            documents: &mut self.documents,
+            own: read.transaction.and_then(|it| self.open.get(it.attempt)).map(|open| &open.writes),
+            time,
+            rows_max: self.config.rows_per_turn,
+        };
+        let searched = search.run(source, bookmark.as_ref(), &mut |_, body| {
+            page.matched += 1;
+            if !matches!(read.yields, Yield::Count) {
+                bytes += body.len();
+                found.push(body);
+            }
+            Ok(if page.matched >= wanted || bytes >= PAGE_BYTES {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            })
+        })?;
+        if let Some(sort) = top.filter(|_| found.len() as u64 > limit) {
+            let keyed = found.into_iter().map(|body| Ok((sort.key(trusted(&body))?, body)));
+            let mut keyed = keyed.collect::<Result<Vec<_>>>()?;
+            keyed.sort_by(|a, b| a.0.cmp(&b.0));
+            found = keyed.into_iter().take(limit as usize).map(|(_, body)| body).collect();
+        }
+        page.documents = shape(found, &read.yields, search)?;
+        page.examined = searched.documents;
+        page.unchanged_since = page.unchanged_since.max(searched.changed_at);
+        if searched.stopped_at.is_some() && !(ordered && page.matched >= limit) {
+            page.resume = Some(encode(&search.bookmark(searched.stopped_at)).into());
+            if matches!(read.time, ReadTime::Fresh { .. }) {
+                page.unchanged_since = time;
+            }
+        }
+        Ok(page)
+    }
+}
+
+fn shape(found: Vec<Document>, yields: &Yield, search: &Search) -> Result<Vec<Document>> {
+    match yields {
+        Yield::Documents | Yield::Count => Ok(found),
+        Yield::Ids => Ok(found.iter().map(|body| id_of(body)).collect()),
+        Yield::Projected(projection) => {
+            let projection = Projection::parse(trusted(projection))?;
+            found.iter().map(|body| Ok(projection.apply(trusted(body), &search.filter)?.into_bytes().into())).collect()
+        }
+    }
+}
+
+/// `{_id}`.
+pub(crate) fn id_of(body: &[u8]) -> Document {
+    let mut id = RawDocumentBuf::new();
+    id.append(bson::raw::cstr!("_id"), field(trusted(body), "_id").expect("stored documents have an _id"));
+    id.into_bytes().into()
+}

@@ -1,0 +1,70 @@
+//! Which routers are alive, as far as this primary can tell. A wrong guess costs a retry, never an answer.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use waybill_protocol::{Instant, LinkId, RouterId, Timestamp};
+
+#[derive(Default)]
+pub(crate) struct Routers {
+    links: BTreeMap<LinkId, Link>,
+    turn: usize,
+}
+
+struct Link {
+    router: RouterId,
+    heard: Instant,
+    oldest_snapshot: Option<Timestamp>,
+}
+
+impl Routers {
+    pub(crate) fn identify(&mut self, link: LinkId, router: RouterId, now: Instant) {
+        self.links.entry(link).or_insert(Link { router, heard: now, oldest_snapshot: None });
+    }
+
+    pub(crate) fn hear(&mut self, link: LinkId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.heard = now;
+        }
+    }
+
+    pub(crate) fn pin(&mut self, link: LinkId, oldest_snapshot: Option<Timestamp>) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.oldest_snapshot = oldest_snapshot;
+        }
+    }
+
+    pub(crate) fn close(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    pub(crate) fn close_silent(&mut self, now: Instant, silence_max: Duration) {
+        self.links.retain(|_, link| now - link.heard < silence_max);
+    }
+
+    pub(crate) fn alive(&self) -> Vec<RouterId> {
+        let mut alive: Vec<_> = self.links.values().map(|link| link.router).collect();
+        alive.sort_unstable();
+        alive.dedup();
+        alive
+    }
+
+    pub(crate) fn oldest_snapshot(&self) -> Option<Timestamp> {
+        self.links.values().filter_map(|link| link.oldest_snapshot).min()
+    }
+
+    /// Picks a router as if at random, since one may be cut off from the other groups that a ballot lists. Strict turns
+    /// would not do: two ballots reported alternately would each go to the same one of two routers for ever.
+    pub(crate) fn next_link(&mut self) -> Option<LinkId> {
+        let alive = self.alive();
+        self.turn += 1;
+        let scrambled = rustc_hash::FxBuildHasher.hash_one(self.turn) as usize;
+        let router = alive.get(scrambled.checked_rem(alive.len())?)?;
+        self.links
+            .iter()
+            .filter(|(_, link)| link.router == *router)
+            .max_by_key(|(_, link)| link.heard)
+            .map(|(&id, _)| id)
+    }
+}

@@ -1,0 +1,331 @@
+//! Finding the documents that match a query at one time.
+
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use waybill_document::{Candidate, Code, Filter, KeyRange, Plan, Sort, field, plan, trusted};
+use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
+use waybill_storage::{IndexEntry, Scan, Table, versions_end};
+
+use crate::collections::{Build, CollectionState, Index};
+use crate::documents::{DocumentScan, Documents, Version};
+use crate::halt::{Result, fail};
+use crate::keys::{DocumentKey, EntryKey, collection_prefix, index_prefix};
+use crate::locks::LockKey;
+use crate::open::Writes;
+use crate::overlay::View;
+use crate::sealed::SealedTransactions;
+
+/// A search that fetches more documents than this is a scan, and the rest are not worth caching.
+const CACHED_PER_SEARCH: u32 = 32;
+
+/// A query with its plan.
+pub(crate) struct Search {
+    pub(crate) collection: Arc<CollectionState>,
+    pub(crate) filter: Filter,
+    pub(crate) sort: Option<Sort>,
+    access: Access,
+    /// The indexes that the plan was chosen among, and whether each was multikey.
+    considered: Considered,
+}
+
+type Considered = SmallVec<[(IndexId, bool); 4]>;
+
+enum Access {
+    Point(DocumentKey),
+    Ranges { plan: Plan, index: Option<Index> },
+}
+
+/// Where a search goes on from. Indexes may change between pages, so it carries what is needed to plan alike.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Bookmark {
+    considered: Considered,
+    index: Option<IndexId>,
+    /// The last row examined.
+    after: Option<Bytes>,
+}
+
+/// What a search runs against.
+pub(crate) struct Source<'a> {
+    pub(crate) view: View<'a>,
+    pub(crate) documents: &'a mut Documents,
+    pub(crate) own: Option<&'a Writes>,
+    pub(crate) time: Timestamp,
+    pub(crate) rows_max: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Searched {
+    /// The last row examined, if the search stopped before its end.
+    pub(crate) stopped_at: Option<Bytes>,
+    /// The time of the latest change to anything examined, whether or not it matched.
+    pub(crate) changed_at: Timestamp,
+    pub(crate) documents: u32,
+    pub(crate) rows: u32,
+}
+
+type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<ControlFlow<()>>;
+
+impl Search {
+    pub(crate) fn new(
+        collection: Arc<CollectionState>,
+        query: &Query,
+        time: Timestamp,
+        bookmark: Option<&Bookmark>,
+    ) -> Result<Self> {
+        let filter = Filter::parse(trusted(&query.filter))?;
+        let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
+        let hint = query.hint.as_ref().and_then(|hint| field(trusted(hint), "hint"));
+        let usable: SmallVec<[(&Index, bool); 4]> = match bookmark {
+            Some(bookmark) => bookmark
+                .considered
+                .iter()
+                .filter_map(|&(id, multikey)| Some((collection.index(id)?, multikey)))
+                .collect(),
+            None => {
+                let ready = |index: &&Index| matches!(index.state.build, Build::Ready(at) if at <= time);
+                collection.indexes.iter().filter(ready).map(|index| (index, index.state.multikey)).collect()
+            }
+        };
+        let candidates: SmallVec<[_; 4]> =
+            usable.iter().map(|&(index, multikey)| Candidate { spec: &index.spec, multikey }).collect();
+        let plan = plan(&filter, sort.as_ref(), hint, &candidates)?;
+        let considered = usable.iter().map(|&(index, multikey)| (index.id, multikey)).collect();
+        let access = match &plan.point {
+            Some(id) => Access::Point(DocumentKey::new(collection.id(), id)),
+            None => Access::Ranges { index: plan.index.map(|chosen| usable[chosen].0.clone()), plan },
+        };
+        drop((candidates, usable));
+        let search = Self { collection, filter, sort, access, considered };
+        if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
+            return Err(fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped"));
+        }
+        Ok(search)
+    }
+
+    /// Tests one document against the filter.
+    pub(crate) fn only(collection: Arc<CollectionState>, query: &Query, key: DocumentKey) -> Result<Self> {
+        let filter = Filter::parse(trusted(&query.filter))?;
+        Ok(Self { collection, filter, sort: None, access: Access::Point(key), considered: Considered::new() })
+    }
+
+    pub(crate) fn index(&self) -> Option<IndexId> {
+        match &self.access {
+            Access::Point(_) => Some(IndexId::PRIMARY),
+            Access::Ranges { index: Some(index), .. } => Some(index.id),
+            Access::Ranges { plan, .. } => is_narrowed(&plan.ranges).then_some(IndexId::PRIMARY),
+        }
+    }
+
+    pub(crate) fn is_point(&self) -> bool {
+        matches!(self.access, Access::Point(_))
+    }
+
+    pub(crate) fn is_ordered(&self) -> bool {
+        match &self.access {
+            Access::Point(_) => true,
+            Access::Ranges { plan, .. } => plan.ordered,
+        }
+    }
+
+    pub(crate) fn bookmark(&self, after: Option<Bytes>) -> Bookmark {
+        Bookmark { considered: self.considered.clone(), index: self.index(), after }
+    }
+
+    /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
+    /// query and not one page, and nothing else: a transaction stuck on an election must not stall unrelated reads.
+    pub(crate) fn overlapping(&self, sealed: &SealedTransactions, time: Timestamp) -> Option<LockKey> {
+        if !Rule::WaitForPrepared.holds() {
+            return None;
+        }
+        let key = match &self.access {
+            Access::Point(key) => sealed.edit_of(key).is_some_and(|prepared_at| prepared_at <= time).then_some(key),
+            Access::Ranges { .. } => {
+                let may_match = |body: &Document| self.filter.matches(trusted(body)).unwrap_or(true);
+                let mut edits = sealed.edits_in(self.collection.id()).filter(|&(_, prepared_at)| prepared_at <= time);
+                let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
+                found.map(|(edit, _)| &edit.stored.key)
+            }
+        };
+        key.cloned().map(LockKey::Document)
+    }
+
+    /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
+    pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
+        let mut run = Run { search: self, source, visit, searched: Searched::default() };
+        let (plan, index) = match &self.access {
+            Access::Point(key) => {
+                let version = run.fetch(key)?;
+                // There is nothing after it, so whether the visitor wants more does not matter.
+                let _ = run.offer(key.clone(), version, |_| Ok(true))?;
+                return Ok(run.searched);
+            }
+            Access::Ranges { plan, index } => (plan, index),
+        };
+        if let Some(Build::Ready(at)) = index.as_ref().map(|index| &index.state.build) {
+            run.searched.changed_at = *at;
+        }
+        let prefix = match index {
+            Some(index) => index_prefix(self.collection.id(), index.id).to_vec(),
+            None => collection_prefix(self.collection.id()).to_vec(),
+        };
+        let after = bookmark.and_then(|bookmark| bookmark.after.as_deref());
+        for range in in_direction(plan.ranges.iter(), plan.reverse) {
+            let (mut start, mut end) = ([&prefix[..], &range.start].concat(), [&prefix[..], &range.end].concat());
+            match after {
+                Some(after) if plan.reverse => end = end.min(after.to_vec()),
+                Some(after) => start = start.max(versions_end(after)),
+                None => {}
+            }
+            let flow = match index {
+                _ if start >= end => continue,
+                Some(index) => run.entries(plan, index, &start, &end)?,
+                None => run.documents(plan.reverse, start, end)?,
+            };
+            if flow.is_break() {
+                break;
+            }
+        }
+        Ok(run.searched)
+    }
+}
+
+/// Whether ranges of `_id` leave anything out, which tells a use of that index from a scan of the collection.
+fn is_narrowed(ranges: &[KeyRange]) -> bool {
+    let encoded = |value| {
+        let mut key = Vec::new();
+        waybill_document::key::encode(value, &mut key);
+        key
+    };
+    !matches!(ranges, [only] if [bson::RawBsonRef::MinKey, bson::RawBsonRef::MaxKey].into_iter().all(|end| only.contains(&encoded(end))))
+}
+
+fn in_direction<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || if reverse { items.next_back() } else { items.next() })
+}
+
+/// Takes whichever comes first of the next stored key and the transaction's own next key; both, if they are equal.
+fn merge<'a, K: Ord + Clone + 'a, V>(
+    stored: &mut Option<(K, V)>,
+    own: &mut std::iter::Peekable<impl Iterator<Item = &'a K>>,
+    reverse: bool,
+) -> Option<(K, Option<V>)> {
+    let first =
+        |key: &&K| stored.as_ref().is_none_or(|(stored, _)| if reverse { *key >= stored } else { *key <= stored });
+    match own.next_if(first) {
+        Some(key) => Some((key.clone(), stored.take_if(|(stored, _)| stored == key).map(|(_, value)| value))),
+        None => stored.take().map(|(key, value)| (key, Some(value))),
+    }
+}
+
+struct Run<'a, 'b, 'c> {
+    search: &'a Search,
+    source: Source<'b>,
+    visit: Visit<'c>,
+    searched: Searched,
+}
+
+impl Run<'_, '_, '_> {
+    fn documents(&mut self, reverse: bool, start: Vec<u8>, end: Vec<u8>) -> Result<ControlFlow<()>> {
+        let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+        let own = self.source.own.map(|own| own.edits.range::<[u8], _>(bounds).map(|(key, _)| key));
+        let mut own = in_direction(own.into_iter().flatten(), reverse).peekable();
+        let mut scan = DocumentScan::new(self.source.view, start, end, reverse, self.source.time);
+        let (mut stored, mut exhausted) = (None, false);
+        loop {
+            if stored.is_none() && !exhausted {
+                stored = scan.next()?;
+                exhausted = stored.is_none();
+            }
+            let Some((key, version)) = merge(&mut stored, &mut own, reverse) else {
+                return Ok(ControlFlow::Continue(()));
+            };
+            let row = key.bytes().clone();
+            let flow = self.offer(key, version.unwrap_or_default(), |_| Ok(true))?;
+            if self.stops_at(&row, flow) {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+    }
+
+    fn entries(&mut self, plan: &Plan, index: &Index, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
+        let Source { view, time, .. } = self.source;
+        let own =
+            self.source.own.map(|own| own.entries.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end))));
+        let mut own = in_direction(own.into_iter().flatten(), plan.reverse).peekable();
+        let mut rows =
+            view.scan(Scan { table: Table::Indexes, start, end, reverse: plan.reverse, one_document: false });
+        let mut stored = None;
+        loop {
+            if stored.is_none() && rows.advance()? {
+                let state = match IndexEntry::decode(rows.value()) {
+                    IndexEntry::DeadSince(since) if since <= time => {
+                        view.note_seen(rows.reveal_after());
+                        Some(since)
+                    }
+                    _ => None,
+                };
+                stored = Some((EntryKey::from_row(rows.key()), state));
+            }
+            let Some((entry, dead_since)) = merge(&mut stored, &mut own, plan.reverse) else {
+                return Ok(ControlFlow::Continue(()));
+            };
+            let flow = match dead_since.flatten() {
+                Some(since) if !self.source.own.is_some_and(|own| own.entries.contains(&entry)) => {
+                    self.searched.changed_at = self.searched.changed_at.max(since);
+                    ControlFlow::Continue(())
+                }
+                _ => {
+                    let key = entry.document();
+                    let version = self.fetch(&key)?;
+                    // A document is offered once, at the first of its keys in range, and only if it has this one now.
+                    self.offer(key, version, |body| {
+                        let keys = index.spec.keys(trusted(body))?.keys;
+                        let mut in_range = in_direction(keys.iter(), plan.reverse)
+                            .filter(|key| keys.len() == 1 || plan.ranges.iter().any(|range| range.contains(key)));
+                        Ok(in_range.next().is_some_and(|first| first == entry.key()))
+                    })?
+                }
+            };
+            if self.stops_at(entry.bytes(), flow) {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+    }
+
+    fn fetch(&mut self, key: &DocumentKey) -> Result<Version> {
+        let remember = self.searched.documents < CACHED_PER_SEARCH;
+        Ok(self.source.documents.at(self.source.view, key, self.source.time, remember)?)
+    }
+
+    fn offer(
+        &mut self,
+        key: DocumentKey,
+        committed: Version,
+        belongs_here: impl FnOnce(&Document) -> Result<bool>,
+    ) -> Result<ControlFlow<()>> {
+        self.searched.changed_at = self.searched.changed_at.max(committed.time);
+        let own = self.source.own.and_then(|own| own.edits.get(&key));
+        let Some(body) = own.map_or(committed.body, |edit| edit.after.clone()) else {
+            return Ok(ControlFlow::Continue(()));
+        };
+        self.searched.documents += 1;
+        if self.search.filter.matches(trusted(&body))? && belongs_here(&body)? {
+            (self.visit)(key, body)
+        } else {
+            Ok(ControlFlow::Continue(()))
+        }
+    }
+
+    fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {
+        self.searched.rows += 1;
+        let stops = flow.is_break() || self.searched.rows >= self.source.rows_max;
+        if stops {
+            self.searched.stopped_at = Some(row.clone());
+        }
+        stops
+    }
+}

@@ -1,0 +1,248 @@
+//! What became of each session's transactions and retryable writes in this group.
+//!
+//! Invariant: a number's fate never changes once it has one, and is never forgotten. It costs a bit: the ledger keeps
+//! numbers in blocks, and the block in use shares a row with the latest receipts, so that a write updates one row.
+//!
+//! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
+//! nothing of a transaction that is prepared, so callers look for one of those first.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{SessionId, StatementResult, TransactionId};
+use waybill_storage::{Store, StoreError};
+
+use crate::cache::Cache;
+use crate::halt::damaged;
+use crate::keys;
+use crate::overlay::{Overlay, View};
+
+const BLOCK_NUMBERS: u64 = 512;
+
+pub(crate) type Receipts = Vec<(u32, StatementResult)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Undecided,
+    /// For a retryable write, at least one statement is.
+    Committed,
+    Refused,
+}
+
+/// A session's record, taken out of the cache. Give it back with `Sessions::put_back`.
+pub(crate) struct Session {
+    id: SessionId,
+    head: Head,
+    /// The receipts of `head.highest` that no longer share its row.
+    earlier_receipts: FxHashMap<u32, StatementResult>,
+    earlier_bytes: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Head {
+    /// The highest number that has committed here.
+    highest: u64,
+    /// The block that `highest` is in.
+    block: Block,
+    receipts: Receipts,
+    earlier_receipt_rows: u32,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Block {
+    committed: Bits,
+    refused: Bits,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Bits(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Bits {
+    fn place(number: u64) -> (usize, u8) {
+        ((number % BLOCK_NUMBERS / 8) as usize, 1 << (number % 8))
+    }
+
+    fn contains(&self, number: u64) -> bool {
+        let (byte, bit) = Self::place(number);
+        self.0.get(byte).is_some_and(|byte| byte & bit != 0)
+    }
+
+    fn insert(&mut self, number: u64) {
+        let (byte, bit) = Self::place(number);
+        self.0.resize(self.0.len().max(byte + 1), 0);
+        self.0[byte] |= bit;
+    }
+}
+
+pub(crate) struct Sessions {
+    cache: Cache<SessionId, Session>,
+}
+
+impl Sessions {
+    pub(crate) fn new(cache_bytes: usize) -> Self {
+        Self { cache: Cache::new(cache_bytes) }
+    }
+
+    pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
+        if let Some(session) = self.cache.take(&id) {
+            return Ok(session);
+        }
+        let head: Head = view.record(&keys::session(id))?.unwrap_or_default();
+        let mut session = Session { id, head, earlier_receipts: FxHashMap::default(), earlier_bytes: 0 };
+        for row in 0..session.head.earlier_receipt_rows {
+            session
+                .keep_earlier(view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"))?);
+        }
+        Ok(session)
+    }
+
+    pub(crate) fn put_back(&mut self, session: Session) {
+        let bytes = size_of::<Session>() + session.earlier_bytes + receipts_bytes(&session.head.receipts);
+        self.cache.insert(session.id, session, bytes);
+    }
+
+    pub(crate) fn fate(&mut self, view: View<'_>, id: TransactionId) -> Result<Fate, StoreError> {
+        let session = self.take(view, id.session)?;
+        let fate = session.fate(view, id.number);
+        self.put_back(session);
+        fate
+    }
+
+    pub(crate) fn commit(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        id: TransactionId,
+        receipts: Receipts,
+    ) -> Result<(), StoreError> {
+        let mut session = self.take(overlay.view(store), id.session)?;
+        session.commit(store, overlay, id.number, receipts)?;
+        self.put_back(session);
+        Ok(())
+    }
+
+    /// Does nothing to a number that already has a fate.
+    pub(crate) fn refuse(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        id: TransactionId,
+    ) -> Result<(), StoreError> {
+        let mut session = self.take(overlay.view(store), id.session)?;
+        if session.fate(overlay.view(store), id.number)? == Fate::Undecided {
+            session.change_block(store, overlay, id.number, |block| block.refused.insert(id.number))?;
+            overlay.count_operation();
+        }
+        self.put_back(session);
+        Ok(())
+    }
+}
+
+impl Session {
+    pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
+        let stored;
+        let block = if self.heads(number) {
+            &self.head.block
+        } else {
+            stored = self.stored_block(view, number)?;
+            &stored
+        };
+        Ok(if block.committed.contains(number) {
+            Fate::Committed
+        } else if block.refused.contains(number) || self.has_passed(number) {
+            Fate::Refused
+        } else {
+            Fate::Undecided
+        })
+    }
+
+    /// Whether a later number has committed here, and with that replaced this one's receipts.
+    pub(crate) fn has_passed(&self, number: u64) -> bool {
+        number < self.head.highest
+    }
+
+    pub(crate) fn receipt(&self, number: u64, statement: u32) -> Option<&StatementResult> {
+        if number != self.head.highest {
+            return None;
+        }
+        let latest = self.head.receipts.iter().find(|(numbered, _)| *numbered == statement);
+        latest.map(|(_, result)| result).or_else(|| self.earlier_receipts.get(&statement))
+    }
+
+    pub(crate) fn commit(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        number: u64,
+        receipts: Receipts,
+    ) -> Result<(), StoreError> {
+        if number > self.head.highest {
+            self.move_to(store, overlay, number)?;
+        }
+        if number == self.head.highest {
+            let earlier = std::mem::replace(&mut self.head.receipts, receipts);
+            if !earlier.is_empty() {
+                // Rewriting a large batch's receipts with each part of it would take quadratic time.
+                overlay.put_record(keys::receipts(self.id, self.head.earlier_receipt_rows), &earlier);
+                self.head.earlier_receipt_rows += 1;
+                self.keep_earlier(earlier);
+            }
+        }
+        self.change_block(store, overlay, number, |block| block.committed.insert(number))
+    }
+
+    fn move_to(&mut self, store: &dyn Store, overlay: &mut Overlay, number: u64) -> Result<(), StoreError> {
+        if !self.heads(number) {
+            let next = self.stored_block(overlay.view(store), number)?;
+            let last = std::mem::replace(&mut self.head.block, next);
+            if !(last.committed.0.is_empty() && last.refused.0.is_empty()) {
+                overlay.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
+            }
+        }
+        for row in 0..std::mem::take(&mut self.head.earlier_receipt_rows) {
+            overlay.delete_record(keys::receipts(self.id, row));
+        }
+        (self.earlier_receipts, self.earlier_bytes) = Default::default();
+        self.head.receipts.clear();
+        self.head.highest = number;
+        Ok(())
+    }
+
+    fn change_block(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        number: u64,
+        change: impl FnOnce(&mut Block),
+    ) -> Result<(), StoreError> {
+        if self.heads(number) {
+            change(&mut self.head.block);
+            overlay.put_record(keys::session(self.id), &self.head);
+        } else {
+            let mut block = self.stored_block(overlay.view(store), number)?;
+            change(&mut block);
+            overlay.put_record(keys::ledger(self.id, number / BLOCK_NUMBERS), &block);
+        }
+        Ok(())
+    }
+
+    fn heads(&self, number: u64) -> bool {
+        number / BLOCK_NUMBERS == self.head.highest / BLOCK_NUMBERS
+    }
+
+    fn stored_block(&self, view: View<'_>, number: u64) -> Result<Block, StoreError> {
+        Ok(view.record(&keys::ledger(self.id, number / BLOCK_NUMBERS))?.unwrap_or_default())
+    }
+
+    fn keep_earlier(&mut self, receipts: Receipts) {
+        self.earlier_bytes += receipts_bytes(&receipts);
+        self.earlier_receipts.extend(receipts);
+    }
+}
+
+fn receipts_bytes(receipts: &Receipts) -> usize {
+    let image_bytes = |result: &StatementResult| match result {
+        StatementResult::Done { image: Some(image), .. } => image.len(),
+        _ => 0,
+    };
+    receipts.iter().map(|(_, result)| size_of::<(u32, StatementResult)>() + image_bytes(result)).sum()
+}

@@ -1,0 +1,368 @@
+//! The shard's inputs and outputs, and the path of every request.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{
+    CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request, RequestId,
+    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, WriteScope,
+};
+use waybill_storage::{Store, StoreError};
+
+use crate::ShardConfig;
+use crate::collections::Collections;
+use crate::documents::Documents;
+use crate::halt::{Halt, Result};
+use crate::index_build::BUILD_PAUSE;
+use crate::locks::Locks;
+use crate::open::OpenTransactions;
+use crate::outbox::{Gate, Outbox, Round};
+use crate::overlay::{EntryNumber, Overlay};
+use crate::routers::Routers;
+use crate::sealed::SealedTransactions;
+use crate::sessions::Sessions;
+use crate::timeline::Timeline;
+use crate::upkeep::{Marks, UPKEEP_PERIOD};
+use crate::waiting::Waiting;
+
+/// How long an entry that no client is waiting for may wait for one to share its sync.
+const LINGER: Duration = Duration::from_millis(10);
+
+/// Reads and writes are turned away while this many requests are parked or have replies held.
+const BACKLOG_MAX: usize = 100_000;
+
+/// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation` and `poll_message`.
+pub struct Shard {
+    pub(crate) config: ShardConfig,
+    pub(crate) group: GroupId,
+    pub(crate) term: Term,
+    pub(crate) now: Now,
+    pub(crate) overlay: Overlay,
+    pub(crate) outbox: Outbox,
+    pub(crate) timeline: Timeline,
+    pub(crate) collections: Collections,
+    pub(crate) documents: Documents,
+    pub(crate) sessions: Sessions,
+    pub(crate) open: OpenTransactions,
+    pub(crate) sealed: SealedTransactions,
+    pub(crate) locks: Locks,
+    pub(crate) waiting: Waiting,
+    pub(crate) routers: Routers,
+    pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
+    pub(crate) marks: Marks,
+    pub(crate) counters: ShardCounters,
+    pub(crate) disk_full: bool,
+    pub(crate) history_due: Instant,
+    upkeep_due: Instant,
+    builds_due: Instant,
+    /// When the lingering entry goes to the log regardless.
+    linger_until: Option<Instant>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub prepared: usize,
+    pub open: usize,
+    /// Commits whose time is kept until the other participants have finished.
+    pub outcomes: usize,
+    /// Requests waiting for a lock or a turn.
+    pub waiting: usize,
+    pub overlay_bytes: usize,
+    pub counters: ShardCounters,
+}
+
+/// Counts since this primary took over.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardCounters {
+    pub pages: u64,
+    pub statements: u64,
+    pub replayed_statements: u64,
+    pub transactions_committed: u64,
+    /// Prepared transactions taken over from an earlier primary.
+    pub inherited: u64,
+    /// Ballots reported as in doubt.
+    pub doubts: u64,
+    pub lock_waits: u64,
+    pub wounds: u64,
+    pub conflicts: u64,
+    pub snapshot_advances: u64,
+    /// Open transactions dropped with their router, or for their age.
+    pub abandoned: u64,
+    pub overloaded: u64,
+}
+
+/// A request being served.
+pub(crate) struct Task {
+    pub(crate) link: LinkId,
+    pub(crate) id: RequestId,
+    pub(crate) request: Request,
+    pub(crate) arrived: Instant,
+    progress: Progress,
+}
+
+/// What a request keeps from one run to the next.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The group's clock when it first ran.
+    pub(crate) arrival_time: Option<Timestamp>,
+    pub(crate) read_time: Option<Timestamp>,
+    pub(crate) results: Vec<StatementResult>,
+    pub(crate) last_statement_logged: bool,
+    pub(crate) round: Option<Round>,
+}
+
+impl Shard {
+    /// `store` must hold every entry of earlier terms.
+    pub fn open(
+        store: &dyn Store,
+        config: ShardConfig,
+        group: GroupId,
+        term: Term,
+        now: Now,
+    ) -> Result<Self, StoreError> {
+        let collections = Collections::load(store)?;
+        let mut shard = Self {
+            group,
+            term,
+            now,
+            overlay: Overlay::default(),
+            outbox: Outbox::default(),
+            timeline: Timeline::load(store, config.ceiling_lead)?,
+            builds: collections.unbuilt_indexes().collect(),
+            collections,
+            documents: Documents::new(config.cache_bytes / 8 * 7),
+            sessions: Sessions::new(config.cache_bytes / 8),
+            open: OpenTransactions::default(),
+            sealed: SealedTransactions::default(),
+            locks: Locks::default(),
+            waiting: Waiting::default(),
+            routers: Routers::default(),
+            marks: Marks::load(store)?,
+            counters: ShardCounters::default(),
+            disk_full: false,
+            history_due: now.instant,
+            upkeep_due: now.instant,
+            builds_due: now.instant,
+            linger_until: None,
+            config,
+        };
+        shard.inherit(store)?;
+        Ok(shard)
+    }
+
+    pub fn handle_message(
+        &mut self,
+        store: &dyn Store,
+        now: Now,
+        link: LinkId,
+        message: RouterMessage,
+    ) -> Result<(), StoreError> {
+        self.now = now;
+        self.routers.hear(link, now.instant);
+        match message {
+            RouterMessage::Ping { router, oldest_snapshot } => {
+                self.routers.identify(link, router, now.instant);
+                self.routers.pin(link, oldest_snapshot);
+            }
+            RouterMessage::Request { id, .. } if self.waiting.contains(link, id) => {}
+            RouterMessage::Request { id, request } => {
+                let task = Task { link, id, request, arrived: now.instant, progress: Progress::default() };
+                if self.must_shed(&task.request) {
+                    self.counters.overloaded += 1;
+                    self.finish(task, Err(Failure::Overloaded.into()))?;
+                } else {
+                    self.run(store, task)?;
+                }
+            }
+            RouterMessage::Cancel { id } => self.waiting.cancel(link, id),
+            RouterMessage::Stalled { attempt, stall } => {
+                if let Some(open) = self.open.get_mut(attempt).filter(|open| open.stall.0 != stall) {
+                    open.stall = (stall, now.instant);
+                }
+            }
+            RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
+        }
+        self.run_woken(store)
+    }
+
+    pub fn handle_link_closed(&mut self, store: &dyn Store, now: Now, link: LinkId) -> Result<(), StoreError> {
+        self.now = now;
+        self.routers.close(link);
+        self.waiting.cancel_link(link);
+        self.abort_abandoned();
+        self.report_doubts();
+        self.run_woken(store)
+    }
+
+    pub fn handle_timeout(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
+        self.now = now;
+        self.linger_until.take_if(|until| *until <= now.instant).inspect(|_| self.outbox.hurry(self.overlay.latest()));
+        if now.instant >= self.upkeep_due {
+            self.upkeep_due = now.instant + UPKEEP_PERIOD;
+            self.upkeep(store)?;
+        }
+        if !self.builds.is_empty() && now.instant >= self.builds_due {
+            self.builds_due = now.instant + BUILD_PAUSE;
+            self.continue_builds(store)?;
+        }
+        self.run_woken(store)?;
+        self.review_waiters(store)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let builds = (!self.builds.is_empty()).then_some(self.builds_due);
+        [Some(self.upkeep_due), builds, self.linger_until, self.waiting.next_review()].into_iter().flatten().min()
+    }
+
+    /// The next entry to propose, if it is worth a sync yet. The longer the caller waits, the more it holds.
+    pub fn take_entry(&mut self, now: Now) -> Option<(EntryNumber, Bytes)> {
+        let next = self.overlay.next_to_take()?;
+        if !self.outbox.is_urgent(next) && next == self.overlay.latest() {
+            self.linger_until.get_or_insert(now.instant + LINGER);
+            return None;
+        }
+        self.linger_until = None;
+        self.overlay.take_entry()
+    }
+
+    /// The entries up to this one are majority-committed in this term, and applied to the store.
+    pub fn handle_applied(&mut self, through: EntryNumber) {
+        self.overlay.handle_applied(through);
+        self.outbox.handle_applied(through);
+    }
+
+    /// A check that this primary still leads, which must start after this call.
+    pub fn take_confirmation(&mut self) -> Option<Round> {
+        self.outbox.start_round()
+    }
+
+    pub fn handle_confirmed(&mut self, through: Round) {
+        self.outbox.handle_confirmed(through);
+    }
+
+    pub fn poll_message(&mut self) -> Option<(LinkId, NodeMessage)> {
+        self.outbox.poll()
+    }
+
+    /// While set, statements fail. Votes and decisions still go through, so that no lock is stranded.
+    pub fn set_disk_full(&mut self, full: bool) {
+        self.disk_full = full;
+    }
+
+    pub fn status(&self) -> ShardStatus {
+        ShardStatus {
+            prepared: self.sealed.prepared(),
+            open: self.open.len(),
+            outcomes: self.sealed.outcomes(),
+            waiting: self.waiting.len(),
+            overlay_bytes: self.overlay.bytes(),
+            counters: self.counters.clone(),
+        }
+    }
+
+    pub(crate) fn tick(&mut self) -> Timestamp {
+        self.timeline.tick(&mut self.overlay, self.now)
+    }
+
+    /// Only new work is shed. All that ends a transaction frees memory, and is always let in.
+    fn must_shed(&self, request: &Request) -> bool {
+        let backlogged = self.waiting.len() + self.outbox.held() >= BACKLOG_MAX;
+        match request {
+            Request::Read(_) => backlogged,
+            Request::Write(_) => backlogged || self.overlay.bytes() >= self.config.overlay_bytes_max,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn run(&mut self, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
+        self.overlay.take_seen();
+        let outcome = self.serve(store, &mut task);
+        self.overlay.mark_boundary();
+        self.finish(task, outcome)
+    }
+
+    /// Returns the reply, and what it must wait for.
+    fn serve(&mut self, store: &dyn Store, task: &mut Task) -> Result<(Reply, Gate)> {
+        let progress = &mut task.progress;
+        Ok(match &task.request {
+            Request::Read(read) => {
+                let page = self.read(store, read, progress)?;
+                self.counters.pages += 1;
+                let gate = self.gate_on_seen();
+                (Reply::Page(page), self.confirmed_if(matches!(read.time, ReadTime::Fresh { .. }), gate))
+            }
+            Request::Write(write) => match write.scope {
+                WriteScope::Alone { id, floor } => {
+                    let written = self.write_alone(store, write, id, floor, progress)?;
+                    // An entry that commits proves that we led. A failure is as fresh as a read, and needs the same.
+                    (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
+                }
+                WriteScope::Transaction { ref participation, snapshot, age, may_advance } => {
+                    self.routers.identify(task.link, participation.attempt.router, self.now.instant);
+                    let written = self.write_in_transaction(store, write, participation, snapshot, age, may_advance)?;
+                    (Reply::Written(written), self.gate_on_seen())
+                }
+            },
+            Request::Seal(seal) => {
+                let vote = self.seal(store, seal)?;
+                let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
+                (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
+            }
+            Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
+            Request::Decide { attempt, decision } => {
+                let known = self.decide(store, *attempt, *decision, progress)?;
+                (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
+            }
+            Request::Release { attempt } => {
+                self.abort_open(*attempt, "its router ended it");
+                (Reply::Done, Gate::default())
+            }
+            Request::Recall { id, statement } => {
+                (Reply::Receipt(self.recall(store, *id, *statement)?), self.gate_on_all())
+            }
+            Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::AwaitIndex { collection, index } => {
+                self.await_index(*collection, *index)?;
+                (Reply::Done, self.gate_on_all())
+            }
+        })
+    }
+
+    pub(crate) fn finish(&mut self, task: Task, outcome: Result<(Reply, Gate)>) -> Result<(), StoreError> {
+        let (result, gate) = match outcome {
+            Ok((reply, gate)) => (Ok(reply), gate),
+            Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::UnknownCollection))) => {
+                (Err(failure), Gate::default())
+            }
+            Err(Halt::Fail(failure)) => (Err(failure), self.gate_on_all()),
+            Err(Halt::Store(error)) => return Err(error),
+            Err(Halt::Wait(wait)) => {
+                self.park(task, wait);
+                return Ok(());
+            }
+        };
+        self.outbox.send(task.link, NodeMessage::Reply { id: task.id, clock: self.timeline.clock(), result }, gate);
+        Ok(())
+    }
+
+    fn gate_on_seen(&self) -> Gate {
+        Gate {
+            entry: if Rule::HideOverlay.holds() { self.overlay.take_seen() } else { EntryNumber::NONE },
+            ..Gate::default()
+        }
+    }
+
+    fn gate_on_all(&self) -> Gate {
+        Gate { entry: self.overlay.latest(), ..Gate::default() }
+    }
+
+    fn confirmed_if(&mut self, needed: bool, gate: Gate) -> Gate {
+        if needed && Rule::ConfirmLeadership.holds() {
+            Gate { round: self.outbox.request_round(), ..gate }
+        } else {
+            gate
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Running one statement, as far as the edit that it would make. Nothing is changed or locked here, so a statement
+//! that has to wait is simply run again.
+
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use bson::oid::ObjectId;
+use waybill_document::{Code, Error, Filter, Update, UpdateContext, field, trusted};
+use waybill_protocol::{Attempt, Change, Document, Image, StatementResult, Target, Timestamp};
+use waybill_storage::{IndexEntry, Scan, Store, Table};
+
+use crate::collections::CollectionState;
+use crate::documents::Version;
+use crate::edit::Edit;
+use crate::halt::{Halt, Result, fail};
+use crate::keys::{DocumentKey, EntryKey, prefix_end};
+use crate::locks::LockKey;
+use crate::open::Writes;
+use crate::read::id_of;
+use crate::search::{Search, Source};
+use crate::shard::Shard;
+use crate::waiting::Wait;
+
+/// Where and when a statement runs.
+#[derive(Clone, Copy)]
+pub(crate) struct Context<'a> {
+    pub(crate) store: &'a dyn Store,
+    pub(crate) collection: &'a Arc<CollectionState>,
+    pub(crate) attempt: Option<Attempt>,
+    /// What it sees. A document that has changed since is a write conflict.
+    pub(crate) snapshot: Timestamp,
+    /// It waits for the overlapping transactions that were prepared by then.
+    pub(crate) prepared_by: Timestamp,
+}
+
+pub(crate) struct Executed {
+    pub(crate) result: StatementResult,
+    pub(crate) edit: Option<Edit>,
+    /// A document that matched and was left as it was. A transaction still locks it: it has relied on what it says.
+    pub(crate) unchanged: Option<DocumentKey>,
+    pub(crate) rows_examined: u32,
+}
+
+/// Who else has a key of a unique index.
+pub(crate) struct KeyHolder {
+    pub(crate) document: Option<DocumentKey>,
+    /// When another document last gave the key up.
+    released_at: Timestamp,
+}
+
+enum Located {
+    Found(DocumentKey, Document),
+    Nothing,
+    TooFar,
+}
+
+fn done(matched: bool, modified: bool, image: Option<Document>) -> StatementResult {
+    StatementResult::Done { matched, modified, upserted_id: None, image }
+}
+
+fn conflict() -> Halt {
+    fail(Code::WriteConflict, "Write conflict: a document was changed after this transaction's snapshot")
+}
+
+impl Shard {
+    pub(crate) fn execute(&mut self, context: Context<'_>, change: &Change) -> Result<Executed> {
+        if self.disk_full {
+            return Err(fail(
+                Code::OutOfDiskSpace,
+                "This group's disks are nearly full; it takes no writes until space is freed",
+            ));
+        }
+        let (target, update) = match change {
+            Change::Insert(document) => {
+                let edit = Some(self.insert(context, document.clone())?);
+                return Ok(Executed { result: done(true, true, None), edit, unchanged: None, rows_examined: 0 });
+            }
+            Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
+            Change::Delete { target, .. } => (target, None),
+        };
+        let (search, located, rows_examined) = self.locate(context, target)?;
+        let mut unchanged = None;
+        let (result, edit) = match (located, change, update) {
+            (Located::TooFar, ..) => (StatementResult::SearchTooLong, None),
+            (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
+                let before = self.claim(context, &key)?;
+                let new = update.apply(trusted(&old), &search.filter, &self.update_context())?;
+                let new = Document::from(new.into_bytes());
+                let modified = new != old;
+                let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
+                let edit = if modified {
+                    check_same_shard_key(context.collection, &old, &new)?;
+                    Some(self.checked_edit(context, key, before, Some(new))?)
+                } else {
+                    unchanged = Some(key);
+                    None
+                };
+                (done(true, modified, image), edit)
+            }
+            (Located::Found(key, old), ..) => {
+                let before = self.claim(context, &key)?;
+                let image = matches!(change, Change::Delete { image: true, .. }).then_some(old);
+                (done(true, true, image), Some(self.checked_edit(context, key, before, None)?))
+            }
+            (Located::Nothing, Change::Update { upsert: Some(new_id), image, .. }, Some(update)) => {
+                let new = update.upsert(&search.filter, &self.update_context(), ObjectId::from_bytes(*new_id))?;
+                let new = Document::from(new.into_bytes());
+                check_routed_here(context.collection, &search.filter, &new)?;
+                let image = (*image == Some(Image::After)).then(|| new.clone());
+                let result =
+                    StatementResult::Done { matched: false, modified: false, upserted_id: Some(id_of(&new)), image };
+                (result, Some(self.insert(context, new)?))
+            }
+            (Located::Nothing, ..) => (done(false, false, None), None),
+        };
+        Ok(Executed { result, edit, unchanged, rows_examined })
+    }
+
+    fn update_context(&self) -> UpdateContext {
+        let time = self.timeline.clock().max(self.now.wall);
+        UpdateContext {
+            now: bson::DateTime::from_millis(self.now.wall.to_unix().as_millis() as i64),
+            timestamp: bson::Timestamp { time: time.seconds(), increment: time.increment() },
+        }
+    }
+
+    fn own_writes(&self, attempt: Option<Attempt>) -> Option<&Writes> {
+        Some(&self.open.get(attempt?)?.writes)
+    }
+
+    fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located, u32)> {
+        // An earlier statement of the same batch may have made an index multikey.
+        let collection = self.collections.known(context.collection.id()).unwrap_or(context.collection).clone();
+        let search = match &target.only {
+            Some(only) => Search::only(collection, &target.query, key_of(context.collection, only)?)?,
+            None => Search::new(collection, &target.query, context.snapshot, None)?,
+        };
+        if let Some(lock) = search.overlapping(&self.sealed, context.prepared_by) {
+            return Err(if search.is_point() { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
+        }
+        let source = Source {
+            view: self.overlay.view(context.store),
+            documents: &mut self.documents,
+            own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
+            time: context.snapshot,
+            rows_max: self.config.rows_per_turn,
+        };
+        let sort = search.sort.as_ref().filter(|_| !search.is_ordered());
+        let mut first: Option<(Vec<u8>, DocumentKey, Document)> = None;
+        let searched = search.run(source, None, &mut |key, body| {
+            let rank = sort.map(|sort| sort.key(trusted(&body))).transpose()?.unwrap_or_default();
+            if first.as_ref().is_none_or(|(best, ..)| rank < *best) {
+                first = Some((rank, key, body));
+            }
+            Ok(if sort.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        let located = match first {
+            Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => Located::Found(key, body),
+            None if searched.stopped_at.is_none() => Located::Nothing,
+            _ => Located::TooFar,
+        };
+        Ok((search, located, searched.rows))
+    }
+
+    /// Checks that the statement may change this document, and returns its latest committed version.
+    fn claim(&mut self, context: Context<'_>, key: &DocumentKey) -> Result<Version> {
+        if let Some(edit) = self.own_writes(context.attempt).and_then(|own| own.edits.get(key)) {
+            return Ok(edit.before.clone());
+        }
+        self.locks.check_free(LockKey::Document(key.clone()), context.attempt)?;
+        let latest = self.documents.latest(self.overlay.view(context.store), key)?;
+        if latest.time > context.snapshot { Err(conflict()) } else { Ok(latest) }
+    }
+
+    fn insert(&mut self, context: Context<'_>, document: Document) -> Result<Edit> {
+        let key = key_of(context.collection, &document)?;
+        let before = self.claim(context, &key)?;
+        let own = self.own_writes(context.attempt).and_then(|own| own.edits.get(&key));
+        if own.map_or(&before.body, |edit| &edit.after).is_some() {
+            let namespace = &context.collection.definition.namespace;
+            return Err(waybill_document::IndexSpec::primary()
+                .duplicate_key_error(namespace, trusted(&document))
+                .into());
+        }
+        self.checked_edit(context, key, before, Some(document))
+    }
+
+    /// Plans an edit, and checks it against the unique indexes.
+    fn checked_edit(
+        &mut self,
+        context: Context<'_>,
+        key: DocumentKey,
+        before: Version,
+        after: Option<Document>,
+    ) -> Result<Edit> {
+        let edit = self.plan_edit(context.collection, key, before, after)?;
+        for change in edit.entries.iter().filter(|change| change.unique) {
+            self.locks.check_free(LockKey::unique(&change.entry), context.attempt)?;
+        }
+        let Some(after) = &edit.after else { return Ok(edit) };
+        // A key that the transaction took from this document earlier, and now gives back, is no change to the stored
+        // entries; but it may have given that key to another document in between.
+        let earlier = self.own_writes(context.attempt).and_then(|own| own.edits.get(&edit.key));
+        let still_lost = |lost: &EntryKey| edit.entries.iter().any(|change| change.entry == *lost);
+        let regained =
+            earlier.iter().flat_map(|earlier| &earlier.entries).filter(|it| !it.gained && !still_lost(&it.entry));
+        let gained = edit.entries.iter().filter(|change| change.gained).chain(regained);
+        let gained: Vec<_> = gained.filter(|change| change.unique).map(|change| change.entry.clone()).collect();
+        for entry in gained {
+            let holder = self.other_holder(context.store, &entry, context.attempt)?;
+            let view = self.overlay.view(context.store);
+            let taken_at = holder.document.as_ref().map(|other| self.documents.latest(view, other)).transpose()?;
+            if taken_at.map_or(holder.released_at, |version| version.time) > context.snapshot {
+                return Err(conflict());
+            }
+            if let Some(index) = context.collection.index(entry.index()).filter(|_| holder.document.is_some()) {
+                return Err(index
+                    .spec
+                    .duplicate_key_error(&context.collection.definition.namespace, trusted(after))
+                    .into());
+            }
+        }
+        Ok(edit)
+    }
+
+    /// Looks for another document with this entry's key, in the latest state with the attempt's own writes on top.
+    pub(crate) fn other_holder(
+        &self,
+        store: &dyn Store,
+        entry: &EntryKey,
+        attempt: Option<Attempt>,
+    ) -> Result<KeyHolder> {
+        let (start, own) = (entry.shared_prefix(), self.own_writes(attempt));
+        let end = prefix_end(&start);
+        // Whether the transaction's latest edit of the entry's document gains the entry or loses it.
+        let own_change = |other: &EntryKey| {
+            let edit = own?.edits.get(&other.document())?;
+            edit.entries.iter().find(|change| change.entry == *other).map(|change| change.gained)
+        };
+        let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+        let mut own_entries = own.into_iter().flat_map(|own| own.entries.range::<[u8], _>(bounds));
+        let document =
+            own_entries.find(|other| *other != entry && own_change(other) == Some(true)).map(EntryKey::document);
+        let mut holder = KeyHolder { document, released_at: Timestamp::ZERO };
+
+        let view = self.overlay.view(store);
+        let mut rows =
+            view.scan(Scan { table: Table::Indexes, start: &start, end: &end, reverse: false, one_document: false });
+        while holder.document.is_none() && rows.advance()? {
+            view.note_seen(rows.reveal_after());
+            let other = EntryKey::from_row(rows.key());
+            match IndexEntry::decode(rows.value()) {
+                IndexEntry::DeadSince(time) => holder.released_at = holder.released_at.max(time),
+                IndexEntry::Live if other == *entry || own_change(&other) == Some(false) => {}
+                IndexEntry::Live => holder.document = Some(other.document()),
+            }
+        }
+        Ok(holder)
+    }
+}
+
+fn key_of(collection: &CollectionState, document: &[u8]) -> Result<DocumentKey, Error> {
+    let id =
+        field(trusted(document), "_id").ok_or_else(|| Error::new(Code::InvalidIdField, "the document has no _id"))?;
+    DocumentKey::for_id(collection.id(), id)
+}
+
+fn check_same_shard_key(collection: &CollectionState, old: &[u8], new: &[u8]) -> Result<(), Error> {
+    match &collection.shard_key {
+        Some(pattern)
+            if pattern.paths().any(|path| path != "_id")
+                && pattern.shard_key(trusted(old))? != pattern.shard_key(trusted(new))? =>
+        {
+            Err(Error::unsupported(
+                "an update that changes a document's shard key; delete and insert it in a transaction",
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// An upsert is routed by its filter, so the document that it makes must have a shard key that the filter allows.
+fn check_routed_here(collection: &CollectionState, filter: &Filter, new: &[u8]) -> Result<(), Error> {
+    let Some(pattern) = &collection.shard_key else { return Ok(()) };
+    let key = pattern.shard_key(trusted(new))?;
+    if pattern.ranges(filter).iter().any(|range| range.contains(&key)) {
+        Ok(())
+    } else {
+        Err(Error::unsupported("an upsert that gives its document a shard key other than the one in its filter"))
+    }
+}

@@ -1,0 +1,126 @@
+//! What a primary does unasked: it clears up after lost routers, and lets go of history.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{InDoubt, NodeMessage, Timestamp};
+use waybill_storage::{Mutation, Scan, Store, StoreError, Table, VersionKind, version_key};
+
+use crate::halt::{damaged, decode_row};
+use crate::keys;
+use crate::outbox::Gate;
+use crate::shard::Shard;
+
+pub(crate) const UPKEEP_PERIOD: Duration = Duration::from_millis(100);
+
+/// How long a router gets to settle a ballot before another is asked.
+const DOUBT_PERIOD: Duration = Duration::from_millis(700);
+
+const BALLOTS_PER_MESSAGE: usize = 1000;
+
+/// Where two queues of rows begin. Scans start here, above the deleted rows that the store has yet to compact.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    pub(crate) sealed_from: Timestamp,
+    deletions_from: Timestamp,
+}
+
+impl Marks {
+    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        store.get(Table::Records, keys::MARKS)?.as_deref().map_or_else(|| Ok(Self::default()), decode_row)
+    }
+}
+
+impl Shard {
+    pub(crate) fn upkeep(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        let now = self.now.instant;
+        self.routers.close_silent(now, self.config.router_silence_max);
+        self.abort_abandoned();
+        self.report_doubts();
+        self.open.forget_ended(|ended| now - ended >= self.config.transaction_lifetime);
+        if now >= self.history_due {
+            self.history_due = now + (self.config.history / 4).min(Duration::from_secs(1));
+            self.advance_horizon();
+        }
+        self.remove_deleted(store)
+    }
+
+    pub(crate) fn abort_abandoned(&mut self) {
+        let alive = self.routers.alive();
+        let abandoned = self.open.iter().filter_map(|(attempt, open)| {
+            if alive.binary_search(&attempt.router).is_err() {
+                Some((attempt, "a group lost touch with its router"))
+            } else {
+                let too_old = self.now.instant - open.began >= self.config.transaction_lifetime;
+                too_old.then_some((attempt, "it stayed open longer than the limit"))
+            }
+        });
+        for (attempt, reason) in abandoned.collect::<Vec<_>>() {
+            self.counters.abandoned += 1;
+            self.abort_open(attempt, reason);
+        }
+    }
+
+    pub(crate) fn report_doubts(&mut self) {
+        let (now, alive) = (self.now.instant, self.routers.alive());
+        if alive.is_empty() {
+            return;
+        }
+        let mut ballots = Vec::new();
+        for sealed in self.sealed.iter_mut() {
+            let orphaned = !sealed.doubted && alive.binary_search(&sealed.ballot.attempt.router).is_err();
+            if orphaned || now >= sealed.doubt_at {
+                (sealed.doubted, sealed.doubt_at) = (true, now + DOUBT_PERIOD);
+                ballots.push(sealed.ballot.clone());
+            }
+        }
+        self.counters.doubts += ballots.len() as u64;
+        for ballots in ballots.chunks(BALLOTS_PER_MESSAGE) {
+            if let Some(link) = self.routers.next_link() {
+                self.outbox.send(link, NodeMessage::InDoubt(InDoubt { ballots: ballots.to_vec() }), Gate::default());
+            }
+        }
+    }
+
+    fn advance_horizon(&mut self) {
+        let oldest_sealed = self.sealed.oldest();
+        let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(self.routers.oldest_snapshot());
+        // A prepared deletion must not land behind the point that removal has reached.
+        let still_needed = snapshots.chain(oldest_sealed).min().unwrap_or(Timestamp::MAX);
+        self.timeline.advance_horizon(&mut self.overlay, self.now, self.config.history, still_needed);
+
+        // Only a time that was used for a write will do: a successor's clock is sure to start above that.
+        let sealed_from = oldest_sealed.unwrap_or(self.sealed.newest());
+        if sealed_from > self.marks.sealed_from {
+            self.marks.sealed_from = sealed_from;
+            self.overlay.log_record(keys::MARKS, &self.marks);
+        }
+    }
+
+    /// Removes the last traces of documents deleted before the horizon.
+    fn remove_deleted(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        let horizon = self.timeline.horizon();
+        if self.marks.deletions_from >= horizon {
+            return Ok(());
+        }
+        let (start, end) = (keys::deletion(self.marks.deletions_from, &[]), keys::deletion(horizon, &[]));
+        let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
+        let (mut rows, mut due) = (self.overlay.view(store).scan(scan), Vec::new());
+        while due.len() < self.config.rows_per_turn as usize && rows.advance()? {
+            due.push(rows.key().to_vec());
+        }
+        let more = rows.advance()?;
+        drop(rows);
+        for key in due {
+            let (time, document) = keys::split_deletion(&key).ok_or_else(|| damaged("a deletion's key"))?;
+            self.overlay.log(Mutation::DeleteVersions { newest: &version_key(document, time, VersionKind::Deleted) });
+            self.marks.deletions_from = time;
+            self.overlay.delete_record(key);
+        }
+        if !more {
+            self.marks.deletions_from = horizon;
+        }
+        self.overlay.log_record(keys::MARKS, &self.marks);
+        Ok(())
+    }
+}

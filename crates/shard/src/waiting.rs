@@ -1,0 +1,194 @@
+//! Requests that cannot run yet, and the rules that keep them from waiting for ever.
+//!
+//! Deadlocks are broken by wound-wait, but only a holder that is itself stalled is wounded: every transaction in a
+//! deadlock is, while one that is running will soon release its locks anyway. A prepared holder waits for nothing
+//! here, so it is in no deadlock, and it is never wounded.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use waybill_document::Code;
+use waybill_protocol::{Attempt, Instant, LinkId, Request, RequestId, Stall, Timestamp, WriteScope};
+use waybill_storage::{Store, StoreError};
+
+use crate::halt::fail;
+use crate::locks::LockKey;
+use crate::shard::{Shard, Task};
+
+/// How long a transaction must have been stalled before an older waiter may wound it.
+const SUSPECT_DEADLOCK: Duration = Duration::from_millis(3);
+
+/// After this long any waiter may. It is probably behind a transaction that needs an electing group, and the queue
+/// that forms behind it would spread that outage to healthy groups.
+const SUSPECT_OUTAGE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Wait {
+    /// For the outcome of the prepared transaction that holds this lock.
+    ToRead(LockKey),
+    ToWrite(LockKey),
+    Until(Instant),
+}
+
+/// Names one spell of waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Ticket(u64);
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    parked: FxHashMap<Ticket, Parked>,
+    by_request: FxHashMap<(LinkId, RequestId), Ticket>,
+    reviews: BTreeSet<(Instant, Ticket)>,
+    last_ticket: Ticket,
+}
+
+struct Parked {
+    task: Task,
+    wait: Wait,
+    review_at: Instant,
+}
+
+impl Waiting {
+    pub(crate) fn len(&self) -> usize {
+        self.parked.len()
+    }
+
+    pub(crate) fn contains(&self, link: LinkId, id: RequestId) -> bool {
+        self.by_request.contains_key(&(link, id))
+    }
+
+    pub(crate) fn next_review(&self) -> Option<Instant> {
+        self.reviews.first().map(|&(at, _)| at)
+    }
+
+    /// The ticket may stay in a lock's queue, where it is skipped.
+    pub(crate) fn take(&mut self, ticket: Ticket) -> Option<Task> {
+        let Parked { task, review_at, .. } = self.parked.remove(&ticket)?;
+        self.reviews.remove(&(review_at, ticket));
+        self.by_request.remove(&(task.link, task.id));
+        Some(task)
+    }
+
+    pub(crate) fn cancel(&mut self, link: LinkId, id: RequestId) {
+        if let Some(&ticket) = self.by_request.get(&(link, id)) {
+            self.take(ticket);
+        }
+    }
+
+    pub(crate) fn cancel_link(&mut self, link: LinkId) {
+        let ids: Vec<_> = self.by_request.keys().filter(|(from, _)| *from == link).copied().collect();
+        ids.into_iter().for_each(|(link, id)| self.cancel(link, id));
+    }
+
+    /// Has the request run again at once, whatever it was waiting for.
+    pub(crate) fn interrupt(&mut self, ticket: Ticket, now: Instant) {
+        if let Some(parked) = self.parked.get_mut(&ticket) {
+            parked.wait = Wait::Until(now);
+            self.review(ticket, now);
+        }
+    }
+
+    fn review(&mut self, ticket: Ticket, at: Instant) {
+        if let Some(parked) = self.parked.get_mut(&ticket) {
+            self.reviews.remove(&(std::mem::replace(&mut parked.review_at, at), ticket));
+            self.reviews.insert((at, ticket));
+        }
+    }
+}
+
+/// The attempt and age of the transaction that a request writes for.
+fn writer(request: &Request) -> Option<(Attempt, Timestamp)> {
+    match request {
+        Request::Write(write) => match write.scope {
+            WriteScope::Transaction { participation, age, .. } => Some((participation.attempt, age)),
+            WriteScope::Alone { .. } => None,
+        },
+        _ => None,
+    }
+}
+
+impl Shard {
+    pub(crate) fn park(&mut self, task: Task, wait: Wait) {
+        self.waiting.last_ticket.0 += 1;
+        let ticket = self.waiting.last_ticket;
+        let review_at = match wait {
+            Wait::Until(at) => at,
+            Wait::ToRead(_) | Wait::ToWrite(_) => {
+                self.counters.lock_waits += 1;
+                if let Some(open) = writer(&task.request).and_then(|(attempt, _)| self.open.get_mut(attempt)) {
+                    open.parked = Some((ticket, task.arrived));
+                }
+                self.now.instant + SUSPECT_DEADLOCK
+            }
+        };
+        self.locks.enqueue(&wait, ticket);
+        self.waiting.by_request.insert((task.link, task.id), ticket);
+        self.waiting.reviews.insert((review_at, ticket));
+        self.waiting.parked.insert(ticket, Parked { task, wait, review_at });
+    }
+
+    pub(crate) fn run_woken(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        while let Some(ticket) = self.locks.next_woken() {
+            if let Some(task) = self.waiting.take(ticket) {
+                self.run(store, task)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn review_waiters(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        // Listed first, so that a request that yields again waits for the next call.
+        let due: Vec<_> =
+            self.waiting.reviews.range(..=(self.now.instant, Ticket(u64::MAX))).map(|&(_, ticket)| ticket).collect();
+        for ticket in due {
+            self.review_waiter(store, ticket)?;
+            self.run_woken(store)?;
+        }
+        Ok(())
+    }
+
+    fn review_waiter(&mut self, store: &dyn Store, ticket: Ticket) -> Result<(), StoreError> {
+        let Some(Parked { task, wait, .. }) = self.waiting.parked.get(&ticket) else { return Ok(()) };
+        let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
+            return self.waiting.take(ticket).map_or(Ok(()), |task| self.run(store, task));
+        };
+        let (waiter, waited) = (writer(&task.request), self.now.instant - task.arrived);
+        let holder = self.locks.holder(key);
+        self.waiting.review(ticket, self.now.instant + (waited / 2).clamp(SUSPECT_DEADLOCK, SUSPECT_OUTAGE));
+        if let Some(holder) = holder
+            && let Some(reason) = self.grounds_to_wound(holder, waiter)
+        {
+            self.counters.wounds += 1;
+            self.abort_open(holder, reason);
+        } else if let Some((attempt, _)) = waiter
+            && waited >= self.config.lock_wait_max
+            && let Some(task) = self.waiting.take(ticket)
+        {
+            const REASON: &str = "it waited too long for a document that another transaction holds";
+            self.abort_open(attempt, REASON);
+            self.finish(task, Err(fail(Code::WriteConflict, format!("Write conflict: {REASON}"))))?;
+        }
+        Ok(())
+    }
+
+    fn grounds_to_wound(&self, holder: Attempt, waiter: Option<(Attempt, Timestamp)>) -> Option<&'static str> {
+        let open = self.open.get(holder)?;
+        let stalled_for = match (open.stall, open.parked) {
+            ((Stall::Stranded, _), _) => return Some("it held a lock while it waited for a group with no primary"),
+            (_, Some((_, since))) => self.now.instant - since,
+            // The router waited some milliseconds before it said so.
+            ((Stall::Waiting, since), None) => self.now.instant - since + SUSPECT_DEADLOCK,
+            ((Stall::Running, _), None) => return None,
+        };
+        if stalled_for >= SUSPECT_OUTAGE {
+            Some("it held a lock that was wanted while it waited a long time for another")
+        } else if stalled_for >= SUSPECT_DEADLOCK
+            && waiter.is_some_and(|(attempt, age)| (age, attempt) < (open.age, holder))
+        {
+            Some("it may have been in a deadlock with an older transaction")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Serving a batch of statements, alone or in a transaction.
+
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, Change, Failure, Participation, Rule, Stall, StatementResult, Timestamp, TransactionId, Write, Written,
+};
+use waybill_storage::Store;
+
+use crate::commit::too_old;
+use crate::halt::{Halt, Result, fail};
+use crate::locks::LockKey;
+use crate::open::aborted;
+use crate::overlay::Secrecy;
+use crate::sessions::{Fate, Receipts, Session};
+use crate::shard::{Progress, Shard};
+use crate::statement::{Context, Executed};
+use crate::waiting::Wait;
+
+/// A statement takes about as long as examining this many rows.
+const ROWS_PER_STATEMENT: u32 = 8;
+
+impl Shard {
+    pub(crate) fn write_alone(
+        &mut self,
+        store: &dyn Store,
+        write: &Write,
+        id: TransactionId,
+        floor: Timestamp,
+        progress: &mut Progress,
+    ) -> Result<Written> {
+        self.timeline.observe(floor);
+        self.supersede_open(id);
+        let mut session = self.sessions.take(self.overlay.view(store), id.session)?;
+        let mut receipts = Receipts::new();
+        let ran = self.run_alone(store, write, id, &session, &mut receipts, progress);
+        // Also when the rest must wait: a statement and its receipt belong in one entry.
+        if !receipts.is_empty() {
+            session.commit(store, &mut self.overlay, id.number, receipts)?;
+        }
+        self.sessions.put_back(session);
+        ran.map(|()| Written { results: std::mem::take(&mut progress.results), term: self.term, advanced_to: None })
+    }
+
+    fn run_alone(
+        &mut self,
+        store: &dyn Store,
+        write: &Write,
+        id: TransactionId,
+        session: &Session,
+        receipts: &mut Receipts,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let fenced = session.fate(self.overlay.view(store), id.number)? == Fate::Refused;
+        if session.has_passed(id.number) || fenced || self.sealed.attempt_of(id).is_some() {
+            return Err(too_old(id));
+        }
+        let collection = self.collections.routed(&self.overlay, write.collection)?;
+        // Transactions prepared after the request arrived were not acknowledged before it, and need not be seen.
+        let prepared_by = *progress.arrival_time.get_or_insert(self.timeline.clock());
+        let context = Context { store, collection: &collection, attempt: None, snapshot: Timestamp::MAX, prepared_by };
+        let mut rows = 0;
+        for statement in &write.statements[progress.results.len()..] {
+            if rows >= self.config.rows_per_turn {
+                return Err(Wait::Until(self.now.instant).into());
+            }
+            if let Some(result) = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds())
+            {
+                self.counters.replayed_statements += 1;
+                progress.results.push(result.clone());
+                continue;
+            }
+            let Executed { result, edit, rows_examined, .. } =
+                self.execute(context, &statement.change).or_else(as_result)?;
+            rows += ROWS_PER_STATEMENT + rows_examined;
+            if let StatementResult::Done { .. } = result {
+                let time = self.tick();
+                if let Some(edit) = edit {
+                    self.stage_edit(edit.seal(self.config.deltas_max), time, Secrecy::UntilCommitted);
+                }
+                self.overlay.count_operation();
+                self.counters.statements += 1;
+                receipts.push((statement.number, result.clone()));
+            }
+            progress.last_statement_logged = matches!(result, StatementResult::Done { .. });
+            let stops = result == StatementResult::SearchTooLong || (write.ordered && !progress.last_statement_logged);
+            progress.results.push(result);
+            if stops {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_in_transaction(
+        &mut self,
+        store: &dyn Store,
+        write: &Write,
+        participation: &Participation,
+        snapshot: Timestamp,
+        age: Timestamp,
+        may_advance: bool,
+    ) -> Result<Written> {
+        let attempt = participation.attempt;
+        let collection = self.collections.routed(&self.overlay, write.collection)?;
+        self.join(store, participation, snapshot, age)?;
+        let open = self.open.get_mut(attempt).expect("just joined");
+        if participation.sequence < open.sequence {
+            self.overlay.note_seen(open.seen);
+            let repeat = open.last_reply.clone().filter(|_| participation.sequence + 1 == open.sequence);
+            // An older copy still: its router has had the answer and moved on.
+            return repeat.ok_or_else(|| aborted("a statement arrived out of turn"));
+        }
+        (open.parked, open.stall.0) = (None, Stall::Running);
+
+        let context =
+            Context { store, collection: &collection, attempt: Some(attempt), snapshot, prepared_by: snapshot };
+        let ran = self.run_in_transaction(context, attempt, write, may_advance && write.statements.len() == 1);
+        let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+        open.seen = open.seen.max(self.overlay.take_seen());
+        self.overlay.note_seen(open.seen);
+        match ran {
+            Ok(advanced_to) => {
+                let written = Written { results: std::mem::take(&mut open.partial), term: self.term, advanced_to };
+                open.sequence += 1;
+                open.last_reply = Some(written.clone());
+                if let Some(StatementResult::Failed(_)) = written.results.last() {
+                    self.abort_open(attempt, "one of its statements failed");
+                }
+                Ok(written)
+            }
+            Err(Halt::Fail(failure)) => {
+                self.counters.conflicts += 1;
+                self.abort_open(attempt, "one of its statements met a conflict");
+                Err(failure.into())
+            }
+            Err(halt) => Err(halt),
+        }
+    }
+
+    /// Returns the later snapshot that it ran at, if it needed one.
+    fn run_in_transaction(
+        &mut self,
+        mut context: Context<'_>,
+        attempt: Attempt,
+        write: &Write,
+        may_advance: bool,
+    ) -> Result<Option<Timestamp>> {
+        let (mut advanced_to, mut rows) = (None, 0);
+        let finished = self.open.get(attempt).map_or(0, |open| open.partial.len());
+        for statement in write.statements.iter().skip(finished) {
+            if rows >= self.config.rows_per_turn {
+                return Err(Wait::Until(self.now.instant).into());
+            }
+            let mut executed = self.execute_at_snapshot(context, &statement.change);
+            if may_advance
+                && matches!(&executed, Err(Halt::Fail(Failure::Error(error))) if error.code == Code::WriteConflict)
+            {
+                let time = *advanced_to.insert(self.timeline.clock());
+                context = Context { snapshot: time, prepared_by: time, ..context };
+                executed = self.execute_at_snapshot(context, &statement.change);
+                self.counters.snapshot_advances += 1;
+            }
+            let Executed { result, edit, unchanged, rows_examined } = executed?;
+            rows += ROWS_PER_STATEMENT + rows_examined;
+            self.counters.statements += 1;
+
+            let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+            let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
+            let locks = locks.chain(unchanged.map(LockKey::Document));
+            open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), attempt)));
+            if let Some(edit) = edit {
+                open.writes.insert(edit);
+            }
+            if open.writes.bytes > self.config.transaction_bytes_max {
+                let message = format!(
+                    "A transaction may write at most {} MiB in one group",
+                    self.config.transaction_bytes_max >> 20
+                );
+                return Err(fail(Code::TransactionTooLarge, message));
+            }
+            let stops = !matches!(result, StatementResult::Done { .. });
+            open.partial.push(result);
+            if stops {
+                break;
+            }
+        }
+        Ok(advanced_to)
+    }
+
+    fn execute_at_snapshot(&mut self, context: Context<'_>, change: &Change) -> Result<Executed> {
+        self.read_at(context.collection, context.snapshot)?;
+        self.execute(context, change).or_else(as_result)
+    }
+}
+
+/// An error that is the statement's own becomes its result. A conflict is the whole transaction's.
+fn as_result(halt: Halt) -> Result<Executed> {
+    match halt {
+        Halt::Fail(Failure::Error(error)) if error.code != Code::WriteConflict => {
+            Ok(Executed { result: StatementResult::Failed(error), edit: None, unchanged: None, rows_examined: 0 })
+        }
+        halt => Err(halt),
+    }
+}
