@@ -30,6 +30,24 @@ impl Error {
     }
 }
 
+/// An error from a code's name or number and a format string.
+macro_rules! error {
+    ($code:ident, $($message:tt)+) => { $crate::Error::new($crate::Code::$code, format!($($message)+)) };
+    ($code:expr, $($message:tt)+) => { $crate::Error::new($crate::Code($code), format!($($message)+)) };
+}
+
+macro_rules! bail {
+    ($($error:tt)+) => { return Err(error!($($error)+)) };
+}
+
+macro_rules! ensure {
+    ($condition:expr, $($error:tt)+) => {
+        if !$condition {
+            bail!($($error)+)
+        }
+    };
+}
+
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}: {}", self.code.name(), self.message)
@@ -81,6 +99,7 @@ named_codes! {
     NamespaceNotFound = 26,
     IndexNotFound = 27,
     PathNotViable = 28,
+    CannotBackfillArray = 34,
     ConflictingUpdateOperators = 40,
     CursorNotFound = 43,
     NamespaceExists = 48,
@@ -89,6 +108,7 @@ named_codes! {
     InvalidIdField = 53,
     NotSingleValueField = 54,
     EmptyFieldName = 56,
+    DottedFieldName = 57,
     CommandNotFound = 59,
     ShardKeyNotFound = 61,
     ImmutableField = 66,
@@ -113,6 +133,7 @@ named_codes! {
     InvalidIndexSpecificationOption = 197,
     ClusterTimeFailsRateLimiter = 205,
     TransactionTooOld = 225,
+    QueryFeatureNotAllowed = 224,
     CursorKilled = 237,
     NotImplemented = 238,
     SnapshotTooOld = 239,

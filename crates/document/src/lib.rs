@@ -1,7 +1,31 @@
-//! Documents as MongoDB defines them. This crate knows nothing of groups, transactions or disks.
+//! Documents as MongoDB defines them, and its query language. This crate knows nothing of groups, transactions or
+//! disks.
+//!
+//! Everything works on raw BSON, and takes for granted that it has passed `validate`.
 
-mod api;
+#[macro_use]
 mod error;
 
-pub use api::*;
+mod api;
+mod expression;
+mod filter;
+mod index;
+mod item_order;
+pub mod key;
+mod path;
+mod projection;
+mod regex;
+mod sort;
+mod update;
+mod validate;
+mod value;
+
+pub use api::{Pipeline, Source};
 pub use error::{Code, Error, Result};
+pub use filter::Filter;
+pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, plan};
+pub use projection::Projection;
+pub use sort::Sort;
+pub use update::{Update, UpdateContext};
+pub use validate::{DOCUMENT_BYTES_MAX, storable, trusted, validate};
+pub use value::{compare, field};

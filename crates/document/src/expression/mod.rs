@@ -1,0 +1,141 @@
+//! Aggregation expressions.
+//!
+//! An operator is one row in its family's `OPERATORS` table: a name, the form of its arguments, and a function. The
+//! function evaluates the arguments that it needs, so `$cond` and `$and` are as ordinary as `$add`.
+//!
+//! Invariant: no result exceeds `VALUE_BYTES_MAX` or the depth that a validated document may have.
+
+mod call;
+mod logic;
+mod parse;
+
+use self::call::{Call, Form, Operator};
+use crate::{
+    Error, Result, path,
+    validate::DEPTH_MAX,
+    value::{ArrayWriter, Kind, Value, ValueBuf, Writer},
+};
+
+const FAMILIES: &[&[Operator]] = &[logic::OPERATORS];
+
+pub(crate) const VALUE_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Debug)]
+pub(crate) enum Expression {
+    Constant(ValueBuf),
+    /// A variable, and perhaps a path within it.
+    Path(Variable, Option<Box<str>>),
+    Array(Vec<Expression>),
+    Document(Vec<(Box<str>, Expression)>),
+    Call(&'static Operator, Vec<Expression>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Variable {
+    Root,
+    Now,
+    /// Counted from the innermost binding.
+    Bound(usize),
+}
+
+/// What an expression can see.
+#[derive(Clone, Copy)]
+pub(crate) struct Scope<'a> {
+    pub root: Value<'a>,
+    now: Option<bson::DateTime>,
+    innermost: Option<(&'a [Value<'a>], &'a Scope<'a>)>,
+}
+
+impl<'a> Scope<'a> {
+    pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
+        Self { root, now, innermost: None }
+    }
+
+    /// Gives values to variables, in the order that the parser was told their names.
+    fn bind(&'a self, values: &'a [Value<'a>]) -> Self {
+        Self { innermost: Some((values, self)), ..*self }
+    }
+
+    fn bound(&self, distance: usize) -> Value<'a> {
+        let (values, outer) = self.innermost.expect("the parser allows only bound variables");
+        values.iter().rev().nth(distance).copied().unwrap_or_else(|| outer.bound(distance - values.len()))
+    }
+}
+
+impl Expression {
+    pub(crate) fn parse(expression: Value) -> Result<Self> {
+        parse::Parser::default().expression(expression)
+    }
+
+    pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
+        let result = match self {
+            Self::Constant(value) => return Ok(value.clone()),
+            Self::Path(variable, path) => {
+                return Ok(match variable {
+                    Variable::Root => follow(scope.root, path.as_deref()),
+                    Variable::Bound(distance) => follow(scope.bound(*distance), path.as_deref()),
+                    Variable::Now => {
+                        let now = scope.now.ok_or_else(|| Error::unsupported("$$NOW outside a pipeline"))?;
+                        follow(ValueBuf::date(now.timestamp_millis()).view(), path.as_deref())
+                    }
+                });
+            }
+            Self::Array(items) => collect(items.iter().map(|item| item.evaluate(scope)))?,
+            Self::Document(fields) => {
+                let mut document = Writer::new();
+                for (name, field) in fields {
+                    document.field(&**name, field.evaluate(scope)?.view());
+                    check_size(document.len())?;
+                }
+                document.into_value(Kind::Document)
+            }
+            Self::Call(operator, arguments) => (operator.evaluate)(&Call { name: operator.name, arguments, scope })?,
+        };
+        check_size(result.view().bytes.len())?;
+        ensure!(!result.view().is_deeper_than(DEPTH_MAX), Overflow, "an expression's result is nested too deeply");
+        Ok(result)
+    }
+
+    /// Calls `visit` with each path read from the document. Returns false if the expression may read all of it.
+    pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        match self {
+            Self::Path(Variable::Root, path) => path.as_deref().map(visit).is_some(),
+            Self::Constant(_) | Self::Path(..) => true,
+            Self::Array(parts) | Self::Call(_, parts) => parts.iter().all(|part| part.paths(visit)),
+            Self::Document(fields) => fields.iter().all(|(_, field)| field.paths(visit)),
+        }
+    }
+}
+
+/// Unlike a filter's, this path maps over arrays and keeps their shape, and a number in it is only ever a name.
+fn follow(value: Value, path: Option<&str>) -> ValueBuf {
+    let Some(path) = path else { return value.into() };
+    match value.kind {
+        Kind::Document => {
+            let (value, rest) = path::descend(value, path);
+            follow(value, rest)
+        }
+        Kind::Array => {
+            let mut array = ArrayWriter::new();
+            let found = value.items().filter(|item| item.is_document()).map(|item| follow(item, Some(path)));
+            found.filter(|found| !found.view().is_missing()).for_each(|found| array.push(found.view()));
+            array.finish()
+        }
+        _ => ValueBuf::missing(),
+    }
+}
+
+/// An array of results, given up as soon as it is too large.
+fn collect(items: impl IntoIterator<Item = Result<ValueBuf>>) -> Result<ValueBuf> {
+    let mut array = ArrayWriter::new();
+    for item in items {
+        array.push(item?.view());
+        check_size(array.size())?;
+    }
+    Ok(array.finish())
+}
+
+pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    ensure!(bytes <= VALUE_BYTES_MAX, ExceededMemoryLimit, "a computed value is larger than {VALUE_BYTES_MAX} bytes");
+    Ok(())
+}

@@ -1,0 +1,118 @@
+//! From BSON to expressions.
+
+use super::{Expression, FAMILIES, Form, Operator, Variable};
+use crate::{
+    Error, Result, path,
+    value::{Kind, Value, ValueBuf},
+};
+
+#[derive(Default)]
+pub(super) struct Parser {
+    /// The variables in scope, outermost first.
+    variables: Vec<String>,
+}
+
+/// MongoDB's operators that Waybill lacks, so that they are not called misspellings.
+const UNSUPPORTED: &[&str] = &["$function", "$accumulator", "$meta", "$rand", "$toHashedIndexKey"];
+
+impl Parser {
+    pub(super) fn expression(&mut self, value: Value) -> Result<Expression> {
+        match value.kind {
+            Kind::Array => Ok(Expression::Array(self.each(value.items())?)),
+            Kind::Document if value.is_operator() => self.call(value),
+            Kind::Document => self.document(value),
+            _ => match value.str().and_then(|text| text.strip_prefix('$')) {
+                Some(path) => self.path(path),
+                None => Ok(Expression::Constant(value.into())),
+            },
+        }
+    }
+
+    pub(super) fn each<'a>(&mut self, values: impl IntoIterator<Item = Value<'a>>) -> Result<Vec<Expression>> {
+        values.into_iter().map(|value| self.expression(value)).collect()
+    }
+
+    /// Parses `body` with these variables in scope.
+    pub(super) fn binding(&mut self, names: &[&str], body: Value) -> Result<Expression> {
+        for name in names.iter().filter(|name| **name != "CURRENT") {
+            check_variable_name(name, |first| first.is_ascii_lowercase())?;
+        }
+        self.variables.extend(names.iter().map(|name| name.to_string()));
+        let body = self.expression(body);
+        self.variables.truncate(self.variables.len() - names.len());
+        body
+    }
+
+    fn path(&self, text: &str) -> Result<Expression> {
+        ensure!(!text.is_empty(), 16872, "'$' by itself is not a valid FieldPath");
+        let (name, path) = text.strip_prefix('$').map_or(("CURRENT", Some(text)), path::split);
+        check_variable_name(name, |first| first.is_ascii_alphabetic())?;
+        let variable = match (self.variables.iter().rev().position(|bound| bound == name), name) {
+            (Some(distance), _) => Variable::Bound(distance),
+            (None, "ROOT" | "CURRENT") => Variable::Root,
+            (None, "NOW") => Variable::Now,
+            // A missing constant would read as an argument left out.
+            (None, "REMOVE") => return Ok(Expression::Call(&REMOVE, Vec::new())),
+            (None, "CLUSTER_TIME" | "USER_ROLES" | "SEARCH_META") => {
+                return Err(Error::unsupported(format_args!("$${name}")));
+            }
+            (None, _) => bail!(17276, "Use of undefined variable: {name}"),
+        };
+        path.map(path::check).transpose()?;
+        Ok(Expression::Path(variable, path.map(Box::from)))
+    }
+
+    fn document(&mut self, document: Value) -> Result<Expression> {
+        let mut names = rustc_hash::FxHashSet::default();
+        let mut fields = Vec::new();
+        for (name, value) in document.fields() {
+            path::check_name(name)?;
+            ensure!(names.insert(name), 16406, "duplicate field name specified in object literal: {name}");
+            fields.push((name.into(), self.expression(value)?));
+        }
+        Ok(Expression::Document(fields))
+    }
+
+    fn call(&mut self, call: Value) -> Result<Expression> {
+        let mut fields = call.fields();
+        let (Some((name, operand)), None) = (fields.next(), fields.next()) else {
+            bail!(15983, "An object representing an expression must have exactly one field: {call}")
+        };
+        if matches!(name, "$literal" | "$const") {
+            return Ok(Expression::Constant(operand.into()));
+        }
+        let Some(operator) = FAMILIES.iter().copied().flatten().find(|operator| operator.name == name) else {
+            if UNSUPPORTED.contains(&name) {
+                return Err(Error::unsupported(format_args!("the {name} expression")));
+            }
+            bail!(InvalidPipelineOperator, "Unrecognized expression '{name}'")
+        };
+        let arguments = match &operator.form {
+            Form::Named(names) => self.each(names.read(name, operand)?)?,
+            Form::Custom(parse) => parse(self, operand)?,
+            _ => self.each(operand.items_or_self())?,
+        };
+        let count = arguments.len();
+        match operator.form {
+            Form::Exactly(wanted) if count != wanted => {
+                bail!(16020, "Expression {name} takes exactly {wanted} arguments. {count} were passed in.")
+            }
+            Form::Between(least, most) if !(least..=most).contains(&count) => {
+                bail!(
+                    28667,
+                    "Expression {name} takes at least {least} arguments, and at most {most}, but {count} were passed in."
+                )
+            }
+            _ => Ok(Expression::Call(operator, arguments)),
+        }
+    }
+}
+
+static REMOVE: Operator = Operator::new("$$REMOVE", Form::Any, |_| Ok(ValueBuf::missing()));
+
+fn check_variable_name(name: &str, may_start: fn(char) -> bool) -> Result<()> {
+    let legal = name.starts_with(|first: char| may_start(first) || !first.is_ascii())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_' || !c.is_ascii());
+    ensure!(legal, FailedToParse, "'{name}' is not a valid variable name");
+    Ok(())
+}

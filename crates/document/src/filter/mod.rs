@@ -1,0 +1,150 @@
+//! Query filters: a tree of logic over tests on paths.
+//!
+//! A path can lead to many values, since it fans out at each array, and a test holds if any of them passes. Negation
+//! applies to that whole answer, which is why `$ne` is "not `$eq`" and no test of its own.
+
+mod operators;
+mod parse;
+mod test;
+mod walk;
+
+use bson::{RawBsonRef, RawDocument};
+
+pub(crate) use self::{
+    parse::Parser,
+    test::{Comparison, Test},
+};
+use crate::{
+    Result,
+    expression::{Expression, Scope},
+    value::{Value, ValueBuf},
+};
+
+/// The default matches everything.
+#[derive(Clone, Debug, Default)]
+pub struct Filter {
+    pub(crate) root: Condition,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Condition {
+    And(Vec<Condition>),
+    Or(Vec<Condition>),
+    Not(Box<Condition>),
+    Path(Box<str>, Test),
+    Expression(Box<Expression>),
+}
+
+impl Filter {
+    pub fn parse(filter: &RawDocument) -> Result<Self> {
+        Ok(Self { root: Parser::TOP_LEVEL.filter(filter.into())? })
+    }
+
+    pub fn matches(&self, document: &RawDocument) -> Result<bool> {
+        self.root.matches(document.into())
+    }
+
+    /// The value that every match must equal at that path.
+    pub fn equality(&self, path: &str) -> Option<RawBsonRef<'_>> {
+        self.equal_value(path)?.as_raw()
+    }
+
+    pub(crate) fn equal_value(&self, wanted: &str) -> Option<&ValueBuf> {
+        self.equalities().find(|(path, _)| *path == wanted).map(|(_, value)| value)
+    }
+
+    pub(crate) fn equalities(&self) -> impl Iterator<Item = (&str, &ValueBuf)> {
+        self.root.conjuncts().iter().filter_map(|condition| match condition {
+            Condition::Path(path, Test::Compare(Comparison::Eq, value)) => Some((&**path, value)),
+            _ => None,
+        })
+    }
+
+    /// The index of the array item that made the document match, which is what `$` stands for in a path.
+    pub(crate) fn position(&self, document: Value) -> Result<Option<usize>> {
+        let mut position = None;
+        let matched = self.root.evaluate(&Scope::new(document, None), &mut position)?;
+        Ok(position.filter(|_| matched))
+    }
+}
+
+impl Default for Condition {
+    fn default() -> Self {
+        Self::And(Vec::new())
+    }
+}
+
+impl Condition {
+    /// The conditions that must all hold. The parser leaves no `And` directly inside another.
+    pub(crate) fn conjuncts(&self) -> &[Self] {
+        match self {
+            Self::And(conditions) => conditions,
+            single => std::slice::from_ref(single),
+        }
+    }
+
+    pub(crate) fn matches(&self, document: Value) -> Result<bool> {
+        self.holds(&Scope::new(document, None))
+    }
+
+    pub(crate) fn holds(&self, scope: &Scope) -> Result<bool> {
+        self.evaluate(scope, &mut None)
+    }
+
+    fn evaluate(&self, scope: &Scope, position: &mut Option<usize>) -> Result<bool> {
+        match self {
+            Self::And(conditions) => all(conditions, |condition| condition.evaluate(scope, position)),
+            Self::Or(conditions) => any(conditions, |condition| condition.holds(scope)),
+            Self::Not(condition) => Ok(!condition.holds(scope)?),
+            Self::Path(path, test) => walk::document(scope.root, path, test, position),
+            Self::Expression(expression) => Ok(expression.evaluate(scope)?.view().is_true()),
+        }
+    }
+
+    /// Applies the tests to one value as it stands, whatever their paths, as `$elemMatch: {$gt: 1}` does.
+    pub(crate) fn matches_value(&self, value: Value) -> Result<bool> {
+        match self {
+            Self::And(conditions) => all(conditions, |condition| condition.matches_value(value)),
+            Self::Or(conditions) => any(conditions, |condition| condition.matches_value(value)),
+            Self::Not(condition) => Ok(!condition.matches_value(value)?),
+            Self::Path(_, test) => test.passes(value, &mut None),
+            whole_document => whole_document.matches(value),
+        }
+    }
+
+    /// Applies the tests to one value as if each path led to it, so that an array's items are tested too.
+    pub(crate) fn matches_leaf(&self, value: Value) -> Result<bool> {
+        match self {
+            Self::And(conditions) => all(conditions, |condition| condition.matches_leaf(value)),
+            Self::Not(condition) => Ok(!condition.matches_leaf(value)?),
+            Self::Path(_, test) => walk::leaf(value, test, &mut None),
+            other => other.matches_value(value),
+        }
+    }
+
+    /// Calls `visit` with each path tested. Returns false if the condition may read anything else.
+    pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        match self {
+            Self::And(conditions) | Self::Or(conditions) => conditions.iter().all(|condition| condition.paths(visit)),
+            Self::Not(condition) => condition.paths(visit),
+            Self::Path(path, _) => {
+                visit(path);
+                true
+            }
+            Self::Expression(expression) => expression.paths(visit),
+        }
+    }
+}
+
+fn any<T>(items: impl IntoIterator<Item = T>, mut holds: impl FnMut(T) -> Result<bool>) -> Result<bool> {
+    for item in items {
+        if holds(item)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn all<T>(items: impl IntoIterator<Item = T>, mut holds: impl FnMut(T) -> Result<bool>) -> Result<bool> {
+    Ok(!any(items, |item| Ok(!holds(item)?))?)
+}

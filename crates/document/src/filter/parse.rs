@@ -1,0 +1,121 @@
+//! From a filter document to conditions, and the operators that apply to a whole document.
+
+use super::{Comparison, Condition, operators};
+use crate::{Error, Result, expression::Expression, value::Value};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Parser {
+    /// The code with which to refuse operators that need the whole document, where there is only part of one.
+    refusal: Option<crate::Code>,
+}
+
+impl Parser {
+    pub(crate) const TOP_LEVEL: Self = Self { refusal: None };
+    /// For `$pull` and `arrayFilters`.
+    pub(crate) const IN_UPDATE: Self = Self { refusal: Some(crate::Code::QueryFeatureNotAllowed) };
+    pub(super) const NESTED: Self = Self { refusal: Some(crate::Code::BadValue) };
+
+    pub(crate) fn filter(self, filter: Value) -> Result<Condition> {
+        let mut conditions = Condition::default();
+        for (name, operand) in filter.fields() {
+            conditions.and(match name {
+                "$and" => self.clauses(name, operand)?.into_iter().collect(),
+                "$or" => Condition::any_of(self.clauses(name, operand)?),
+                "$nor" => Condition::any_of(self.clauses(name, operand)?).negated(),
+                "$expr" => {
+                    self.need_whole_document(name)?;
+                    Condition::Expression(Box::new(Expression::parse(operand)?))
+                }
+                "$alwaysTrue" | "$alwaysFalse" => {
+                    ensure!(operand.integer() == Some(1), FailedToParse, "{name} must be an integer value of 1");
+                    if name == "$alwaysTrue" { Condition::default() } else { Condition::Or(Vec::new()) }
+                }
+                "$comment" => continue,
+                "$ref" | "$id" | "$db" => operators::compare(name, Comparison::Eq, operand)?,
+                "$where" | "$text" | "$sampleRate" | "$jsonSchema" => return Err(Error::unsupported(name)),
+                _ if name.starts_with('$') => bail!(BadValue, "unknown top level operator: {name}"),
+                path => Self::path(path, operand)?,
+            });
+        }
+        Ok(conditions)
+    }
+
+    /// The condition that `{path: operand}` stands for.
+    pub(crate) fn path(path: &str, operand: Value) -> Result<Condition> {
+        if operators::are_operators(operand) {
+            operators::parse(path, operand)
+        } else {
+            operators::literal(path, operand)
+        }
+    }
+
+    /// Whether a document holds tests of one value, like `{$gt: 1}`, and is not a filter, like `{$or: [...]}`.
+    pub(crate) fn tests_a_value(operand: Value) -> bool {
+        const ON_DOCUMENTS: [&str; 14] = [
+            "$and",
+            "$or",
+            "$nor",
+            "$expr",
+            "$jsonSchema",
+            "$alwaysTrue",
+            "$alwaysFalse",
+            "$comment",
+            "$ref",
+            "$id",
+            "$db",
+            "$where",
+            "$text",
+            "$sampleRate",
+        ];
+        operand.is_operator() && operand.first_key().is_some_and(|name| !ON_DOCUMENTS.contains(&name))
+    }
+
+    fn clauses(self, name: &str, clauses: Value) -> Result<Vec<Condition>> {
+        ensure!(clauses.is_array() && !clauses.is_empty(), BadValue, "{name} must be a nonempty array");
+        let clause = |clause: Value| {
+            ensure!(clause.is_document(), BadValue, "$or/$and/$nor entries need to be full objects");
+            self.filter(clause)
+        };
+        clauses.items().map(clause).collect()
+    }
+
+    fn need_whole_document(self, name: &str) -> Result<()> {
+        self.refusal.map_or(Ok(()), |code| {
+            Err(Error::new(code, format!("{name} can only be applied to the top-level document")))
+        })
+    }
+}
+
+impl Condition {
+    /// Keeps conjunctions flat, and a lone condition out of a list, which spares the commonest filter an allocation.
+    pub(super) fn and(&mut self, other: Self) {
+        match (&mut *self, other) {
+            (Self::And(conditions), other) if conditions.is_empty() => *self = other,
+            (Self::And(conditions), Self::And(others)) => conditions.extend(others),
+            (Self::And(conditions), other) => conditions.push(other),
+            (_, other) => {
+                let mut conditions = Vec::with_capacity(4);
+                conditions.push(std::mem::take(self));
+                *self = Self::And(conditions);
+                self.and(other);
+            }
+        }
+    }
+
+    fn any_of(conditions: Vec<Self>) -> Self {
+        <[Self; 1]>::try_from(conditions).map_or_else(Self::Or, |[only]| only)
+    }
+
+    pub(super) fn negated(self) -> Self {
+        Self::Not(Box::new(self))
+    }
+}
+
+/// Collects a conjunction.
+impl FromIterator<Self> for Condition {
+    fn from_iter<I: IntoIterator<Item = Self>>(conditions: I) -> Self {
+        let mut all = Self::default();
+        conditions.into_iter().for_each(|condition| all.and(condition));
+        all
+    }
+}

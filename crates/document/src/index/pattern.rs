@@ -1,0 +1,152 @@
+//! Key patterns, such as `{site: 1, due: -1}`, which both indexes and shard keys have.
+
+use bson::{RawDocument, RawDocumentBuf};
+
+use super::{KeyRange, bounds};
+use crate::{
+    Error, Filter, Result, key, path,
+    value::{Value, ValueBuf},
+};
+
+#[derive(Clone, Debug)]
+pub struct KeyPattern {
+    document: RawDocumentBuf,
+    pub(crate) fields: Vec<Field>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Field {
+    pub path: Box<str>,
+    pub order: Order,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Order {
+    Ascending,
+    Descending,
+    Hashed,
+}
+
+const FIELDS_MAX: usize = 32;
+
+impl KeyPattern {
+    pub fn parse(pattern: &RawDocument) -> Result<Self> {
+        let mut fields = Vec::<Field>::new();
+        for (path, order) in Value::from(pattern).fields() {
+            ensure!(fields.len() < FIELDS_MAX, 13103, "too many compound keys");
+            ensure!(fields.iter().all(|field| *field.path != *path), CannotCreateIndex, "{path} is in the key twice");
+            check_path(path)?;
+            fields.push(Field { path: path.into(), order: Order::parse(order)? });
+        }
+        ensure!(!fields.is_empty(), CannotCreateIndex, "Index keys cannot be empty.");
+        let hashed = fields.iter().filter(|field| field.order == Order::Hashed).count();
+        ensure!(hashed <= 1, 31303, "A maximum of one index field is allowed to be hashed but found {hashed}");
+        Ok(Self { document: pattern.to_owned(), fields })
+    }
+
+    pub fn as_document(&self) -> &RawDocument {
+        &self.document
+    }
+
+    /// Whether any field is hashed.
+    pub fn is_hashed(&self) -> bool {
+        self.fields.iter().any(|field| field.order == Order::Hashed)
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().map(|field| &*field.path)
+    }
+
+    /// The document's one key. A missing field counts as null, and an array is an error.
+    pub fn shard_key(&self, document: &RawDocument) -> Result<Vec<u8>> {
+        let mut key = Vec::with_capacity(32);
+        for field in &self.fields {
+            let (value, _) = path::descend(document.into(), &field.path);
+            ensure!(!value.is_array(), ShardKeyNotFound, "Shard key cannot contain array values or array descendants.");
+            field.append(value, &mut key);
+        }
+        Ok(key)
+    }
+
+    /// The key of a chunk's bound, which names each field by its whole path. A hashed field's value is the hash itself.
+    pub fn encode_bound(&self, bound: &RawDocument) -> Result<Vec<u8>> {
+        let bound = Value::from(bound);
+        let fits = bound.len() == self.fields.len()
+            && self.paths().map(|path| bound.get(path)).all(|value| !value.is_missing() && !value.is_array());
+        ensure!(fits, BadValue, "{bound} is not a value of the shard key {}", Value::from(&self.document));
+        let mut key = Vec::new();
+        for field in &self.fields {
+            let start = key.len();
+            key::append(bound.get(&*field.path), &mut key);
+            if field.order == Order::Descending {
+                key::invert(&mut key[start..]);
+            }
+        }
+        Ok(key)
+    }
+
+    /// Sorted, disjoint ranges that hold the shard key of every document that matches.
+    pub fn ranges(&self, filter: &Filter) -> Vec<KeyRange> {
+        bounds::Scan::new(&self.fields, &filter.root, false).ranges
+    }
+}
+
+/// By meaning, so that `{a: 1}` equals `{a: 1.0}`.
+impl PartialEq for KeyPattern {
+    fn eq(&self, other: &Self) -> bool {
+        self.fields == other.fields
+    }
+}
+
+impl Eq for KeyPattern {}
+
+fn check_path(path: &str) -> Result<()> {
+    ensure!(path::depth(path) <= crate::validate::DEPTH_MAX, CannotCreateIndex, "Index key path is too long.");
+    for name in path.split('.') {
+        if name == "$**" {
+            return Err(Error::unsupported("wildcard indexes"));
+        }
+        ensure!(
+            path::check_name(name).is_ok(),
+            CannotCreateIndex,
+            "Index key contains an illegal field name: '{path}'"
+        );
+    }
+    Ok(())
+}
+
+impl Order {
+    fn parse(order: Value) -> Result<Self> {
+        match (order.number(), order.str()) {
+            (Some(number), _) if number.is_negative() => Ok(Self::Descending),
+            (Some(number), _) if !number.is_zero() && !number.is_nan() => Ok(Self::Ascending),
+            (_, Some("hashed")) => Ok(Self::Hashed),
+            (_, Some(kind @ ("text" | "2d" | "2dsphere" | "geoHaystack" | "columnstore"))) => {
+                Err(Error::unsupported(format_args!("{kind} indexes")))
+            }
+            _ => bail!(CannotCreateIndex, "Values in a key pattern must be 1, -1 or \"hashed\", not {order}"),
+        }
+    }
+}
+
+impl Field {
+    /// Appends this field's part of a key.
+    pub(crate) fn append(&self, value: Value, key: &mut Vec<u8>) {
+        let start = key.len();
+        key::append(value.or_null(), key);
+        self.arrange(key, start);
+    }
+
+    /// Turns the value encoded from `start` on into this field's part of a key.
+    pub(super) fn arrange(&self, key: &mut Vec<u8>, start: usize) {
+        match self.order {
+            Order::Ascending => {}
+            Order::Descending => key::invert(&mut key[start..]),
+            Order::Hashed => {
+                let hash = key::hash_encoded(&key[start..]);
+                key.truncate(start);
+                key::append(ValueBuf::from(hash).view(), key);
+            }
+        }
+    }
+}

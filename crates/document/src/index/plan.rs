@@ -1,0 +1,132 @@
+//! Choosing how to scan. The choice follows from the query and the indexes alone, with no statistics, so that every
+//! page of a scan chooses alike on whichever node is primary.
+
+use bson::RawBsonRef;
+
+use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan};
+use crate::{Filter, Result, Sort, key, value::Value};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate<'a> {
+    pub spec: &'a IndexSpec,
+    /// Whether any document's keys have ever been `multikey`.
+    pub multikey: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// A position among the candidates. Without one the scan is by `_id`, perhaps of the whole collection.
+    pub index: Option<usize>,
+    /// Ascending and disjoint, even if `reverse`. They hold every match, and perhaps more. A multikey index may hold
+    /// one document several times.
+    pub ranges: Vec<KeyRange>,
+    pub reverse: bool,
+    /// Whether the scan's order satisfies the sort. True if there is none.
+    pub ordered: bool,
+    /// The encoded `_id`, if the filter fixes it.
+    pub point: Option<Vec<u8>>,
+}
+
+/// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
+pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, candidates: &[Candidate]) -> Result<Plan> {
+    let hint = hint.map(|hint| Hint::parse(hint, candidates)).transpose()?.flatten();
+    if !matches!(hint, Some(Hint::Index(_)))
+        && let Some(id) = filter.equal_value("_id")
+    {
+        let point = key::of(id.view());
+        let ranges = vec![KeyRange::prefixed(point.clone())];
+        return Ok(Plan { index: None, ranges, reverse: false, ordered: true, point: Some(point) });
+    }
+    let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
+    let natural = sort.and_then(|sort| sort.natural);
+    Ok(match (hint, natural) {
+        (Some(Hint::Index(_)), Some(_)) => bail!(BadValue, "index hint not allowed with $natural sort order"),
+        (Some(Hint::Index(index)), None) => consider(filter, sort, Some(index), candidates[index]).1,
+        (_, Some(order)) => Plan { reverse: order == Order::Descending, ordered: true, ..by_id().1 },
+        (Some(Hint::Natural(order)), None) if sort.is_none_or(|sort| sort.fields.is_empty()) => {
+            Plan { reverse: order == Order::Descending, ..by_id().1 }
+        }
+        (Some(_), None) => by_id().1,
+        (None, None) => {
+            let usable = candidates.iter().enumerate().filter(|(_, c)| c.spec.holds_all(&filter.root, c.multikey));
+            let options = usable.map(|(index, candidate)| consider(filter, sort, Some(index), *candidate));
+            options.fold(by_id(), |best, option| if option.0 > best.0 { option } else { best }).1
+        }
+    })
+}
+
+/// Greater is better. Ties go to `_id`, which needs no second read, and then to the earlier index.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Merit {
+    is_empty: bool,
+    /// Every field of a unique index is listed, so there are few matches.
+    is_unique: bool,
+    listed: usize,
+    bounded: bool,
+    ordered: bool,
+    fixed: usize,
+}
+
+fn consider(filter: &Filter, sort: Option<&Sort>, index: Option<usize>, candidate: Candidate) -> (Merit, Plan) {
+    let fields = &candidate.spec.pattern().fields;
+    let Scan { ranges, listed, fixed, bounded } = Scan::new(fields, &filter.root, candidate.multikey);
+    let reverse = sort.map_or(Some(false), |sort| direction(filter, sort, candidate));
+    let is_unique = (index.is_none() || candidate.spec.is_unique()) && listed == fields.len();
+    let ordered = reverse.is_some();
+    let merit = Merit { is_empty: ranges.is_empty(), is_unique, listed, bounded, ordered, fixed };
+    (merit, Plan { index, ranges, reverse: reverse.unwrap_or(false), ordered, point: None })
+}
+
+/// Whether to scan backwards to get the sort's order, or nothing if neither way does.
+fn direction(filter: &Filter, sort: &Sort, candidate: Candidate) -> Option<bool> {
+    // An array sorts by its least item, which need not be the one that the ranges hold.
+    if candidate.multikey && !sort.fields.is_empty() {
+        return None;
+    }
+    let fields = &candidate.spec.pattern().fields;
+    let is_constant = |path: &str| {
+        fields.iter().any(|field| *field.path == *path)
+            && bounds::intervals(&filter.root, path, false).is_some_and(|all| matches!(&all[..], [one] if one.is_point))
+    };
+    // Entries with equal keys lie in `_id` order.
+    let scanned = fields.iter().chain(&IndexSpec::primary().pattern().fields);
+    let mut scanned = scanned.filter(|field| !is_constant(&field.path));
+    let mut reverse = None;
+    for wanted in sort.fields.iter().filter(|field| !is_constant(&field.path)) {
+        let field = scanned.next().filter(|field| field.path == wanted.path && field.order != Order::Hashed)?;
+        let opposite = field.order != wanted.order;
+        if *reverse.get_or_insert(opposite) != opposite {
+            return None;
+        }
+        if &*field.path == "_id" {
+            break;
+        }
+    }
+    Some(reverse.unwrap_or(false))
+}
+
+enum Hint {
+    Index(usize),
+    Id,
+    Natural(Order),
+}
+
+impl Hint {
+    fn parse(hint: RawBsonRef, candidates: &[Candidate]) -> Result<Option<Self>> {
+        let find = |is_it: &dyn Fn(&IndexSpec) -> bool| match candidates.iter().position(|c| is_it(c.spec)) {
+            _ if is_it(IndexSpec::primary()) => Some(Self::Id),
+            index => index.map(Self::Index),
+        };
+        let found = match hint {
+            RawBsonRef::String(name) => find(&|spec| spec.name() == name),
+            RawBsonRef::Document(pattern) if pattern.is_empty() => return Ok(None),
+            RawBsonRef::Document(pattern) => match Value::from(pattern).get("$natural").integer() {
+                Some(1) => Some(Self::Natural(Order::Ascending)),
+                Some(-1) => Some(Self::Natural(Order::Descending)),
+                _ => KeyPattern::parse(pattern).ok().and_then(|pattern| find(&|spec| *spec.pattern() == pattern)),
+            },
+            _ => bail!(FailedToParse, "hint must be either a string or nested object"),
+        };
+        found.map(Some).ok_or_else(|| error!(BadValue, "hint provided does not correspond to an existing index"))
+    }
+}

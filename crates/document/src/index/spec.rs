@@ -1,0 +1,234 @@
+//! What an index is, and which keys a document has in it.
+
+use std::sync::LazyLock;
+
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use smallvec::SmallVec;
+
+use super::{KeyPattern, bounds, for_each_tuple, implication::implies};
+use crate::{
+    Error, Filter, Result,
+    filter::{Condition, Test},
+    key,
+    value::{Kind, Value, ValueBuf, Writer},
+};
+
+#[derive(Clone, Debug)]
+pub struct IndexSpec {
+    name: String,
+    pattern: KeyPattern,
+    unique: bool,
+    sparse: bool,
+    partial: Option<(RawDocumentBuf, Filter)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct IndexKeys {
+    /// Sorted and distinct. There are none if a sparse or partial index leaves the document out.
+    pub keys: SmallVec<[Vec<u8>; 1]>,
+    /// Whether an indexed path met an array, even one of a single item. Plans must be told once any has.
+    pub multikey: bool,
+}
+
+/// Bounds one document's keys, which a long string beside a long array would otherwise multiply.
+const KEY_BYTES_MAX: usize = 64 << 20;
+
+impl IndexSpec {
+    /// From an entry of `createIndexes`.
+    pub fn parse(spec: &RawDocument) -> Result<Self> {
+        let spec = Value::from(spec);
+        let key = spec.get("key");
+        ensure!(!key.is_missing(), FailedToParse, "The 'key' field is a required property of an index specification");
+        let key = key.document().ok_or_else(|| error!(TypeMismatch, "The field 'key' must be an object"))?;
+        let pattern = KeyPattern::parse(key)?;
+        let mut index = Self { name: default_name(key), pattern, unique: false, sparse: false, partial: None };
+        for (option, value) in spec.fields() {
+            index.set(option, value)?;
+        }
+        ensure!(
+            !(index.unique && index.pattern.is_hashed()),
+            16764,
+            "Currently hashed indexes cannot guarantee uniqueness. Use a regular index."
+        );
+        ensure!(
+            !(index.sparse && index.partial.is_some()),
+            CannotCreateIndex,
+            "cannot mix \"partialFilterExpression\" and \"sparse\" options"
+        );
+        Ok(index)
+    }
+
+    fn set(&mut self, option: &str, value: Value) -> Result<()> {
+        let flag = || {
+            let legal = value.kind == Kind::Bool || value.number().is_some();
+            ensure!(legal, TypeMismatch, "The field '{option}' must be a boolean, but got {}", value.kind);
+            Ok(value.is_true())
+        };
+        match option {
+            "key" | "ns" => {}
+            "name" => {
+                let name = value.str().ok_or_else(|| error!(TypeMismatch, "The field 'name' must be a string"))?;
+                ensure!(
+                    !name.is_empty() && name != "*" && !name.contains('\0'),
+                    CannotCreateIndex,
+                    "{value} cannot name an index"
+                );
+                self.name = name.to_owned();
+            }
+            "unique" => self.unique = flag()?,
+            "sparse" => self.sparse = flag()?,
+            "background" | "dropDups" => drop(flag()?),
+            "v" => ensure!(matches!(value.integer(), Some(1 | 2)), CannotCreateIndex, "Invalid index version: {value}"),
+            "partialFilterExpression" => {
+                let document =
+                    value.document().ok_or_else(|| error!(TypeMismatch, "The field '{option}' must be an object"))?;
+                let filter = Filter::parse(document)?;
+                ensure!(
+                    suits_partial_index(&filter.root),
+                    CannotCreateIndex,
+                    "Expression not supported in partial index: {value}"
+                );
+                self.partial = Some((document.to_owned(), filter));
+            }
+            "hidden" if !flag()? => {}
+            "collation" if value.len() == 1 && value.get("locale").str() == Some("simple") => {}
+            "hidden"
+            | "collation"
+            | "expireAfterSeconds"
+            | "storageEngine"
+            | "weights"
+            | "default_language"
+            | "language_override"
+            | "textIndexVersion"
+            | "2dsphereIndexVersion"
+            | "bits"
+            | "min"
+            | "max"
+            | "bucketSize"
+            | "wildcardProjection"
+            | "prepareUnique"
+            | "clustered" => {
+                return Err(Error::unsupported(format_args!("the index option {option}")));
+            }
+            _ => bail!(InvalidIndexSpecificationOption, "The field '{option}' is not valid for an index specification"),
+        }
+        Ok(())
+    }
+
+    /// The index on `_id` that every collection has.
+    pub fn primary() -> &'static Self {
+        static PRIMARY: LazyLock<IndexSpec> = LazyLock::new(|| {
+            IndexSpec::parse(&rawdoc! { "key": { "_id": 1 }, "name": "_id_" }).expect("a legal specification")
+        });
+        &PRIMARY
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn pattern(&self) -> &KeyPattern {
+        &self.pattern
+    }
+
+    /// Whether it was declared unique, as `primary` is not.
+    pub fn is_unique(&self) -> bool {
+        self.unique
+    }
+
+    /// The form that `listIndexes` shows, which `parse` reads back.
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let mut spec = Writer::new();
+        spec.field("v", ValueBuf::from(2).view());
+        spec.field("key", self.pattern.as_document().into());
+        spec.field("name", ValueBuf::from(self.name()).view());
+        for (option, _) in [("unique", self.unique), ("sparse", self.sparse)].into_iter().filter(|(_, set)| *set) {
+            spec.field(option, ValueBuf::from(true).view());
+        }
+        if let Some((document, _)) = &self.partial {
+            spec.field("partialFilterExpression", document.into());
+        }
+        spec.finish()
+    }
+
+    pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
+        if let Some((_, filter)) = &self.partial
+            && !filter.matches(document)?
+        {
+            return Ok(IndexKeys::default());
+        }
+        let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
+        let mut bytes = 0;
+        let multikey = for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
+            if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
+                let mut key = Vec::with_capacity(48);
+                self.pattern.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
+                bytes += key.len();
+                keys.push(key);
+            }
+        })?;
+        ensure!(bytes <= KEY_BYTES_MAX, ExceededMemoryLimit, "the document has too many keys in index {}", self.name);
+        ensure!(!(multikey && self.pattern.is_hashed()), 16766, "hashed indexes do not currently support array values");
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(IndexKeys { keys, multikey })
+    }
+
+    /// The error for a document that this index refuses. Of several keys, it shows the first.
+    pub fn duplicate_key_error(&self, namespace: &str, document: &RawDocument) -> Error {
+        let mut first = None;
+        // A document whose keys cannot be listed is never a duplicate.
+        let _ = for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
+            first.get_or_insert_with(|| {
+                ValueBuf::document(self.pattern.paths().zip(values.iter().map(|value| value.or_null())))
+            });
+        });
+        let key = first.unwrap_or_else(|| Value::EMPTY_DOCUMENT.into());
+        let mut details = Writer::new();
+        details.field("keyPattern", self.pattern.as_document().into());
+        details.field("keyValue", key.view());
+        error!(DuplicateKey, "E11000 duplicate key error collection: {namespace} index: {} dup key: {key}", self.name)
+            .with_details(details.finish())
+    }
+
+    /// Whether every document that matches is in this index.
+    pub(super) fn holds_all(&self, condition: &Condition, multikey: bool) -> bool {
+        let is_present = |path: &str| {
+            let absent = [key::of(Value::NULL), key::of(Value::UNDEFINED)];
+            let limited = bounds::intervals(condition, path, multikey).is_some_and(|intervals| {
+                !intervals.iter().any(|interval| absent.iter().any(|key| interval.range.contains(key)))
+            });
+            limited || implies(condition, &Condition::Path(path.into(), Test::Exists))
+        };
+        (!self.sparse || self.pattern.paths().any(is_present))
+            && self.partial.as_ref().is_none_or(|(_, filter)| implies(condition, &filter.root))
+    }
+}
+
+impl PartialEq for IndexSpec {
+    fn eq(&self, other: &Self) -> bool {
+        let partial = |index: &Self| index.partial.as_ref().map(|(document, _)| key::of(document.into()));
+        (&self.name, &self.pattern, self.unique, self.sparse, partial(self))
+            == (&other.name, &other.pattern, other.unique, other.sparse, partial(other))
+    }
+}
+
+impl Eq for IndexSpec {}
+
+fn default_name(key: &RawDocument) -> String {
+    let part = |(path, order): (&str, Value)| match (order.str(), order.integer()) {
+        (Some(kind), _) => format!("{path}_{kind}"),
+        (_, Some(direction)) => format!("{path}_{direction}"),
+        _ => format!("{path}_{order}"),
+    };
+    Value::from(key).fields().map(part).collect::<Vec<_>>().join("_")
+}
+
+fn suits_partial_index(condition: &Condition) -> bool {
+    match condition {
+        Condition::And(conditions) | Condition::Or(conditions) => conditions.iter().all(suits_partial_index),
+        Condition::Path(_, Test::In(_, regexes)) => regexes.is_empty(),
+        Condition::Path(_, test) => matches!(test, Test::Compare(..) | Test::Exists | Test::Type(_)),
+        _ => false,
+    }
+}

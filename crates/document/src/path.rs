@@ -1,0 +1,68 @@
+//! Dotted paths, such as `stops.0.site`.
+
+use crate::{Result, validate::DEPTH_MAX, value::Value};
+
+/// The first name, and the rest if there is any.
+#[inline]
+pub(crate) fn split(path: &str) -> (&str, Option<&str>) {
+    match path.bytes().position(|byte| byte == b'.') {
+        Some(dot) => (&path[..dot], Some(&path[dot + 1..])),
+        None => (path, None),
+    }
+}
+
+/// The array index that a name spells, with no sign or leading zero.
+pub(crate) fn index(name: &str) -> Option<usize> {
+    let canonical = name.bytes().all(|byte| byte.is_ascii_digit()) && (name == "0" || !name.starts_with('0'));
+    if canonical { name.parse().ok() } else { None }
+}
+
+/// What follows `prefix` and a dot in `path`.
+pub(crate) fn beneath<'a>(path: &'a str, prefix: &str) -> Option<&'a str> {
+    path.strip_prefix(prefix)?.strip_prefix('.')
+}
+
+/// Whether `path` is `prefix` or lies beneath it.
+pub(crate) fn is_within(path: &str, prefix: &str) -> bool {
+    path == prefix || beneath(path, prefix).is_some()
+}
+
+pub(crate) fn depth(path: &str) -> usize {
+    1 + path.bytes().filter(|&byte| byte == b'.').count()
+}
+
+/// The value at a path through documents alone, or the first array on the way with what is left of the path.
+#[inline]
+pub(crate) fn descend<'a, 'p>(mut value: Value<'a>, mut path: &'p str) -> (Value<'a>, Option<&'p str>) {
+    loop {
+        let (name, rest) = split(path);
+        value = value.get(name);
+        match rest {
+            Some(rest) if value.is_document() => path = rest,
+            Some(_) if !value.is_array() => return (Value::MISSING, None),
+            _ => return (value, rest),
+        }
+    }
+}
+
+/// The value at a path in which only an index can enter an array.
+pub(crate) fn exact<'a>(value: Value<'a>, path: &str) -> Value<'a> {
+    path.split('.').fold(value, Value::get)
+}
+
+/// The rules for a path in a sort, a projection or an expression.
+pub(crate) fn check(path: &str) -> Result<()> {
+    ensure!(!path.is_empty(), 40352, "FieldPath cannot be constructed with empty string");
+    ensure!(!path.ends_with('.'), 40353, "FieldPath must not end with a '.'.");
+    ensure!(depth(path) <= DEPTH_MAX, Overflow, "FieldPath is too long");
+    path.split('.').try_for_each(check_name)
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    ensure!(!name.is_empty(), 15998, "FieldPath field names may not be empty strings.");
+    let reserved = name.starts_with('$') && !matches!(name, "$ref" | "$id" | "$db");
+    ensure!(!reserved, 16410, "FieldPath field names may not start with '$'. Consider using $getField or $setField.");
+    ensure!(!name.contains('\0'), 16411, "FieldPath field names may not contain '\\0'.");
+    ensure!(!name.contains('.'), 16412, "FieldPath field names may not contain '.'.");
+    Ok(())
+}

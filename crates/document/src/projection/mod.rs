@@ -1,0 +1,228 @@
+//! Projections: a `find`'s, and the stages that reshape a document.
+//!
+//! There are two passes, as in MongoDB, and they fix the order of the result's fields. The first keeps or drops
+//! fields in the document's order. The second sets computed fields in the projection's order.
+
+mod parse;
+
+use bson::{RawDocument, RawDocumentBuf};
+
+pub(crate) use self::parse::Dialect;
+use crate::{
+    Filter, Result,
+    expression::{Expression, Scope, check_size},
+    path,
+    validate::DEPTH_MAX,
+    value::{IndexName, Kind, Value, ValueBuf, Writer},
+};
+
+#[derive(Clone, Debug)]
+pub struct Projection {
+    root: Level,
+    /// Whether fields that no rule names are kept.
+    keeps_others: bool,
+    /// An included path, whose first array is then cut down to the item that the filter matched.
+    positional: Option<Box<str>>,
+}
+
+/// The rules for the fields of one document.
+#[derive(Clone, Debug, Default)]
+struct Level {
+    rules: Vec<(Box<str>, Rule)>,
+    /// Whether the second pass has work here or beneath.
+    computes: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Rule {
+    Include,
+    Exclude,
+    Nested(Level),
+    Slice {
+        skip: i64,
+        limit: usize,
+    },
+    Computed(Expression),
+    /// The first item that passes. The condition is on the whole document.
+    ItemMatch(Filter),
+}
+
+impl Projection {
+    pub fn parse(projection: &RawDocument) -> Result<Self> {
+        Self::parse_as(projection.into(), Dialect::Find)
+    }
+
+    /// The filter is the query's, which a positional projection consults.
+    pub fn apply(&self, document: &RawDocument, filter: &Filter) -> Result<RawDocumentBuf> {
+        self.apply_in(&Scope::new(document.into(), None), filter)
+    }
+
+    pub(crate) fn apply_in(&self, scope: &Scope, filter: &Filter) -> Result<RawDocumentBuf> {
+        let mut selected = Writer::with_capacity(if self.keeps_others { scope.root.bytes.len() } else { 128 });
+        self.select_fields(&self.root, scope.root, &mut selected)?;
+        let mut selected = selected.finish();
+        if let Some(path) = &self.positional {
+            let mut narrowed = Writer::new();
+            narrow((&selected).into(), path, filter.position(scope.root)?, &mut narrowed)?;
+            selected = narrowed.finish();
+        }
+        if !self.root.computes {
+            return Ok(selected);
+        }
+        let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64);
+        self.root.compute_fields((&selected).into(), scope, &mut computed)?;
+        let computed = computed.finish();
+        ensure!(
+            !Value::from(&computed).is_deeper_than(DEPTH_MAX),
+            Overflow,
+            "a projection's result is nested too deeply"
+        );
+        Ok(computed)
+    }
+
+    pub(crate) fn keeps_others(&self) -> bool {
+        self.keeps_others
+    }
+
+    /// Calls `visit` with paths that hold all that the rules read. Returns false if they may read anything.
+    pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        let read = self.root.rules.iter().filter(|(_, rule)| !matches!(rule, Rule::Exclude | Rule::Computed(_)));
+        read.for_each(|(name, _)| visit(name));
+        self.root.computed_paths(visit)
+    }
+
+    fn select_fields(&self, level: &Level, document: Value, out: &mut Writer) -> Result<()> {
+        for element in document.elements() {
+            match level.rule(element.name) {
+                None | Some(Rule::Computed(_)) if self.keeps_others => out.raw(element.raw),
+                None | Some(Rule::Exclude | Rule::Computed(_) | Rule::ItemMatch(_)) => {}
+                Some(Rule::Include) => out.raw(element.raw),
+                Some(Rule::Nested(level)) => drop(self.select(level, element.name, element.value, out)?),
+                Some(Rule::Slice { skip, limit }) => {
+                    out.field(element.name, slice(element.value, *skip, *limit).view())
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether anything was written.
+    fn select(&self, level: &Level, name: &[u8], value: Value, out: &mut Writer) -> Result<bool> {
+        if !value.is_container() {
+            // The second pass will put a document in this place.
+            let kept = self.keeps_others || level.computes;
+            if kept {
+                out.field(name, value);
+            }
+            return Ok(kept);
+        }
+        let open = out.open(name, value.kind);
+        if value.is_document() {
+            self.select_fields(level, value, out)?;
+        } else {
+            let mut count = 0;
+            for item in value.items() {
+                count += usize::from(self.select(level, IndexName::new(count).as_ref(), item, out)?);
+            }
+        }
+        out.close(open);
+        Ok(true)
+    }
+}
+
+impl Level {
+    fn rule(&self, name: &[u8]) -> Option<&Rule> {
+        self.rules.iter().find(|(known, _)| known.as_bytes() == name).map(|(_, rule)| rule)
+    }
+
+    fn compute_fields(&self, document: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+        for element in document.elements() {
+            match self.rule(element.name).filter(|rule| rule.computes()) {
+                Some(rule) => rule.compute(element.name, element.value, scope, out)?,
+                None => out.raw(element.raw),
+            }
+        }
+        // MongoDB adds the results of `$elemMatch` after all the others.
+        for last in [false, true] {
+            for (name, rule) in &self.rules {
+                if rule.computes() && matches!(rule, Rule::ItemMatch(_)) == last && document.get(&**name).is_missing() {
+                    rule.compute(name.as_bytes(), Value::MISSING, scope, out)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Computes in a document, in each item of an array, or in a new document in place of anything else.
+    fn compute(&self, name: &[u8], value: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+        let open = out.open(name, if value.is_array() { Kind::Array } else { Kind::Document });
+        if value.is_array() {
+            value.elements().try_for_each(|item| self.compute(item.name, item.value, scope, out))?;
+        } else {
+            self.compute_fields(value, scope, out)?;
+        }
+        out.close(open);
+        Ok(())
+    }
+
+    fn computed_paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        self.rules.iter().all(|(_, rule)| match rule {
+            Rule::Computed(expression) => expression.paths(visit),
+            Rule::Nested(level) => level.computed_paths(visit),
+            _ => true,
+        })
+    }
+}
+
+impl Rule {
+    fn computes(&self) -> bool {
+        matches!(self, Self::Computed(_) | Self::ItemMatch(_) | Self::Nested(Level { computes: true, .. }))
+    }
+
+    fn compute(&self, name: &[u8], value: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+        match self {
+            Self::Nested(level) => level.compute(name, value, scope, out)?,
+            Self::Computed(expression) => out.field(name, expression.evaluate(scope)?.view()),
+            Self::ItemMatch(filter) => {
+                if let Some(position) = filter.position(scope.root)? {
+                    out.field(name, ValueBuf::array([scope.root.get(name).item(position)]).view());
+                }
+            }
+            _ => out.field(name, value),
+        }
+        check_size(out.len())
+    }
+}
+
+fn slice(value: Value, skip: i64, limit: usize) -> ValueBuf {
+    if !value.is_array() {
+        return value.into();
+    }
+    let start = if skip < 0 { (value.len() as i64 + skip).max(0) } else { skip };
+    ValueBuf::array(value.items().skip(start as usize).take(limit))
+}
+
+/// Copies a document, keeping only the item at `position` of the first array on the path.
+fn narrow(document: Value, path: &str, position: Option<usize>, out: &mut Writer) -> Result<()> {
+    let (name, rest) = path::split(path);
+    for element in document.elements() {
+        match (element.value.kind, rest) {
+            _ if element.name != name.as_bytes() => out.raw(element.raw),
+            (Kind::Array, _) => {
+                let Some(position) = position else {
+                    bail!(51246, "positional operator '.$' couldn't find a matching element in the array")
+                };
+                let item = element.value.item(position);
+                ensure!(!item.is_missing(), 51247, "positional operator '.$' element mismatch");
+                out.field(name, ValueBuf::array([item]).view());
+            }
+            (Kind::Document, Some(rest)) => {
+                let open = out.open(name, Kind::Document);
+                narrow(element.value, rest, position, out)?;
+                out.close(open);
+            }
+            _ => out.raw(element.raw),
+        }
+    }
+    Ok(())
+}

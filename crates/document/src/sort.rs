@@ -1,0 +1,77 @@
+//! Sort orders.
+
+use bson::RawDocument;
+
+use crate::{
+    Code, Error, Result,
+    index::{Field, IndexSpec, Order, for_each_tuple},
+    path,
+    value::Value,
+};
+
+#[derive(Clone, Debug)]
+pub struct Sort {
+    pub(crate) fields: Vec<Field>,
+    /// Set for `$natural`, the order of storage, which here is that of `_id`.
+    pub(crate) natural: Option<Order>,
+}
+
+const FIELDS_MAX: usize = 32;
+
+impl Sort {
+    pub fn parse(sort: &RawDocument) -> Result<Self> {
+        let sort = Value::from(sort);
+        if sort.first_key() == Some("$natural") {
+            let order = direction(sort.item(0)).ok().filter(|_| sort.len() == 1);
+            let order =
+                order.ok_or_else(|| error!(BadValue, "$natural sort cannot be set to a value other than -1 or 1."))?;
+            let fields =
+                IndexSpec::primary().pattern().paths().map(|path| Field { path: path.into(), order }).collect();
+            return Ok(Self { fields, natural: Some(order) });
+        }
+        let mut fields = Vec::new();
+        for (path, order) in sort.fields() {
+            ensure!(fields.len() < FIELDS_MAX, 13103, "too many compound keys");
+            let order = direction(order)?;
+            path::check(path)?;
+            fields.push(Field { path: path.into(), order });
+        }
+        Ok(Self { fields, natural: None })
+    }
+
+    /// The paths that `key` reads.
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().map(|field| &*field.path)
+    }
+
+    /// Bytes that order documents as this sort does. An array counts as whichever of its items comes first.
+    pub fn key(&self, document: &RawDocument) -> Result<Vec<u8>> {
+        let (mut least, mut key) = (Vec::new(), Vec::new());
+        let listed = for_each_tuple(&self.fields, document.into(), &mut |values| {
+            key.clear();
+            self.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
+            if least.is_empty() || key < least {
+                std::mem::swap(&mut least, &mut key);
+            }
+        });
+        match listed {
+            Err(error) if error.code == Code::CannotIndexParallelArrays => {
+                bail!(BadValue, "cannot sort with keys that are parallel arrays")
+            }
+            listed => listed.map(|_| least),
+        }
+    }
+}
+
+fn direction(order: Value) -> Result<Order> {
+    if order.is_document() && order.first_key() == Some("$meta") {
+        return Err(Error::unsupported("sorting by $meta"));
+    }
+    match order.number().map(|number| number.saturated()) {
+        Some(1) => Ok(Order::Ascending),
+        Some(-1) => Ok(Order::Descending),
+        Some(_) => bail!(15975, "$sort key ordering must be 1 (for ascending) or -1 (for descending)"),
+        None if order.is_document() => bail!(17312, "$meta is the only expression supported by $sort right now"),
+        None => bail!(15974, "Illegal key in $sort specification: {order}"),
+    }
+}

@@ -1,0 +1,119 @@
+//! Updates: a replacement, a list of operators, or a pipeline.
+//!
+//! Invariants: the result has the same `_id`, in first place, and is within the limits for a stored document. An
+//! update that changes nothing returns the same bytes, which is how callers count modifications.
+
+mod arrays;
+mod modifications;
+mod operators;
+mod positional;
+mod splice;
+
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, oid::ObjectId};
+
+use self::modifications::Modifications;
+use crate::{
+    DOCUMENT_BYTES_MAX, Error, Filter, Result,
+    validate::{check_depth, check_id, with_id},
+    value::{Kind, Value, ValueBuf},
+};
+
+#[derive(Clone, Debug)]
+pub struct Update(Form);
+
+#[derive(Clone, Debug)]
+enum Form {
+    Replacement(RawDocumentBuf),
+    Operators(Modifications),
+}
+
+/// The time, for `$currentDate` and `$$NOW`.
+#[derive(Clone, Copy, Debug)]
+pub struct UpdateContext {
+    pub now: bson::DateTime,
+    pub timestamp: bson::Timestamp,
+}
+
+impl Update {
+    /// Reads `u` and `arrayFilters` from an update statement.
+    pub fn parse(statement: &RawDocument) -> Result<Self> {
+        let statement = Value::from(statement);
+        let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
+        Ok(Self(match update.kind {
+            Kind::Document if is_replacement(update) => Form::Replacement(crate::trusted(update.bytes).to_owned()),
+            Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
+            Kind::Array => return Err(Error::unsupported("pipeline updates")),
+            Kind::Missing => bail!(40414, "BSON field 'update.updates.u' is missing but a required field"),
+            _ => bail!(FailedToParse, "Update argument must be either an object or an array"),
+        }))
+    }
+
+    pub fn is_replacement(&self) -> bool {
+        matches!(self.0, Form::Replacement(_))
+    }
+
+    /// The filter is the one that the document matched, which the positional operator consults.
+    pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
+        let updated = self.run(document.into(), Some(filter), context)?;
+        check_size(updated)
+    }
+
+    /// The document to insert when nothing matched: the update, applied to the filter's equalities.
+    pub fn upsert(&self, filter: &Filter, context: &UpdateContext, new_id: ObjectId) -> Result<RawDocumentBuf> {
+        let wanted = |path: &str| !self.is_replacement() || crate::path::is_within(path, "_id");
+        let seed = Modifications::seed(filter.equalities().filter(|(path, _)| wanted(path)), context)?;
+        let created = self.run((&seed).into(), None, context)?;
+        let new_id = ValueBuf::from(RawBsonRef::ObjectId(new_id));
+        let id = Value::from(&created).get("_id").present().unwrap_or(new_id.view());
+        check_id(id)?;
+        check_size(with_id(id, (&created).into()))
+    }
+
+    /// There is no filter when inserting.
+    fn run(&self, document: Value, filter: Option<&Filter>, context: &UpdateContext) -> Result<RawDocumentBuf> {
+        match &self.0 {
+            Form::Replacement(replacement) => replace(document, replacement.into()),
+            Form::Operators(modifications) => modifications.apply(document, filter, context),
+        }
+    }
+}
+
+fn is_replacement(update: Value) -> bool {
+    !update.is_operator() || matches!(update.first_key(), Some("$ref" | "$id" | "$db"))
+}
+
+fn replace(old: Value, new: Value) -> Result<RawDocumentBuf> {
+    new.fields().try_for_each(|(name, _)| check_top_level_name(name))?;
+    check_depth(new, 0)?;
+    let id = new.get("_id").present().unwrap_or(old.get("_id"));
+    check_id_kept(old.get("_id"), id)?;
+    Ok(with_id(id, new))
+}
+
+fn check_id_kept(old: Value, new: Value) -> Result<()> {
+    check_id(new)?;
+    ensure!(
+        old.is_missing() || !new.is_missing() && old.equals(new),
+        ImmutableField,
+        "Performing an update on the path '_id' would modify the immutable field '_id'"
+    );
+    Ok(())
+}
+
+fn check_top_level_name(name: &str) -> Result<()> {
+    let legal = !name.starts_with('$') || matches!(name, "$ref" | "$id" | "$db");
+    ensure!(
+        legal,
+        DollarPrefixedFieldName,
+        "The dollar ($) prefixed field '{name}' is not allowed in an update's result"
+    );
+    Ok(())
+}
+
+fn check_size(document: RawDocumentBuf) -> Result<RawDocumentBuf> {
+    if document.as_bytes().len() > DOCUMENT_BYTES_MAX { Err(too_large()) } else { Ok(document) }
+}
+
+fn too_large() -> Error {
+    error!(17419, "Resulting document after update is larger than {DOCUMENT_BYTES_MAX}")
+}

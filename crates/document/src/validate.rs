@@ -1,0 +1,167 @@
+//! The checks that bytes from outside pass once, so that nothing later need check them or can panic on them.
+
+use std::borrow::Cow;
+
+use bson::{RawBsonRef, RawDocument, oid::ObjectId};
+
+use crate::{
+    Result,
+    value::{Kind, Value, ValueBuf, Writer},
+};
+
+pub const DOCUMENT_BYTES_MAX: usize = 16 << 20;
+/// How deeply anything may nest. It bounds every recursion over a value.
+pub(crate) const DEPTH_MAX: usize = 200;
+/// Less, so that a stored document still fits inside a command or a reply.
+pub(crate) const STORED_DEPTH_MAX: usize = 180;
+
+/// Checks the structure, the UTF-8 and the depth of a whole document.
+pub fn validate(bytes: &[u8]) -> Result<&RawDocument> {
+    match container(bytes, DEPTH_MAX + 1) {
+        Ok(size) if size == bytes.len() => Ok(RawDocument::from_bytes(bytes)?),
+        Err(Flaw::TooDeep) => bail!(Overflow, "BSONObj exceeds maximum nested object depth of {DEPTH_MAX}"),
+        Err(Flaw::Text) => bail!(InvalidBSON, "a string or a field name is not valid UTF-8"),
+        _ => bail!(InvalidBSON, "malformed BSON document"),
+    }
+}
+
+/// For bytes that were validated earlier, or that Waybill wrote.
+pub fn trusted(bytes: &[u8]) -> &RawDocument {
+    RawDocument::from_bytes(bytes).expect("a trusted document is well formed")
+}
+
+/// The document as an insert stores it: with a legal `_id` in first place, and within the limits.
+pub fn storable(document: &RawDocument, new_id: impl FnOnce() -> ObjectId) -> Result<Cow<'_, RawDocument>> {
+    let value = Value::from(document);
+    let mut ids = value.elements().enumerate().filter(|(_, element)| element.name == b"_id");
+    let id = ids.next();
+    ensure!(ids.next().is_none(), BadValue, "can't have multiple _id fields in one document");
+    let stored = match id {
+        Some((position, id)) => {
+            check_id(id.value)?;
+            if position == 0 { Cow::Borrowed(document) } else { Cow::Owned(with_id(id.value, value)) }
+        }
+        None => Cow::Owned(with_id(ValueBuf::from(RawBsonRef::ObjectId(new_id())).view(), value)),
+    };
+    let size = stored.as_bytes().len();
+    ensure!(
+        size <= DOCUMENT_BYTES_MAX,
+        BadValue,
+        "object to insert too large. size in bytes: {size}, max size: {DOCUMENT_BYTES_MAX}"
+    );
+    check_depth(value, 0)?;
+    Ok(stored)
+}
+
+/// The document with this `_id`, in first place.
+pub(crate) fn with_id(id: Value, document: Value) -> bson::RawDocumentBuf {
+    let mut writer = Writer::with_capacity(document.bytes.len() + id.bytes.len() + 5);
+    writer.field("_id", id);
+    document.elements().filter(|element| element.name != b"_id").for_each(|element| writer.raw(element.raw));
+    writer.finish()
+}
+
+pub(crate) fn check_id(id: Value) -> Result<()> {
+    let legal = !matches!(id.kind, Kind::Array | Kind::Regex | Kind::Undefined);
+    ensure!(legal, InvalidIdField, "The '_id' value cannot be of type {}", id.kind);
+    check_id_names(id)
+}
+
+fn check_id_names(value: Value) -> Result<()> {
+    value.fields().try_for_each(|(name, value)| {
+        let legal = !name.starts_with('$') || matches!(name, "$ref" | "$id" | "$db");
+        ensure!(legal, DollarPrefixedFieldName, "_id fields may not contain '$'-prefixed fields: {name}");
+        check_id_names(value)
+    })
+}
+
+/// Checks a value that is to be stored inside that many containers.
+pub(crate) fn check_depth(value: Value, containers: usize) -> Result<()> {
+    let fits = containers <= STORED_DEPTH_MAX && !value.is_deeper_than(STORED_DEPTH_MAX - containers);
+    ensure!(fits, Overflow, "Document exceeds maximum nesting depth of {STORED_DEPTH_MAX}");
+    Ok(())
+}
+
+enum Flaw {
+    Structure,
+    Text,
+    TooDeep,
+}
+
+/// Like the functions below, this checks what `bytes` starts with and returns its size.
+fn container(bytes: &[u8], levels: usize) -> Result<usize, Flaw> {
+    let levels = levels.checked_sub(1).ok_or(Flaw::TooDeep)?;
+    let size = length(bytes)?;
+    let Some([rest @ .., 0]) = bytes.get(4..size) else { return Err(Flaw::Structure) };
+    let mut rest = rest;
+    while let [kind, after_kind @ ..] = rest {
+        let body = &after_kind[terminated(after_kind)?..];
+        let size = value(Kind::from_byte(*kind).ok_or(Flaw::Structure)?, body, levels)?;
+        rest = body.get(size..).ok_or(Flaw::Structure)?;
+    }
+    Ok(size)
+}
+
+#[inline]
+fn value(kind: Kind, bytes: &[u8], levels: usize) -> Result<usize, Flaw> {
+    const OLD_BINARY: u8 = 2;
+    Ok(match kind {
+        Kind::Undefined | Kind::Null | Kind::MinKey | Kind::MaxKey => 0,
+        Kind::Bool if matches!(bytes.first(), Some(0 | 1)) => 1,
+        Kind::Missing | Kind::Bool => return Err(Flaw::Structure),
+        Kind::Int => 4,
+        Kind::Double | Kind::Date | Kind::Timestamp | Kind::Long => 8,
+        Kind::ObjectId => 12,
+        Kind::Decimal => 16,
+        Kind::Document | Kind::Array => container(bytes, levels)?,
+        Kind::String | Kind::Code | Kind::Symbol => string(bytes)?,
+        Kind::DbPointer => string(bytes)? + 12,
+        Kind::Regex => {
+            let pattern = terminated(bytes)?;
+            pattern + terminated(&bytes[pattern..])?
+        }
+        Kind::Binary => {
+            let size = length(bytes)?;
+            if bytes.get(4) == Some(&OLD_BINARY) && length(&bytes[5..])? + 4 != size {
+                return Err(Flaw::Structure);
+            }
+            5 + size
+        }
+        Kind::CodeWithScope => {
+            let size = length(bytes)?;
+            let code_end = 4 + string(&bytes[4..])?;
+            if code_end + container(&bytes[code_end..], levels)? != size {
+                return Err(Flaw::Structure);
+            }
+            size
+        }
+    })
+}
+
+#[inline]
+fn length(bytes: &[u8]) -> Result<usize, Flaw> {
+    bytes.first_chunk().and_then(|bytes| i32::from_le_bytes(*bytes).try_into().ok()).ok_or(Flaw::Structure)
+}
+
+#[inline]
+fn string(bytes: &[u8]) -> Result<usize, Flaw> {
+    let size = 4 + length(bytes)?;
+    let Some([text @ .., 0]) = bytes.get(4..size) else { return Err(Flaw::Structure) };
+    utf8(text).map(|()| size)
+}
+
+#[inline]
+fn terminated(bytes: &[u8]) -> Result<usize, Flaw> {
+    // One pass finds the end of an ASCII name and checks it.
+    let ascii = bytes.iter().position(|&byte| byte.cast_signed() <= 0).ok_or(Flaw::Structure)?;
+    if bytes[ascii] == 0 {
+        return Ok(ascii + 1);
+    }
+    let end = bytes.iter().position(|&byte| byte == 0).ok_or(Flaw::Structure)?;
+    utf8(&bytes[..end]).map(|()| end + 1)
+}
+
+#[inline]
+fn utf8(text: &[u8]) -> Result<(), Flaw> {
+    if text.is_ascii() || str::from_utf8(text).is_ok() { Ok(()) } else { Err(Flaw::Text) }
+}

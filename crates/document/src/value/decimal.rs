@@ -1,0 +1,222 @@
+//! Decimal128. BSON stores a binary coefficient, and the arithmetic library wants decimal digits, so values pass
+//! between the two by sign, coefficient and exponent.
+
+use std::{cmp::Ordering, fmt};
+
+use dec::{Context, Rounding};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Decimal(u128);
+
+/// The library's form, with room for 36 digits.
+pub(crate) type Unpacked = dec::Decimal<12>;
+
+const DIGITS: u32 = 34;
+const EXPONENT_BIAS: i32 = 6176;
+const SIGN: u128 = 1 << 127;
+const INFINITY: u128 = 0x78 << 120;
+const NAN: u128 = 0x7C << 120;
+
+impl Decimal {
+    pub(crate) const ZERO: Self = Self::finite(false, 0, 0);
+
+    const fn finite(negative: bool, coefficient: u128, exponent: i32) -> Self {
+        Self((negative as u128) << 127 | ((exponent + EXPONENT_BIAS) as u128) << 113 | coefficient)
+    }
+
+    pub(crate) fn from_le_bytes(bytes: [u8; 16]) -> Self {
+        Self(u128::from_le_bytes(bytes))
+    }
+
+    pub(crate) fn to_le_bytes(self) -> [u8; 16] {
+        self.0.to_le_bytes()
+    }
+
+    pub(crate) fn from_integer(integer: i128) -> Self {
+        Self::finite(integer < 0, integer.unsigned_abs(), 0)
+    }
+
+    /// With exactly 15 digits, as MongoDB converts: all that a double is sure to have kept of the number it was
+    /// written as.
+    pub(crate) fn from_double(double: f64) -> Self {
+        if double == 0.0 {
+            return Self::finite(double.is_sign_negative(), 0, 0);
+        }
+        Self::parse(&format!("{double:.14e}")).unwrap_or(Self(NAN))
+    }
+
+    /// With as much of the double's exact value as fits.
+    pub(crate) fn from_double_exactly(double: f64) -> Self {
+        if double.fract() == 0.0 && double.abs() < 1e34 {
+            return Self::finite(double.is_sign_negative(), double.abs() as u128, 0);
+        }
+        let exact = format!("{double:.1074}");
+        Self::parse(if double.abs() < 1e34 { exact.trim_end_matches('0') } else { &exact }).unwrap_or(Self(NAN))
+    }
+
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        context().parse(text).ok().map(Self::pack)
+    }
+
+    pub(crate) fn to_double(self) -> f64 {
+        self.to_string().parse().unwrap_or(f64::NAN)
+    }
+
+    pub(crate) fn is_nan(self) -> bool {
+        self.0 & NAN == NAN
+    }
+
+    pub(crate) fn is_negative(self) -> bool {
+        self.0 & SIGN != 0
+    }
+
+    pub(crate) fn is_zero(self) -> bool {
+        self.parts().is_some_and(|(coefficient, _)| coefficient == 0)
+    }
+
+    pub(crate) fn abs(self) -> Self {
+        Self(self.0 & !SIGN)
+    }
+
+    /// The coefficient and the exponent, if finite. The standard reads a coefficient of over 34 digits as zero.
+    fn parts(self) -> Option<(u128, i32)> {
+        if self.0 & INFINITY == INFINITY {
+            return None;
+        }
+        let oversized = (self.0 >> 125) & 3 == 3;
+        let exponent = ((self.0 >> if oversized { 111 } else { 113 }) & 0x3FFF) as i32 - EXPONENT_BIAS;
+        let coefficient = self.0 & ((1 << 113) - 1);
+        Some((if oversized || coefficient >= 10u128.pow(DIGITS) { 0 } else { coefficient }, exponent))
+    }
+
+    /// The magnitude's whole part if it fits, and whether a fraction follows.
+    pub(crate) fn whole(self) -> Option<(u64, bool)> {
+        let (coefficient, exponent) = self.parts()?;
+        match 10u128.checked_pow(exponent.unsigned_abs()) {
+            _ if coefficient == 0 => Some((0, false)),
+            None if exponent < 0 => Some((0, true)),
+            Some(scale) if exponent < 0 => Some(((coefficient / scale).try_into().ok()?, coefficient % scale != 0)),
+            scale => Some((coefficient.checked_mul(scale?)?.try_into().ok()?, false)),
+        }
+    }
+
+    pub(crate) fn magnitude(self) -> Scientific {
+        self.parts().map_or(Scientific::INFINITY, |(coefficient, exponent)| Scientific::new(coefficient, exponent))
+    }
+
+    pub(crate) fn unary(self, operation: impl FnOnce(&mut Context<Unpacked>, &mut Unpacked)) -> Self {
+        let mut result = self.unpack();
+        operation(&mut context(), &mut result);
+        Self::pack(result)
+    }
+
+    pub(crate) fn binary(
+        self,
+        other: Self,
+        operation: impl FnOnce(&mut Context<Unpacked>, &mut Unpacked, &Unpacked),
+    ) -> Self {
+        self.unary(|context, result| operation(context, result, &other.unpack()))
+    }
+
+    /// Rounds to that many places after the point. A result that would need over 34 digits is NaN.
+    pub(crate) fn quantize(self, places: i32, rounding: Rounding) -> Self {
+        self.binary(Self::finite(false, 1, -places), |context, result, quantum| {
+            context.set_rounding(rounding);
+            context.quantize(result, quantum);
+        })
+    }
+
+    fn unpack(self) -> Unpacked {
+        let sign = if self.is_negative() { 0x80 } else { 0 };
+        let Some((mut coefficient, exponent)) = self.parts() else {
+            let special = if self.is_nan() { 0x20 } else { 0x40 };
+            return Unpacked::from_raw_parts(1, 0, sign | special, [0; 12]);
+        };
+        let digits = coefficient.checked_ilog10().unwrap_or(0) + 1;
+        let mut thousands = [0; 12];
+        for unit in thousands.iter_mut().take(digits.div_ceil(3) as usize) {
+            *unit = (coefficient % 1000) as u16;
+            coefficient /= 1000;
+        }
+        Unpacked::from_raw_parts(digits, exponent, sign, thousands)
+    }
+
+    fn pack(number: Unpacked) -> Self {
+        if number.is_nan() {
+            return Self(NAN);
+        }
+        let (_, exponent, flags, _) = number.to_raw_parts();
+        let negative = flags & 0x80 != 0;
+        if number.is_infinite() {
+            return Self(INFINITY | if negative { SIGN } else { 0 });
+        }
+        let coefficient = number.coefficient_units().iter().rev().fold(0, |sum, &unit| sum * 1000 + u128::from(unit));
+        Self::finite(negative, coefficient, exponent)
+    }
+}
+
+fn context() -> Context<Unpacked> {
+    let mut context = Context::<Unpacked>::default();
+    context.set_precision(DIGITS as usize).expect("34 digits fit in 36");
+    context.set_max_exponent(6144).expect("within the library's range");
+    context.set_min_exponent(-6143).expect("within the library's range");
+    context.set_clamp(true);
+    context.set_rounding(Rounding::HalfEven);
+    context
+}
+
+impl fmt::Display for Decimal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_nan() { f.write_str("NaN") } else { write!(f, "{}", self.unpack()) }
+    }
+}
+
+/// A magnitude in a form that orders exactly across all four types of number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Scientific {
+    /// The power of ten of the first digit.
+    pub exponent: i16,
+    /// The first 34 digits.
+    pub digits: u128,
+    /// Whether other digits than zeros follow, as they may in a double.
+    more: bool,
+}
+
+impl Scientific {
+    const ZERO: Self = Self { exponent: i16::MIN, digits: 0, more: false };
+    const INFINITY: Self = Self { exponent: i16::MAX, digits: 0, more: false };
+
+    pub(crate) fn new(coefficient: u128, exponent: i32) -> Self {
+        let Some(log) = coefficient.checked_ilog10() else { return Self::ZERO };
+        Self {
+            exponent: (exponent + log as i32) as i16,
+            digits: coefficient * 10u128.pow(DIGITS - 1 - log),
+            more: false,
+        }
+    }
+
+    pub(crate) fn from_double(double: f64) -> Self {
+        if double == 0.0 {
+            return Self::ZERO;
+        }
+        // No double has more than 767 significant digits, so this is exact.
+        let text = format!("{:.766e}", double.abs());
+        let Some((mantissa, exponent)) = text.split_once('e') else { return Self::INFINITY };
+        let mut all = mantissa.bytes().filter(u8::is_ascii_digit);
+        let digits = all.by_ref().take(DIGITS as usize).fold(0, |sum, digit| sum * 10 + u128::from(digit - b'0'));
+        Self { exponent: exponent.parse().expect("a formatted exponent"), digits, more: all.any(|digit| digit != b'0') }
+    }
+
+    /// The greatest double that is not above this, and whether it is equal.
+    pub(crate) fn floor_double(self) -> (f64, bool) {
+        if self == Self::INFINITY {
+            return (f64::INFINITY, true);
+        }
+        let text = format!("{}e{}", self.digits, i32::from(self.exponent) - (DIGITS as i32 - 1));
+        let nearest: f64 = text.parse().expect("a formatted number");
+        match Self::from_double(nearest).cmp(&self) {
+            Ordering::Greater => (nearest.next_down(), false),
+            order => (nearest, order.is_eq()),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Building documents by appending bytes. Callers see to it that names hold no zero byte.
+
+use bson::RawDocumentBuf;
+
+use super::{Kind, Value, ValueBuf};
+
+pub(crate) struct Writer {
+    bytes: Vec<u8>,
+}
+
+/// A container that has been opened and not yet closed.
+#[must_use]
+pub(crate) struct Open(usize);
+
+impl Writer {
+    pub(crate) fn new() -> Self {
+        Self::with_capacity(128)
+    }
+
+    pub(crate) fn with_capacity(capacity: usize) -> Self {
+        let mut bytes = Vec::with_capacity(capacity);
+        bytes.extend_from_slice(&[0; 4]);
+        Self { bytes }
+    }
+
+    /// Appends a field, unless the value is missing.
+    pub(crate) fn field(&mut self, name: impl AsRef<[u8]>, value: Value) {
+        if !value.is_missing() {
+            self.header(value.kind, name.as_ref());
+            self.bytes.extend_from_slice(value.bytes);
+        }
+    }
+
+    /// Appends whole elements taken from another container.
+    pub(crate) fn raw(&mut self, elements: &[u8]) {
+        self.bytes.extend_from_slice(elements);
+    }
+
+    pub(crate) fn open(&mut self, name: impl AsRef<[u8]>, kind: Kind) -> Open {
+        self.header(kind, name.as_ref());
+        self.bytes.extend_from_slice(&[0; 4]);
+        Open(self.bytes.len() - 4)
+    }
+
+    pub(crate) fn close(&mut self, Open(start): Open) {
+        self.bytes.push(0);
+        let size = (self.bytes.len() - start) as u32;
+        self.bytes[start..start + 4].copy_from_slice(&size.to_le_bytes());
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub(crate) fn finish(mut self) -> RawDocumentBuf {
+        self.close(Open(0));
+        RawDocumentBuf::from_bytes(self.bytes).expect("a closed document has its length and terminator")
+    }
+
+    pub(crate) fn into_value(mut self, kind: Kind) -> ValueBuf {
+        self.close(Open(0));
+        ValueBuf::new(kind, &[&self.bytes])
+    }
+
+    fn header(&mut self, kind: Kind, name: &[u8]) {
+        self.bytes.push(kind as u8);
+        self.bytes.extend_from_slice(name);
+        self.bytes.push(0);
+    }
+}
+
+pub(crate) struct ArrayWriter {
+    writer: Writer,
+    count: usize,
+}
+
+impl ArrayWriter {
+    pub(crate) fn new() -> Self {
+        Self { writer: Writer::new(), count: 0 }
+    }
+
+    /// An array cannot have a gap, so a missing item becomes null.
+    pub(crate) fn push(&mut self, item: Value) {
+        self.writer.field(IndexName::new(self.count), item.or_null());
+        self.count += 1;
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.writer.len()
+    }
+
+    pub(crate) fn finish(self) -> ValueBuf {
+        self.writer.into_value(Kind::Array)
+    }
+}
+
+/// An array index in decimal, which is the name of its element.
+pub(crate) struct IndexName {
+    digits: [u8; 20],
+    start: usize,
+}
+
+impl IndexName {
+    pub(crate) fn new(mut index: usize) -> Self {
+        let mut name = Self { digits: [0; 20], start: 20 };
+        loop {
+            name.start -= 1;
+            name.digits[name.start] = b'0' + (index % 10) as u8;
+            index /= 10;
+            if index == 0 {
+                return name;
+            }
+        }
+    }
+}
+
+impl AsRef<[u8]> for IndexName {
+    fn as_ref(&self) -> &[u8] {
+        &self.digits[self.start..]
+    }
+}
