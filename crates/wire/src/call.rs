@@ -1,0 +1,120 @@
+//! One command in progress, as its handler sees it.
+
+use bson::RawBsonRef;
+use smallvec::SmallVec;
+use waybill_document::{Code, Error, Result};
+use waybill_protocol::Document;
+use waybill_router::Worker;
+
+use crate::arguments::{Argument, Arguments};
+use crate::connection::Connection;
+use crate::frame::Sequence;
+use crate::options::Options;
+use crate::writer::Writer;
+
+/// The `maxWriteBatchSize` that the handshake advertises.
+pub(crate) const BATCH_WRITES_MAX: usize = 100_000;
+
+const DATABASE_BYTES_MAX: usize = 63;
+const NAMESPACE_BYTES_MAX: usize = 255;
+
+pub(crate) struct Call<'a> {
+    pub(crate) connection: &'a Connection,
+    pub(crate) name: &'a str,
+    /// The value under the command's name: usually a collection.
+    pub(crate) subject: RawBsonRef<'a>,
+    pub(crate) database: &'a str,
+    pub(crate) options: Options<'a>,
+    pub(crate) arguments: Arguments<'a>,
+    pub(crate) sequences: SmallVec<[&'a Sequence; 2]>,
+    /// A handler writes its own fields. `ok` and those that every reply has are added afterwards.
+    pub(crate) reply: &'a mut Writer,
+    /// The request has been answered before, and this is the next reply of its stream.
+    pub(crate) is_repeat: bool,
+    /// Set by a handler that has more replies to give.
+    pub(crate) streams: bool,
+}
+
+impl<'a> Call<'a> {
+    pub(crate) fn worker(&self) -> &'a Worker {
+        &self.connection.host.worker
+    }
+
+    pub(crate) fn wall_clock(&self) -> bson::DateTime {
+        bson::DateTime::from_millis(self.worker().now().wall.to_unix().as_millis() as i64)
+    }
+
+    pub(crate) fn subject<T: Argument<'a>>(&self) -> Result<T> {
+        self.arguments.convert(self.name, self.subject)
+    }
+
+    /// `database.collection`, for a command whose subject is a collection.
+    pub(crate) fn namespace(&self) -> Result<String> {
+        let not_a_name = || Error::new(Code::InvalidNamespace, "a collection's name must be a string");
+        let collection = self.subject.as_str().ok_or_else(not_a_name)?;
+        check_namespace(self.database, collection)?;
+        Ok([self.database, ".", collection].concat())
+    }
+
+    /// As `namespace`, for a command that may create or change the collection.
+    pub(crate) fn writable_namespace(&self) -> Result<String> {
+        check_writable(self.database)?;
+        self.namespace()
+    }
+
+    /// A batch of statements, which may come inside the command or as a sequence beside it.
+    pub(crate) fn batch(&mut self, name: &str) -> Result<Vec<Document>> {
+        let documents: Vec<_> = match self.sequences.iter().position(|sequence| sequence.name() == name) {
+            Some(place) => self.sequences.swap_remove(place).documents().take(BATCH_WRITES_MAX + 1).collect(),
+            None => self.arguments.required(name)?,
+        };
+        if !(1..=BATCH_WRITES_MAX).contains(&documents.len()) {
+            let message = format!("Write batch sizes must be between 1 and {BATCH_WRITES_MAX}.");
+            return Err(Error::new(Code::InvalidLength, message));
+        }
+        Ok(documents)
+    }
+
+    /// Refuses any field that the handler has not taken. It must be called before the command has any effect.
+    pub(crate) fn finish_arguments(&self) -> Result<()> {
+        match self.sequences.first() {
+            Some(sequence) => Err(self.arguments.unknown(sequence.name())),
+            None => self.arguments.finish(),
+        }
+    }
+}
+
+/// Checks a `database.collection` that was given whole, as the name of a collection to change.
+pub(crate) fn writable(namespace: &str) -> Result<&str> {
+    let (database, collection) = namespace.split_once('.').unwrap_or((namespace, ""));
+    check_namespace(database, collection)?;
+    check_writable(database)?;
+    Ok(namespace)
+}
+
+pub(crate) fn check_database(name: &str) -> Result<()> {
+    let is_illegal = |byte| matches!(byte, b'/' | b'\\' | b'.' | b' ' | b'"' | b'$' | 0);
+    if name.is_empty() || name.len() > DATABASE_BYTES_MAX || name.bytes().any(is_illegal) {
+        return Err(Error::new(Code::InvalidNamespace, format!("Invalid database name: {name:?}")));
+    }
+    Ok(())
+}
+
+fn check_namespace(database: &str, collection: &str) -> Result<()> {
+    check_database(database)?;
+    if collection.is_empty()
+        || collection.starts_with('.')
+        || collection.bytes().any(|byte| matches!(byte, b'$' | 0))
+        || database.len() + 1 + collection.len() > NAMESPACE_BYTES_MAX
+    {
+        return Err(Error::new(Code::InvalidNamespace, format!("Invalid collection name: {collection:?}")));
+    }
+    Ok(())
+}
+
+fn check_writable(database: &str) -> Result<()> {
+    if database == crate::commands::CONFIG_DATABASE {
+        return Err(Error::unsupported("writing to the config database, which is a view of the catalog"));
+    }
+    Ok(())
+}

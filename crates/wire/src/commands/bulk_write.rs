@@ -1,0 +1,152 @@
+//! `bulkWrite`: inserts, updates and deletes on any collections, with the results in a cursor.
+
+use waybill_document::{Code, Error};
+use waybill_protocol::{Document, Query};
+use waybill_router::{Advice, Applied, Operation, Result, WriteOp};
+
+use super::reads::{hint, listing_cursor_option};
+use super::writes::{affected, update_document, update_op};
+use crate::arguments::Arguments;
+use crate::call::{Call, writable};
+use crate::reply;
+use crate::writer::Writer;
+
+const RESULTS_NAMESPACE: &str = "admin.$cmd.bulkWrite";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verb {
+    Insert,
+    Update,
+    Delete,
+}
+
+/// Neighbouring writes to one collection.
+struct Run<'a> {
+    namespace: &'a str,
+    /// The place of its first write in the command.
+    start: usize,
+    verbs: Vec<Verb>,
+    writes: Vec<WriteOp>,
+}
+
+#[derive(Default)]
+struct Totals {
+    errors: u64,
+    inserted: u64,
+    matched: u64,
+    modified: u64,
+    upserted: u64,
+    deleted: u64,
+}
+
+pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (statements, namespaces) = (call.batch("ops")?, call.batch("nsInfo")?);
+    let runs = read_runs(&statements, &namespaces)?;
+    let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
+    let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);
+    call.arguments.ignore(&["bypassDocumentValidation"]);
+    call.finish_arguments()?;
+
+    let (mut totals, mut results) = (Totals::default(), Vec::new());
+    for run in runs {
+        let outcomes = operation.write(run.namespace, run.writes, ordered).await.map_err(|mut error| {
+            // A driver would send the whole command again, and earlier runs have been applied.
+            if run.start > 0 && error.advice == Advice::BackOff {
+                error.advice = Advice::None;
+            }
+            error
+        })?;
+        for outcome in outcomes {
+            let verb = run.verbs[outcome.index];
+            totals.add(verb, &outcome.result);
+            if !errors_only || outcome.result.is_err() {
+                results.push(describe(run.start + outcome.index, verb, &outcome.result));
+            }
+        }
+        if totals.errors > 0 && (ordered || call.options.in_transaction) {
+            break;
+        }
+    }
+
+    let batch = operation.cursor_over(RESULTS_NAMESPACE, results, batching).await?;
+    reply::first_batch(call.reply, RESULTS_NAMESPACE, &batch, None);
+    call.reply.count("nErrors", totals.errors).count("nInserted", totals.inserted).count("nMatched", totals.matched);
+    call.reply.count("nModified", totals.modified).count("nUpserted", totals.upserted);
+    call.reply.count("nDeleted", totals.deleted);
+    Ok(())
+}
+
+fn read_runs<'a>(statements: &[Document], namespaces: &'a [Document]) -> Result<Vec<Run<'a>>, Error> {
+    let namespaces = namespaces.iter().map(|entry| {
+        let mut fields = Arguments::of("bulkWrite.nsInfo", entry)?;
+        let namespace = writable(fields.required("ns")?)?;
+        fields.finish().map(|()| namespace)
+    });
+    let namespaces = namespaces.collect::<Result<Vec<_>, _>>()?;
+    let mut runs: Vec<Run> = Vec::new();
+    for (start, statement) in statements.iter().enumerate() {
+        let (verb, place, write) = read_statement(statement)?;
+        let namespace = *namespaces
+            .get(place as usize)
+            .ok_or_else(|| Error::new(Code::BadValue, format!("write {start} has an invalid nsInfo index")))?;
+        match runs.last_mut() {
+            Some(run) if run.namespace == namespace => {
+                run.verbs.push(verb);
+                run.writes.push(write);
+            }
+            _ => runs.push(Run { namespace, start, verbs: vec![verb], writes: vec![write] }),
+        }
+    }
+    Ok(runs)
+}
+
+/// The number is the place of the statement's collection in `nsInfo`.
+fn read_statement(statement: &Document) -> Result<(Verb, u64, WriteOp), Error> {
+    let mut fields = Arguments::of("bulkWrite.ops", statement)?;
+    let parsed = if let Some(place) = fields.optional("insert")? {
+        (Verb::Insert, place, WriteOp::Insert(fields.required("document")?))
+    } else if let Some(place) = fields.optional("update")? {
+        let (filter, sort) = (fields.required("filter")?, fields.nonempty("sort")?);
+        let query = Query { filter, sort, hint: hint(&mut fields)? };
+        let update = update_document(fields.required("updateMods")?, &mut fields)?;
+        (Verb::Update, place, update_op(query, update, fields.flag("upsert")?, fields.flag("multi")?)?)
+    } else {
+        let place = fields.required("delete")?;
+        let query = Query { filter: fields.required("filter")?, sort: None, hint: hint(&mut fields)? };
+        (Verb::Delete, place, WriteOp::Delete { query, multi: fields.flag("multi")?, image: false })
+    };
+    fields.finish()?;
+    Ok(parsed)
+}
+
+impl Totals {
+    fn add(&mut self, verb: Verb, result: &Result<Applied, Error>) {
+        match (verb, result) {
+            (_, Err(_)) => self.errors += 1,
+            (Verb::Insert, Ok(applied)) => self.inserted += applied.matched,
+            (Verb::Delete, Ok(applied)) => self.deleted += applied.matched,
+            (Verb::Update, Ok(applied)) => {
+                self.matched += applied.matched;
+                self.modified += applied.modified;
+                self.upserted += u64::from(applied.upserted_id.is_some());
+            }
+        }
+    }
+}
+
+fn describe(index: usize, verb: Verb, result: &Result<Applied, Error>) -> Document {
+    let mut entry = Writer::open(Vec::new());
+    entry.double("ok", if result.is_ok() { 1.0 } else { 0.0 }).count("idx", index as u64);
+    let applied = result.as_ref().ok();
+    entry.count("n", applied.map_or(0, affected));
+    if verb == Verb::Update {
+        entry.count("nModified", applied.map_or(0, |applied| applied.modified));
+    }
+    if let Some(id) = applied.and_then(|applied| applied.upserted_id.as_ref()) {
+        entry.document("upserted", id);
+    }
+    if let Err(error) = result {
+        reply::write_error(&mut entry, error);
+    }
+    entry.close().into()
+}

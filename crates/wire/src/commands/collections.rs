@@ -1,0 +1,102 @@
+//! Making, dropping and listing collections and databases. A database exists for as long as it has a collection.
+
+use bson::{Binary, RawDocumentBuf, Uuid, cstr, rawdoc};
+use waybill_document::{Error, Filter, trusted};
+use waybill_protocol::Document;
+use waybill_router::{CollectionInfo, Operation, Result};
+
+use super::reads::listing_cursor_option;
+use crate::call::{Call, check_database};
+use crate::reply;
+use crate::writer::Writer;
+
+/// As in MongoDB since 7.0, making a collection that is there already succeeds.
+pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.writable_namespace()?;
+    call.finish_arguments()?;
+    operation.create_collection(&namespace).await.map(|_| ())
+}
+
+pub(super) async fn drop(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.writable_namespace()?;
+    call.finish_arguments()?;
+    if let Some(dropped) = operation.drop_collection(&namespace).await? {
+        call.reply.count("nIndexesWas", dropped.indexes.len() as u64).string("ns", &namespace);
+    }
+    Ok(())
+}
+
+pub(super) async fn drop_database(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    check_database(call.database)?;
+    call.finish_arguments()?;
+    operation.drop_database(call.database).await?;
+    call.reply.string("dropped", call.database);
+    Ok(())
+}
+
+pub(super) async fn list_collections(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    check_database(call.database)?;
+    let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
+    let (name_only, batching) = (call.arguments.flag("nameOnly")?, listing_cursor_option(&mut call.arguments)?);
+    call.arguments.ignore(&["authorizedCollections"]);
+    call.finish_arguments()?;
+
+    let collections = operation.list_collections(Some(call.database)).await?;
+    let entries = matching(collections.iter().map(|collection| describe(collection, name_only)), &filter)?;
+    let namespace = format!("{}.$cmd.listCollections", call.database);
+    let batch = operation.cursor_over(&namespace, entries, batching).await?;
+    reply::first_batch(call.reply, &namespace, &batch, None);
+    Ok(())
+}
+
+fn describe(collection: &CollectionInfo, name_only: bool) -> RawDocumentBuf {
+    let name = collection.namespace.split_once('.').map_or("", |(_, name)| name);
+    let mut entry = rawdoc! { "name": name, "type": "collection" };
+    if !name_only {
+        entry.append(cstr!("options"), rawdoc! {});
+        entry.append(cstr!("info"), rawdoc! { "readOnly": false, "uuid": uuid(collection) });
+        if let Some(primary) = collection.indexes.first() {
+            entry.append(cstr!("idIndex"), trusted(primary));
+        }
+    }
+    entry
+}
+
+/// Tools join the config database's collections by this.
+pub(super) fn uuid(collection: &CollectionInfo) -> Binary {
+    Binary::from_uuid(Uuid::from_bytes(u128::from(collection.id.0).to_be_bytes()))
+}
+
+/// Routers do not know what databases weigh. Drivers and shells insist on the sizes, so they are given as zero.
+pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
+    let name_only = call.arguments.flag("nameOnly")?;
+    call.arguments.ignore(&["authorizedDatabases"]);
+    call.finish_arguments()?;
+
+    let entries = operation.list_databases().await?.into_iter().map(|name| {
+        if name_only {
+            rawdoc! { "name": name }
+        } else {
+            rawdoc! { "name": name, "sizeOnDisk": 0_i64, "empty": false }
+        }
+    });
+    call.reply.array("databases", matching(entries, &filter)?.iter().map(|entry| &entry[..]), Writer::document);
+    if !name_only {
+        call.reply.long("totalSize", 0).long("totalSizeMb", 0);
+    }
+    Ok(())
+}
+
+pub(super) fn matching(
+    documents: impl IntoIterator<Item = RawDocumentBuf>,
+    filter: &Filter,
+) -> Result<Vec<Document>, Error> {
+    let mut kept = Vec::new();
+    for document in documents {
+        if filter.matches(&document)? {
+            kept.push(document.into_bytes().into());
+        }
+    }
+    Ok(kept)
+}

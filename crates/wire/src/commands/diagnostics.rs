@@ -1,0 +1,133 @@
+//! What drivers, shells and monitors ask about the router itself. These change nothing, so the options that would only
+//! trim or extend their replies are ignored.
+
+use std::env::consts::{ARCH, OS};
+use std::sync::atomic::Ordering;
+
+use bson::{RawBsonRef, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
+use waybill_router::{HoldPoint, Result};
+
+use super::{Kind, NAMES, named};
+use crate::call::Call;
+
+/// The MongoDB release whose behaviour drivers should expect.
+const COMPATIBLE_VERSION: &str = "8.0.0";
+
+pub(super) async fn ping(_: &mut Call<'_>) -> Result<()> {
+    Ok(())
+}
+
+pub(super) async fn build_info(call: &mut Call<'_>) -> Result<()> {
+    call.reply.fields(&rawdoc! {
+        "version": COMPATIBLE_VERSION,
+        "versionArray": [8, 0, 0, 0],
+        "waybillVersion": env!("CARGO_PKG_VERSION"),
+        "modules": [],
+        "bits": usize::BITS as i32,
+        "debug": cfg!(debug_assertions),
+        "maxBsonObjectSize": DOCUMENT_BYTES_MAX as i32,
+    });
+    Ok(())
+}
+
+pub(super) async fn connection_status(call: &mut Call<'_>) -> Result<()> {
+    call.reply.fields(&rawdoc! { "authInfo": { "authenticatedUsers": [], "authenticatedUserRoles": [] } });
+    Ok(())
+}
+
+pub(super) async fn get_cmd_line_opts(call: &mut Call<'_>) -> Result<()> {
+    let test_commands = if call.worker().router().config().test_commands { "1" } else { "0" };
+    call.reply.fields(&rawdoc! { "argv": [], "parsed": { "setParameter": { "enableTestCommands": test_commands } } });
+    Ok(())
+}
+
+pub(super) async fn get_log(call: &mut Call<'_>) -> Result<()> {
+    match call.subject()? {
+        "*" => call.reply.fields(&rawdoc! { "names": ["startupWarnings"] }),
+        "startupWarnings" => call.reply.fields(&rawdoc! { "totalLinesWritten": 0, "log": [] }),
+        name => return Err(Error::unsupported(format_args!("reading the log '{name}' with getLog")).into()),
+    };
+    Ok(())
+}
+
+pub(super) async fn get_parameter(call: &mut Call<'_>) -> Result<()> {
+    let config = call.worker().router().config();
+    let parameters = rawdoc! {
+        "featureCompatibilityVersion": { "version": "8.0" },
+        "enableTestCommands": config.test_commands,
+        "requireApiVersion": false,
+        "transactionLifetimeLimitSeconds": config.transaction_lifetime.as_secs() as i64,
+        "cursorTimeoutMillis": config.cursor_idle_limit.as_millis() as i64,
+    };
+    let wants_all = match call.subject {
+        RawBsonRef::Document(options) => options.get_bool("allParameters").unwrap_or(false),
+        subject => subject.as_str() == Some("*"),
+    };
+    let wanted: RawDocumentBuf = (parameters.iter().flatten())
+        .filter(|(name, _)| wants_all || call.arguments.peek(name.as_str()).is_some())
+        .collect();
+    if wanted.is_empty() {
+        return Err(Error::new(Code::InvalidOptions, "no option found to get").into());
+    }
+    call.reply.fields(&wanted);
+    Ok(())
+}
+
+pub(super) async fn host_info(call: &mut Call<'_>) -> Result<()> {
+    let system = rawdoc! { "currentTime": call.wall_clock(), "cpuAddrSize": usize::BITS as i32, "cpuArch": ARCH };
+    call.reply.fields(&rawdoc! { "system": system, "os": { "type": OS }, "extra": {} });
+    Ok(())
+}
+
+pub(super) async fn is_db_grid(call: &mut Call<'_>) -> Result<()> {
+    call.reply.int("isdbgrid", 1);
+    Ok(())
+}
+
+pub(super) async fn list_commands(call: &mut Call<'_>) -> Result<()> {
+    let test_commands = call.worker().router().config().test_commands;
+    let commands = NAMES.iter().filter_map(|name| named(name));
+    call.reply.object("commands", |list| {
+        for command in commands.filter(|command| test_commands || command.kind != Kind::Test) {
+            list.object(command.name, |entry| {
+                entry.string("help", "").boolean("adminOnly", command.admin_only);
+            });
+        }
+    });
+    Ok(())
+}
+
+pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
+    let (router, shared) = (call.worker().router(), &call.connection.host.shared);
+    let (stats, uptime) = (router.stats(), call.worker().now().instant.0);
+    let status = rawdoc! {
+        "version": COMPATIBLE_VERSION,
+        "process": "mongos",
+        "uptime": uptime.as_secs_f64(),
+        "uptimeMillis": uptime.as_millis() as i64,
+        "localTime": call.wall_clock(),
+        "connections": {
+            "current": shared.connections_open.load(Ordering::Relaxed) as i64,
+            "totalCreated": shared.connections_opened.load(Ordering::Relaxed) as i64,
+        },
+        "logicalSessionRecordCache": { "activeSessionsCount": stats.sessions as i64 },
+        "metrics": { "cursor": { "open": { "total": stats.open_cursors as i64 } } },
+        "transactions": {
+            "currentOpen": stats.open_transactions as i64,
+            "totalCommitted": stats.transactions_committed as i64,
+            "totalAborted": stats.transactions_aborted as i64,
+            "snapshotsAdvanced": stats.snapshots_advanced as i64,
+            "doubtsSettled": stats.doubts_settled as i64,
+        },
+    };
+    call.reply.fields(&status);
+    if router.config().test_commands {
+        call.reply.object("parked", |parked| {
+            for point in HoldPoint::ALL {
+                parked.count(point.name(), router.parked(point));
+            }
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! `hello`: what a driver learns on connecting, and the stream by which it watches the router afterwards.
+
+use std::time::Duration;
+
+use bson::oid::ObjectId;
+use bson::{RawDocument, rawdoc};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
+use waybill_router::Result;
+
+use crate::call::{BATCH_WRITES_MAX, Call};
+use crate::compression::Compressor;
+use crate::frame::MESSAGE_BYTES_MAX;
+use crate::writer::Writer;
+
+/// MongoDB 8.0's: the first with `bulkWrite`. A higher one would only make drivers ask for features that we lack.
+const WIRE_VERSION_MAX: i32 = 25;
+
+/// Keeps a client that asks for no wait from making its stream spin.
+const STREAM_PAUSE_MIN: Duration = Duration::from_millis(50);
+
+/// Unknown fields are ignored here alone: drivers add them without asking, and rely on that.
+pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
+    if let Some(name) = call.arguments.optional("client")?.and_then(application_name) {
+        call.connection.application.replace(Some(name));
+    }
+    let mut process_id = [0; 12];
+    process_id[4..].copy_from_slice(&call.worker().router().id().0.to_be_bytes());
+    let process_id = ObjectId::from_bytes(process_id);
+    await_change(call, process_id).await?;
+
+    let session_minutes = call.worker().router().config().session_idle_limit.as_secs() / 60;
+    let description = rawdoc! {
+        // This is what marks a mongos.
+        "msg": "isdbgrid",
+        "topologyVersion": { "processId": process_id, "counter": 0_i64 },
+        "maxBsonObjectSize": DOCUMENT_BYTES_MAX as i32,
+        "maxMessageSizeBytes": MESSAGE_BYTES_MAX as i32,
+        "maxWriteBatchSize": BATCH_WRITES_MAX as i32,
+        "localTime": call.wall_clock(),
+        "logicalSessionTimeoutMinutes": session_minutes.max(1) as i32,
+        "minWireVersion": 0,
+        "maxWireVersion": WIRE_VERSION_MAX,
+    };
+    call.reply.boolean(if call.name == "hello" { "isWritablePrimary" } else { "ismaster" }, true);
+    call.reply.fields(&description).count("connectionId", call.connection.serial);
+    if call.arguments.flag("helloOk")? {
+        call.reply.boolean("helloOk", true);
+    }
+    let mut compressors: Vec<&str> = call.arguments.optional("compression")?.unwrap_or_default();
+    compressors.retain(|name| Compressor::NAMES.contains(name));
+    if !compressors.is_empty() {
+        call.reply.array("compression", compressors, Writer::string);
+    }
+    Ok(())
+}
+
+/// Holds a monitor's request for as long as it allows. A router's description never changes while it runs, so only a
+/// client that last heard from another process is answered at once.
+async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
+    let version: Option<&RawDocument> = call.arguments.optional("topologyVersion")?;
+    match (version, call.arguments.optional("maxAwaitTimeMS")?) {
+        (None, None) => {}
+        (Some(version), Some(millis)) => {
+            call.streams = true;
+            if call.is_repeat || version.get_object_id("processId").is_ok_and(|known| known == process_id) {
+                call.worker().sleep(Duration::from_millis(millis).max(STREAM_PAUSE_MIN)).await;
+            }
+        }
+        _ => return Err(Error::new(Code(31368), "topologyVersion and maxAwaitTimeMS must be given together").into()),
+    }
+    Ok(())
+}
+
+/// From a handshake's `client` field.
+pub(crate) fn application_name(client: &RawDocument) -> Option<String> {
+    const NAME_BYTES_MAX: usize = 128;
+    let name = client.get_document("application").ok()?.get_str("name").ok()?;
+    Some(name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned())
+}

@@ -1,0 +1,57 @@
+//! Making, dropping and listing indexes.
+
+use bson::RawBsonRef;
+use waybill_document::{Code, Error};
+use waybill_protocol::Document;
+use waybill_router::{IndexChoice, Operation, Result};
+
+use super::reads::listing_cursor_option;
+use crate::call::Call;
+use crate::reply;
+
+pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.writable_namespace()?;
+    let specs: Vec<Document> = call.arguments.required("indexes")?;
+    // An index is built through its group's log, so every member has it as it has any write.
+    call.arguments.ignore(&["commitQuorum"]);
+    call.finish_arguments()?;
+    if specs.is_empty() {
+        return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());
+    }
+    let created = operation.create_indexes(&namespace, specs).await?;
+    call.reply.count("numIndexesBefore", created.indexes_before as u64);
+    call.reply.count("numIndexesAfter", created.indexes_after as u64);
+    call.reply.boolean("createdCollectionAutomatically", created.created_collection);
+    if created.indexes_before == created.indexes_after {
+        call.reply.string("note", "all indexes already exist");
+    }
+    Ok(())
+}
+
+pub(super) async fn drop_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.writable_namespace()?;
+    let which = match call.arguments.required("index")? {
+        RawBsonRef::String("*") => IndexChoice::All,
+        RawBsonRef::String(name) => IndexChoice::Names(vec![name.to_owned()]),
+        names @ RawBsonRef::Array(_) => {
+            let names: Vec<&str> = call.arguments.convert("index", names)?;
+            IndexChoice::Names(names.into_iter().map(str::to_owned).collect())
+        }
+        key => IndexChoice::Key(call.arguments.convert("index", key)?),
+    };
+    call.finish_arguments()?;
+    let before = operation.drop_indexes(&namespace, which).await?;
+    call.reply.count("nIndexesWas", before as u64);
+    Ok(())
+}
+
+pub(super) async fn list_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    let batching = listing_cursor_option(&mut call.arguments)?;
+    call.finish_arguments()?;
+    let collection = operation.describe_collection(&namespace).await?;
+    let missing = || Error::new(Code::NamespaceNotFound, format!("ns does not exist: {namespace}"));
+    let batch = operation.cursor_over(&namespace, collection.ok_or_else(missing)?.indexes, batching).await?;
+    reply::first_batch(call.reply, &namespace, &batch, None);
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! Every command that Waybill answers. To add one, write its handler in the file of its family and add a row below.
+
+mod bulk_write;
+mod collections;
+mod config;
+mod diagnostics;
+mod explain;
+mod handshake;
+mod indexes;
+mod reads;
+mod sessions;
+mod sharding;
+mod testing;
+mod writes;
+
+use futures::future::LocalBoxFuture;
+use waybill_router::{Operation, Result};
+
+pub(crate) use self::config::CONFIG_DATABASE;
+pub(crate) use self::handshake::application_name;
+use crate::call::Call;
+
+pub(crate) struct Command {
+    pub(crate) name: &'static str,
+    pub(crate) kind: Kind,
+    pub(crate) admin_only: bool,
+    pub(crate) handler: Handler,
+}
+
+/// Decides where a command may be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// Also in a transaction, and at a snapshot.
+    Read,
+    /// Also in a transaction, and as a retryable write.
+    Write,
+    /// Also in a transaction.
+    Create,
+    /// Only at the end of a transaction.
+    EndTransaction,
+    /// Also as OP_QUERY.
+    Handshake,
+    /// Only with the `test_commands` setting.
+    Test,
+    Other,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Handler {
+    /// Reads or changes documents or the catalog, as an operation of the client's session.
+    Operation(for<'a> fn(&'a mut Call<'_>, &'a mut Operation) -> LocalBoxFuture<'a, Result<()>>),
+    /// Needs no operation, and so is no statement of any transaction that it is sent in.
+    Direct(for<'a> fn(&'a mut Call<'_>) -> LocalBoxFuture<'a, Result<()>>),
+}
+
+macro_rules! commands {
+    ($($name:literal $(| $alias:literal)*: $kind:ident, $database:ident, $style:ident($handler:path);)*) => {
+        pub(crate) const NAMES: &[&str] = &[$($name),*];
+
+        pub(crate) fn named(name: &str) -> Option<&'static Command> {
+            match name {
+                $($name $(| $alias)* => Some(&Command {
+                    name: $name,
+                    kind: Kind::$kind,
+                    admin_only: commands!(@$database),
+                    handler: commands!(@$style $handler),
+                }),)*
+                _ => None,
+            }
+        }
+    };
+    (@any) => { false };
+    (@admin) => { true };
+    (@operation $handler:path) => { Handler::Operation(|call, operation| Box::pin($handler(call, operation))) };
+    (@direct $handler:path) => { Handler::Direct(|call| Box::pin($handler(call))) };
+}
+
+commands! {
+    "find": Read, any, operation(reads::find);
+    "getMore": Read, any, operation(reads::get_more);
+    "aggregate": Read, any, operation(reads::aggregate);
+    "distinct": Read, any, operation(reads::distinct);
+    "count": Other, any, operation(reads::count);
+    "killCursors": Other, any, direct(reads::kill_cursors);
+    "explain": Other, any, operation(explain::explain);
+
+    "insert": Write, any, operation(writes::insert);
+    "update": Write, any, operation(writes::update);
+    "delete": Write, any, operation(writes::delete);
+    "findAndModify" | "findandmodify": Write, any, operation(writes::find_and_modify);
+    "bulkWrite": Write, admin, operation(bulk_write::bulk_write);
+
+    "commitTransaction": EndTransaction, admin, direct(sessions::commit_transaction);
+    "abortTransaction": EndTransaction, admin, direct(sessions::abort_transaction);
+    "transactionStatus": Other, admin, direct(sessions::transaction_status);
+    "startSession": Other, any, direct(sessions::start_session);
+    "refreshSessions": Other, any, direct(sessions::refresh_sessions);
+    "endSessions": Other, any, direct(sessions::end_sessions);
+    "killSessions": Other, any, direct(sessions::kill_sessions);
+    "killAllSessions": Other, any, direct(sessions::kill_all_sessions);
+
+    "create": Create, any, operation(collections::create);
+    "drop": Other, any, operation(collections::drop);
+    "dropDatabase": Other, any, operation(collections::drop_database);
+    "listCollections": Other, any, operation(collections::list_collections);
+    "listDatabases": Other, admin, operation(collections::list_databases);
+
+    "createIndexes": Create, any, operation(indexes::create_indexes);
+    "dropIndexes" | "deleteIndexes": Other, any, operation(indexes::drop_indexes);
+    "listIndexes": Other, any, operation(indexes::list_indexes);
+
+    "addShard" | "addshard": Other, admin, operation(sharding::add_shard);
+    "listShards" | "listshards": Other, admin, operation(sharding::list_shards);
+    "enableSharding" | "enablesharding": Other, admin, direct(sharding::enable_sharding);
+    "shardCollection" | "shardcollection": Other, admin, operation(sharding::shard_collection);
+    "split": Other, admin, operation(sharding::split);
+    "moveChunk" | "movechunk": Other, admin, operation(sharding::move_chunk);
+    "moveRange": Other, admin, operation(sharding::move_range);
+    "locate": Other, any, operation(sharding::locate);
+
+    "hello": Handshake, any, direct(handshake::hello);
+    "isMaster" | "ismaster": Handshake, any, direct(handshake::hello);
+
+    "ping": Other, any, direct(diagnostics::ping);
+    "buildInfo" | "buildinfo": Other, any, direct(diagnostics::build_info);
+    "connectionStatus": Other, any, direct(diagnostics::connection_status);
+    "getCmdLineOpts": Other, admin, direct(diagnostics::get_cmd_line_opts);
+    "getLog": Other, admin, direct(diagnostics::get_log);
+    "getParameter": Other, admin, direct(diagnostics::get_parameter);
+    "hostInfo": Other, any, direct(diagnostics::host_info);
+    "isdbgrid": Other, any, direct(diagnostics::is_db_grid);
+    "listCommands": Other, any, direct(diagnostics::list_commands);
+    "serverStatus": Other, any, direct(diagnostics::server_status);
+
+    "configureFailPoint": Test, admin, direct(testing::configure_fail_point);
+}

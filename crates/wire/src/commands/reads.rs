@@ -1,0 +1,170 @@
+//! Queries, and the cursors that they leave.
+
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
+use waybill_document::{Code, Error, trusted};
+use waybill_protocol::{Document, Query, Timestamp};
+use waybill_router::{Batching, CursorId, Find, Operation, Result};
+
+use super::{CONFIG_DATABASE, config, explain};
+use crate::arguments::Arguments;
+use crate::call::Call;
+use crate::reply;
+use crate::writer::Writer;
+
+pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    let (find, batching) = read_find(&mut call.arguments)?;
+    call.finish_arguments()?;
+    let batch = if call.database == CONFIG_DATABASE {
+        // Boxed, so that this rare path does not enlarge the future of every find.
+        let documents = Box::pin(config::find(operation, &namespace, &find)).await?;
+        operation.cursor_over(&namespace, documents, batching).await?
+    } else {
+        operation.find(&namespace, find, batching).await?
+    };
+    reply::first_batch(call.reply, &namespace, &batch, snapshot_time(call, operation));
+    Ok(())
+}
+
+pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), Error> {
+    let filter = arguments.document_or_empty("filter")?;
+    let find = Find {
+        query: Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? },
+        projection: arguments.nonempty("projection")?,
+        skip: arguments.optional("skip")?.unwrap_or(0),
+        limit: arguments.optional("limit")?.filter(|limit| *limit > 0),
+    };
+    let batching = Batching {
+        size: batch_size(arguments)?,
+        single_batch: arguments.flag("singleBatch")?,
+        keep_when_idle: arguments.flag("noCursorTimeout")?,
+    };
+    // These permit what Waybill never does: a sort that does not fit in memory fails, as does a query missing a group.
+    arguments.ignore(&["allowDiskUse", "allowPartialResults", "oplogReplay"]);
+    Ok((find, batching))
+}
+
+pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    if call.arguments.flag("explain")? {
+        return explain::explain_aggregate(call, operation).await;
+    }
+    let stages: Vec<Document> = call.arguments.required("pipeline")?;
+    if call.subject.as_str().is_none() {
+        let first = stages.first().and_then(|stage| trusted(stage).iter().next()?.ok());
+        let stage = first.map_or("a pipeline", |(name, _)| name.as_str());
+        return Err(Error::unsupported(format_args!("{stage} on a whole database")).into());
+    }
+    let namespace = call.namespace()?;
+    if call.arguments.peek("cursor").is_none() {
+        return Err(Error::new(Code::FailedToParse, "The 'cursor' option is required, except with explain").into());
+    }
+    let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
+    call.arguments.ignore(&["allowDiskUse", "bypassDocumentValidation"]);
+    call.finish_arguments()?;
+    let batch = if call.database == CONFIG_DATABASE {
+        let documents = config::aggregate(operation, &namespace, &stages, call.wall_clock()).await?;
+        operation.cursor_over(&namespace, documents, batching).await?
+    } else {
+        operation.aggregate(&namespace, &stages, hint, batching).await?
+    };
+    reply::first_batch(call.reply, &namespace, &batch, snapshot_time(call, operation));
+    Ok(())
+}
+
+pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    let find = read_count(&mut call.arguments)?;
+    call.finish_arguments()?;
+    let count = if call.database == CONFIG_DATABASE {
+        config::find(operation, &namespace, &find).await?.len() as u64
+    } else {
+        operation.count(&namespace, find.query, find.skip, find.limit).await?
+    };
+    call.reply.count("n", count);
+    Ok(())
+}
+
+pub(super) fn read_count(arguments: &mut Arguments) -> Result<Find, Error> {
+    arguments.ignore(&["fields"]);
+    Ok(Find {
+        query: unsorted_query(arguments, "query")?,
+        projection: None,
+        skip: arguments.optional("skip")?.unwrap_or(0),
+        limit: arguments.optional("limit")?.map(i64::unsigned_abs).filter(|limit| *limit > 0),
+    })
+}
+
+pub(super) async fn distinct(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    let (path, query) = (call.arguments.required("key")?, unsorted_query(&mut call.arguments, "query")?);
+    call.finish_arguments()?;
+    if call.database == CONFIG_DATABASE {
+        return Err(Error::unsupported("distinct on the config database").into());
+    }
+    let values = operation.distinct(&namespace, path, query).await?;
+    call.reply.whole_array("values", &values);
+    if let Some(time) = snapshot_time(call, operation) {
+        call.reply.timestamp("atClusterTime", time);
+    }
+    Ok(())
+}
+
+pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let cursor = CursorId(call.subject()?);
+    let namespace = [call.database, ".", call.arguments.required("collection")?].concat();
+    let size = batch_size(&mut call.arguments)?.filter(|size| *size > 0);
+    call.finish_arguments()?;
+    let batch = operation.get_more(&namespace, cursor, size).await?;
+    reply::next_batch(call.reply, &namespace, &batch);
+    Ok(())
+}
+
+pub(super) async fn kill_cursors(call: &mut Call<'_>) -> Result<()> {
+    let cursors: Vec<i64> = call.arguments.required("cursors")?;
+    call.finish_arguments()?;
+    let (killed, not_found): (Vec<_>, Vec<_>) =
+        cursors.into_iter().partition(|id| call.worker().kill_cursor(CursorId(*id)));
+    call.reply.array("cursorsKilled", killed, Writer::long).array("cursorsNotFound", not_found, Writer::long);
+    call.reply.array("cursorsAlive", [], Writer::long).array("cursorsUnknown", [], Writer::long);
+    Ok(())
+}
+
+fn snapshot_time(call: &Call, operation: &Operation) -> Option<Timestamp> {
+    call.options.is_snapshot().then(|| operation.read_time())
+}
+
+/// The filter under `name`, if any, and the hint.
+pub(super) fn unsorted_query(arguments: &mut Arguments, name: &str) -> Result<Query, Error> {
+    Ok(Query { filter: arguments.document_or_empty(name)?, sort: None, hint: hint(arguments)? })
+}
+
+/// As `Query::hint` holds it.
+pub(super) fn hint(arguments: &mut Arguments) -> Result<Option<Document>, Error> {
+    match arguments.optional("hint")? {
+        None => Ok(None),
+        Some(RawBsonRef::Document(pattern)) if pattern.is_empty() => Ok(None),
+        Some(hint @ (RawBsonRef::String(_) | RawBsonRef::Document(_))) => {
+            Ok(Some(RawDocumentBuf::from_iter([(cstr!("hint"), hint)]).into_bytes().into()))
+        }
+        Some(_) => Err(Error::new(Code::FailedToParse, "a hint must be an index's name or its key pattern")),
+    }
+}
+
+/// `cursor: {batchSize}`, as commands other than `find` give it.
+pub(super) fn cursor_option(arguments: &mut Arguments) -> Result<Batching, Error> {
+    let Some(cursor) = arguments.optional::<&RawDocument>("cursor")? else { return Ok(Batching::default()) };
+    let mut cursor = arguments.nested("cursor", cursor)?;
+    let size = batch_size(&mut cursor)?;
+    cursor.finish()?;
+    Ok(Batching { size, ..Batching::default() })
+}
+
+/// As `cursor_option`, for a listing or a write's results: these come whole unless the client says otherwise.
+pub(super) fn listing_cursor_option(arguments: &mut Arguments) -> Result<Batching, Error> {
+    let batching = cursor_option(arguments)?;
+    Ok(Batching { size: batching.size.or(Some(u32::MAX)), ..batching })
+}
+
+fn batch_size(arguments: &mut Arguments) -> Result<Option<u32>, Error> {
+    Ok(arguments.optional::<u64>("batchSize")?.map(|size| size.try_into().unwrap_or(u32::MAX)))
+}

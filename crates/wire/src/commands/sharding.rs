@@ -1,0 +1,96 @@
+//! Groups, which MongoDB calls shards, and the ranges of collections that they own.
+
+use bson::RawDocumentBuf;
+use waybill_document::{Code, Error};
+use waybill_protocol::Document;
+use waybill_router::{Operation, RangeChoice, Result};
+
+use super::config;
+use crate::call::{Call, check_database, writable};
+use crate::writer::Writer;
+
+/// How a range is moved, in MongoDB. None of them changes where it ends up.
+const MOVE_TUNING: &[&str] =
+    &["_secondaryThrottle", "secondaryThrottle", "_waitForDelete", "waitForDelete", "forceJumbo"];
+
+/// `{addShard: "g3/host:port,host:port,host:port"}`, with the members in the order of their numbers.
+pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let subject: &str = call.subject()?;
+    let given_name: Option<&str> = call.arguments.optional("name")?;
+    call.finish_arguments()?;
+    let (name, members) = match (subject.split_once('/'), given_name) {
+        (Some((name, members)), _) if given_name.is_none_or(|given| given == name) => (name, members),
+        (None, Some(name)) => (name, subject),
+        _ => {
+            return Err(Error::new(Code::BadValue, "give a group under one name, as g0/host:port,host:port,...").into());
+        }
+    };
+    operation.add_group(name, members.split(',').map(str::to_owned).collect()).await?;
+    call.reply.string("shardAdded", name);
+    Ok(())
+}
+
+pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    let shards = config::shards(operation).await?;
+    call.reply.array("shards", shards.iter().map(|shard: &RawDocumentBuf| shard.as_bytes()), Writer::document);
+    Ok(())
+}
+
+/// Any collection can be sharded without this, as in MongoDB since 6.0.
+pub(super) async fn enable_sharding(call: &mut Call<'_>) -> Result<()> {
+    check_database(call.subject()?)?;
+    Ok(call.finish_arguments()?)
+}
+
+pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = writable(call.subject()?)?;
+    let (key, unique) = (call.arguments.required("key")?, call.arguments.flag("unique")?);
+    // A hashed key is spread over every group at once.
+    call.arguments.ignore(&["numInitialChunks"]);
+    call.finish_arguments()?;
+    operation.shard_collection(namespace, key, unique).await?;
+    call.reply.string("collectionsharded", namespace);
+    Ok(())
+}
+
+pub(super) async fn split(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = writable(call.subject()?)?;
+    if let Some(option) = ["find", "bounds"].into_iter().find(|option| call.arguments.peek(option).is_some()) {
+        return Err(Error::unsupported(format_args!("split with '{option}': give the new boundary as 'middle'")).into());
+    }
+    let middle = call.arguments.required("middle")?;
+    call.finish_arguments()?;
+    operation.split(namespace, middle).await
+}
+
+pub(super) async fn move_chunk(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let bounds = call.arguments.optional::<Vec<Document>>("bounds")?.map(<[Document; 2]>::try_from);
+    let range = match (call.arguments.optional("find")?, bounds) {
+        (Some(key), None) => RangeChoice::Holding(key),
+        (None, Some(Ok([min, max]))) => RangeChoice::Bounds { min, max: Some(max) },
+        _ => return Err(Error::new(Code::BadValue, "moveChunk needs either 'find' or a pair of 'bounds'").into()),
+    };
+    move_to(call, operation, range, "to").await
+}
+
+pub(super) async fn move_range(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let range = RangeChoice::Bounds { min: call.arguments.required("min")?, max: call.arguments.optional("max")? };
+    move_to(call, operation, range, "toShard").await
+}
+
+async fn move_to(call: &mut Call<'_>, operation: &mut Operation, range: RangeChoice, field: &str) -> Result<()> {
+    let (namespace, group) = (writable(call.subject()?)?, call.arguments.required(field)?);
+    call.arguments.ignore(MOVE_TUNING);
+    call.finish_arguments()?;
+    operation.move_range(namespace, range, group).await
+}
+
+pub(super) async fn locate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    let keys: Vec<Document> = call.arguments.required("keys")?;
+    call.finish_arguments()?;
+    let groups = operation.locate(&namespace, &keys).await?;
+    call.reply.array("groups", groups.iter().map(String::as_str), Writer::string);
+    Ok(())
+}

@@ -1,0 +1,181 @@
+//! `insert`, `update`, `delete` and `findAndModify`.
+
+use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
+use waybill_document::{Code, Error, Filter, Projection, field, trusted};
+use waybill_protocol::{Document, Image, Query};
+use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
+
+use super::reads::hint;
+use crate::arguments::Arguments;
+use crate::call::Call;
+use crate::reply;
+use crate::writer::Writer;
+
+/// Once a reply's errors have taken this much, the rest give only their codes, so that the reply fits in a document.
+const WRITE_ERRORS_BYTES_MAX: usize = 1 << 20;
+
+pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let writes = call.batch("documents")?.into_iter().map(WriteOp::Insert).collect();
+    write_batch(call, operation, writes).await.map(drop)
+}
+
+pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let writes = call.batch("updates")?.iter().map(read_update).collect::<Result<_, _>>()?;
+    let outcomes = write_batch(call, operation, writes).await?;
+    call.reply.count("nModified", applied(&outcomes).map(|(_, applied)| applied.modified).sum());
+    let upserts = applied(&outcomes).filter_map(|(index, applied)| Some((index, applied.upserted_id.as_ref()?)));
+    if upserts.clone().next().is_some() {
+        call.reply.array("upserted", upserts, |array, place, (index, id)| {
+            array.object(place, |upsert| {
+                upsert.count("index", index as u64).fields(trusted(id));
+            })
+        });
+    }
+    Ok(())
+}
+
+pub(super) fn read_update(statement: &Document) -> Result<WriteOp, Error> {
+    let mut fields = Arguments::of("update.updates", statement)?;
+    let query = Query { filter: fields.required("q")?, sort: fields.nonempty("sort")?, hint: hint(&mut fields)? };
+    check_update(fields.required("u")?)?;
+    fields.optional::<&RawArray>("arrayFilters")?;
+    let (upsert, multi) = (fields.flag("upsert")?, fields.flag("multi")?);
+    fields.finish()?;
+    // The statement already has the shape that groups expect, so nothing is copied.
+    update_op(query, statement.clone(), upsert, multi)
+}
+
+pub(super) fn update_op(query: Query, update: Document, upsert: bool, multi: bool) -> Result<WriteOp, Error> {
+    if multi && query.sort.is_some() {
+        return Err(Error::new(Code::FailedToParse, "Cannot specify sort with multi=true"));
+    }
+    Ok(WriteOp::Update { query, update, upsert, multi, image: None })
+}
+
+/// Builds the `{u, arrayFilters}` of a command that has its own name for `u`.
+pub(super) fn update_document(update: RawBsonRef, arguments: &mut Arguments) -> Result<Document, Error> {
+    check_update(update)?;
+    let mut document = RawDocumentBuf::new();
+    document.append(cstr!("u"), update);
+    if let Some(filters) = arguments.optional::<&RawArray>("arrayFilters")? {
+        document.append(cstr!("arrayFilters"), filters);
+    }
+    Ok(document.into_bytes().into())
+}
+
+fn check_update(update: RawBsonRef) -> Result<(), Error> {
+    match update {
+        RawBsonRef::Document(_) | RawBsonRef::Array(_) => Ok(()),
+        _ => Err(Error::new(Code::FailedToParse, "Update argument must be either an object or an array")),
+    }
+}
+
+pub(super) async fn delete(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let writes = call.batch("deletes")?.iter().map(read_delete).collect::<Result<_, _>>()?;
+    write_batch(call, operation, writes).await.map(drop)
+}
+
+pub(super) fn read_delete(statement: &Document) -> Result<WriteOp, Error> {
+    let mut fields = Arguments::of("delete.deletes", statement)?;
+    let query = Query { filter: fields.required("q")?, sort: None, hint: hint(&mut fields)? };
+    let limit: i64 = fields.required("limit")?;
+    fields.finish()?;
+    if !matches!(limit, 0 | 1) {
+        return Err(Error::new(Code::FailedToParse, format!("The limit of a delete must be 0 or 1. Got {limit}")));
+    }
+    Ok(WriteOp::Delete { query, multi: limit == 0, image: false })
+}
+
+/// Runs the writes, and replies with `n` and `writeErrors`.
+async fn write_batch(
+    call: &mut Call<'_>,
+    operation: &mut Operation,
+    writes: Vec<WriteOp>,
+) -> Result<Vec<WriteOutcome>> {
+    let namespace = call.writable_namespace()?;
+    let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
+    // No collection has a validator to bypass.
+    call.arguments.ignore(&["bypassDocumentValidation"]);
+    call.finish_arguments()?;
+    let outcomes = operation.write(&namespace, writes, ordered).await?;
+    call.reply.count("n", applied(&outcomes).map(|(_, applied)| affected(applied)).sum());
+    if outcomes.iter().any(|outcome| outcome.result.is_err()) {
+        write_errors(call.reply, &outcomes);
+    }
+    Ok(outcomes)
+}
+
+fn write_errors(reply: &mut Writer, outcomes: &[WriteOutcome]) {
+    let errors = outcomes.iter().filter_map(|outcome| Some((outcome.index, outcome.result.as_ref().err()?)));
+    reply.array("writeErrors", errors, |array, place, (index, error)| {
+        array.object(place, |entry| {
+            entry.count("index", index as u64);
+            if entry.bytes_written() < WRITE_ERRORS_BYTES_MAX {
+                reply::write_error(entry, error);
+            } else {
+                reply::write_error(entry, &Error::new(error.code, ""));
+            }
+        })
+    });
+}
+
+fn applied(outcomes: &[WriteOutcome]) -> impl Iterator<Item = (usize, &Applied)> + Clone {
+    outcomes.iter().filter_map(|outcome| Some((outcome.index, outcome.result.as_ref().ok()?)))
+}
+
+/// MongoDB's `n`, in which an upsert counts.
+pub(super) fn affected(applied: &Applied) -> u64 {
+    applied.matched + u64::from(applied.upserted_id.is_some())
+}
+
+pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.writable_namespace()?;
+    let (write, projection) = read_find_and_modify(&mut call.arguments)?;
+    call.finish_arguments()?;
+    let is_update = matches!(write, WriteOp::Update { .. });
+    let outcome = operation.write(&namespace, vec![write], true).await?.pop();
+    let applied = outcome.ok_or_else(|| Error::new(Code::InternalError, "the write gave no outcome"))?.result?;
+
+    call.reply.reserve(applied.image.as_ref().map_or(0, Document::len));
+    call.reply.object("lastErrorObject", |summary| {
+        summary.count("n", affected(&applied));
+        if is_update {
+            summary.boolean("updatedExisting", applied.matched > 0);
+        }
+        if let Some(id) = applied.upserted_id.as_ref().and_then(|id| field(trusted(id), "_id")) {
+            summary.fields(&RawDocumentBuf::from_iter([(cstr!("upserted"), id)]));
+        }
+    });
+    match (applied.image, projection) {
+        (None, _) => call.reply.null("value"),
+        (Some(image), None) => call.reply.document("value", &image),
+        (Some(image), Some((projection, filter))) => {
+            call.reply.document("value", projection.apply(trusted(&image), &filter)?.as_bytes())
+        }
+    };
+    Ok(())
+}
+
+/// The projection is parsed here, so that a bad one is refused before anything is written.
+pub(super) fn read_find_and_modify(
+    arguments: &mut Arguments,
+) -> Result<(WriteOp, Option<(Projection, Filter)>), Error> {
+    let filter = arguments.document_or_empty("query")?;
+    let projection = match arguments.nonempty("fields")? {
+        Some(fields) => Some((Projection::parse(trusted(&fields))?, Filter::parse(trusted(&filter))?)),
+        None => None,
+    };
+    let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
+    let (remove, upsert, new) = (arguments.flag("remove")?, arguments.flag("upsert")?, arguments.flag("new")?);
+    arguments.ignore(&["bypassDocumentValidation"]);
+    let write = match arguments.optional("update")? {
+        Some(update) if !remove => {
+            let image = Some(if new { Image::After } else { Image::Before });
+            WriteOp::Update { query, update: update_document(update, arguments)?, upsert, multi: false, image }
+        }
+        None if remove && !upsert && !new => WriteOp::Delete { query, multi: false, image: true },
+        None if !remove => return Err(Error::new(Code::FailedToParse, "Either an update or remove=true is needed")),
+        _ => return Err(Error::new(Code::FailedToParse, "Cannot specify update, upsert or new with remove=true")),
+    };
+    Ok((write, projection))
+}

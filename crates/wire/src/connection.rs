@@ -1,0 +1,141 @@
+//! One client's connection: a task that runs its frames one at a time, in the order that they came.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+
+use bytes::Bytes;
+
+use crate::dispatch::{self, Answer};
+use crate::frame::{self, Malformed};
+use crate::frontend::{ConnectionId, Effect, Host};
+use crate::writer::Writer;
+
+/// Only unacknowledged writes let a driver get ahead. Past this, it is left to wait on its socket.
+const BACKLOG_FRAMES_MAX: usize = 32;
+const BACKLOG_BYTES_MAX: usize = 1 << 20;
+
+/// Holds most replies that carry no documents.
+const REPLY_BYTES_USUAL: usize = 384;
+
+pub(crate) struct Connection {
+    pub(crate) host: Rc<Host>,
+    id: ConnectionId,
+    /// The `connectionId` that the client sees, which is unique in the process.
+    pub(crate) serial: u64,
+    /// From the handshake. Fail points can single an application out.
+    pub(crate) application: RefCell<Option<String>>,
+    inbox: RefCell<Inbox>,
+    owes_reply: Cell<bool>,
+    last_reply_id: Cell<i32>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    frames: VecDeque<Bytes>,
+    bytes: usize,
+    paused: bool,
+    closed: bool,
+    reader: Option<Waker>,
+}
+
+impl Connection {
+    pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
+        let (application, inbox, owes_reply, last_reply_id) = Default::default();
+        Self { host, id, serial, application, inbox, owes_reply, last_reply_id }
+    }
+
+    /// Whether there is room for more.
+    pub(crate) fn receive(&self, frame: Bytes) -> bool {
+        let mut inbox = self.inbox.borrow_mut();
+        let is_behind = !inbox.frames.is_empty();
+        inbox.bytes += frame.len();
+        inbox.frames.push_back(frame);
+        inbox.paused |= is_behind && (inbox.frames.len() >= BACKLOG_FRAMES_MAX || inbox.bytes >= BACKLOG_BYTES_MAX);
+        inbox.wake();
+        !inbox.paused
+    }
+
+    pub(crate) fn close(&self) {
+        let mut inbox = self.inbox.borrow_mut();
+        inbox.closed = true;
+        inbox.wake();
+    }
+
+    pub(crate) fn owes_reply(&self) -> bool {
+        self.owes_reply.get()
+    }
+
+    pub(crate) async fn serve(self: Rc<Self>) {
+        while let Some(frame) = self.next_frame().await {
+            if let Err(cause) = self.run(&frame).await {
+                return self.emit(Effect::Close { connection: self.id, cause });
+            }
+            self.owes_reply.set(false);
+        }
+    }
+
+    async fn next_frame(&self) -> Option<Bytes> {
+        poll_fn(|context| {
+            let mut inbox = self.inbox.borrow_mut();
+            if let Some(frame) = inbox.frames.pop_front() {
+                inbox.bytes -= frame.len();
+                if inbox.frames.is_empty() && std::mem::take(&mut inbox.paused) {
+                    self.emit(Effect::Resume { connection: self.id });
+                }
+                Poll::Ready(Some(frame))
+            } else if inbox.closed {
+                Poll::Ready(None)
+            } else {
+                inbox.reader.get_or_insert_with(|| context.waker().clone());
+                Poll::Pending
+            }
+        })
+        .await
+    }
+
+    /// An error means that the connection must be closed.
+    async fn run(&self, frame: &Bytes) -> Result<(), Option<Malformed>> {
+        let (mut envelope, message) = frame::decode(frame)?;
+        if envelope.wants_reply && self.inbox.borrow().closed {
+            return Ok(());
+        }
+        self.owes_reply.set(envelope.wants_reply);
+        let mut is_repeat = false;
+        loop {
+            let mut reply = Vec::with_capacity(REPLY_BYTES_USUAL);
+            envelope.start_reply(&mut reply);
+            let mut reply = Writer::open(reply);
+            let answer = dispatch::answer(self, &message, envelope.legacy, is_repeat, &mut reply).await;
+            if answer == Answer::HangUp {
+                return Err(None);
+            }
+            if !envelope.wants_reply {
+                return Ok(());
+            }
+            let more_to_come = answer == Answer::Streaming && envelope.exhaust_allowed;
+            let reply_id = self.last_reply_id.get().wrapping_add(1);
+            self.last_reply_id.set(reply_id);
+            let frame = envelope.finish_reply(reply.close(), reply_id, more_to_come);
+            self.emit(Effect::Send { connection: self.id, frame });
+            if !more_to_come {
+                return Ok(());
+            }
+            (envelope.request_id, is_repeat) = (reply_id, true);
+        }
+    }
+
+    fn emit(&self, effect: Effect) {
+        self.host.effects.borrow_mut().push(effect);
+    }
+}
+
+impl Inbox {
+    fn wake(&mut self) {
+        if let Some(reader) = self.reader.take() {
+            reader.wake();
+        }
+    }
+}

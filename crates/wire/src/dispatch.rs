@@ -1,0 +1,134 @@
+//! Runs one command: reads its fields in one pass, finds its handler, and ends its reply.
+//!
+//! Invariant: inside a transaction, a statement that fails for any reason aborts it. The router's `Operation` begins
+//! before the command's own fields are looked at, and aborts the transaction unless it is told of success.
+
+use bson::RawBsonRef;
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
+use waybill_router::{Mode, Result};
+
+use crate::arguments::Arguments;
+use crate::call::Call;
+use crate::commands::{self, Command, Handler, Kind};
+use crate::connection::Connection;
+use crate::frame::Message;
+use crate::options::Options;
+use crate::reply;
+use crate::writer::Writer;
+
+/// Room for a largest document and the command around it.
+const COMMAND_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (16 << 10);
+
+const UNSUPPORTED_OP_QUERY_COMMAND: Code = Code(352);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Answer {
+    Complete,
+    /// A client that allows it may be sent another reply to the same request.
+    Streaming,
+    /// Close the connection without a reply.
+    HangUp,
+}
+
+pub(crate) async fn answer(
+    connection: &Connection,
+    message: &Result<Message, Error>,
+    legacy: bool,
+    is_repeat: bool,
+    reply: &mut Writer,
+) -> Answer {
+    let outcome = match message {
+        Ok(message) => run(connection, message, legacy, is_repeat, reply).await,
+        Err(error) => Err(error.clone().into()),
+    };
+    let answer = outcome.unwrap_or_else(|error| {
+        reply::failure(reply, &error.cause, reply::labels(&error));
+        Answer::Complete
+    });
+    reply::times(reply, connection.host.worker.cluster_time());
+    answer
+}
+
+async fn run(
+    connection: &Connection,
+    message: &Message,
+    legacy: bool,
+    is_repeat: bool,
+    reply: &mut Writer,
+) -> Result<Answer> {
+    let (name, subject, options, arguments) = read_fields(message)?;
+    let test_commands = connection.host.worker.router().config().test_commands;
+    let command = commands::named(name)
+        .filter(|command| test_commands || command.kind != Kind::Test)
+        .ok_or_else(|| Error::new(Code::CommandNotFound, format!("no such command: '{name}'")))?;
+    let database = match options.database {
+        _ if legacy && command.kind != Kind::Handshake => {
+            let message = format!("Unsupported OP_QUERY command: {name}. The client driver may require an upgrade.");
+            return Err(Error::new(UNSUPPORTED_OP_QUERY_COMMAND, message).into());
+        }
+        Some(database) => database,
+        None if legacy => "admin",
+        None => return Err(arguments.missing("$db").into()),
+    };
+    let sequences = message.sequences.iter().collect();
+    let mut call =
+        Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams: false };
+
+    let fault = if test_commands { connection.host.shared.fail_points.fault(command, &call) } else { None };
+    if let Some(fault) = &fault
+        && let Some(answer) = fault.strike(command, &mut call).await
+    {
+        return Ok(answer);
+    }
+    execute(command, &mut call).await?;
+    if !fault.is_some_and(|fault| fault.spoil_write_concern(command, &mut call))
+        && let Some(unmet) = call.options.unmet_write_concern()
+    {
+        call.reply.object("writeConcernError", |reply| reply::error(reply, &unmet));
+    }
+    call.reply.double("ok", 1.0);
+    Ok(if call.streams { Answer::Streaming } else { Answer::Complete })
+}
+
+/// The command's name and the value under it, the fields that any command may have, and the rest.
+fn read_fields(message: &Message) -> Result<(&str, RawBsonRef<'_>, Options<'_>, Arguments<'_>), Error> {
+    if message.body.len() > COMMAND_BYTES_MAX {
+        return Err(Error::new(Code::BSONObjectTooLarge, format!("a command may have {COMMAND_BYTES_MAX} bytes")));
+    }
+    let mut fields = trusted(&message.body).iter();
+    let (name, subject) = fields.next().ok_or_else(|| Error::new(Code::CommandNotFound, "no such command: ''"))??;
+    let mut options = Options::default();
+    let mut arguments = Arguments::empty(name.as_str(), &message.body);
+    for field in fields {
+        let (name, value) = field?;
+        if !options.take(name.as_str(), value, &arguments)? {
+            arguments.push(name.as_str(), value)?;
+        }
+    }
+    Ok((name.as_str(), subject, options, arguments))
+}
+
+async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
+    if command.admin_only && call.database != "admin" {
+        let message = format!("{} may only be run against the admin database.", call.name);
+        return Err(Error::new(Code::Unauthorized, message).into());
+    }
+    let worker = call.worker();
+    if let Some(time) = call.options.latest_time() {
+        worker.observe(time)?;
+    }
+    let context = call.options.context()?;
+    match command.handler {
+        Handler::Direct(handler) => handler(call).await,
+        Handler::Operation(handler) => {
+            let mut operation = worker.begin(context).await?;
+            call.options.check(call.name, command.kind, context.mode)?;
+            handler(call, &mut operation).await?;
+            let token = operation.succeed();
+            if let (Some(token), Mode::Transaction { .. }) = (token, context.mode) {
+                call.reply.document("recoveryToken", token.to_document().as_bytes());
+            }
+            Ok(())
+        }
+    }
+}

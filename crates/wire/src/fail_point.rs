@@ -1,0 +1,136 @@
+//! `failCommand`, the fail point with which drivers' own test suites provoke errors. It exists only with the
+//! `test_commands` setting, and holds for a whole router process.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bson::RawDocumentBuf;
+use waybill_document::{Code, Error, Result};
+
+use crate::arguments::Arguments;
+use crate::call::Call;
+use crate::commands::{self, Command, Kind};
+use crate::dispatch::Answer;
+use crate::reply::{self, RETRYABLE_WRITE, TRANSIENT};
+
+/// The codes of a failover or a network fault, to which MongoDB adds a label.
+const RETRYABLE_CODES: [i32; 13] = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436];
+/// The codes that MongoDB labels transient on any statement of a transaction, its commit included.
+const TRANSIENT_CODES: [i32; 6] = [24, 112, 239, 246, 251, 267];
+
+#[derive(Default)]
+pub(crate) struct FailPoints {
+    armed: Mutex<Option<(Schedule, Arc<Fault>)>>,
+}
+
+/// Which of the matching commands fail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Schedule {
+    pub(crate) skip: u64,
+    pub(crate) times: u64,
+}
+
+pub(crate) struct Fault {
+    commands: Vec<String>,
+    application: Option<String>,
+    block: Option<Duration>,
+    close_connection: bool,
+    code: Option<Code>,
+    write_concern_error: Option<RawDocumentBuf>,
+    /// If given, even empty, these replace the labels that the code would get.
+    labels: Option<Vec<String>>,
+}
+
+impl FailPoints {
+    pub(crate) fn arm(&self, fault: Option<(Schedule, Fault)>) {
+        *self.armed() = fault.map(|(schedule, fault)| (schedule, Arc::new(fault)));
+    }
+
+    /// What must go wrong with this call, if anything.
+    pub(crate) fn fault(&self, command: &Command, call: &Call) -> Option<Arc<Fault>> {
+        let mut armed = self.armed();
+        let (schedule, fault) = armed.as_mut()?;
+        let is_named = fault.commands.iter().any(|name| name == command.name) && command.kind != Kind::Test;
+        if !is_named || fault.application.is_some() && fault.application != application(call) {
+            return None;
+        }
+        if schedule.skip > 0 {
+            schedule.skip -= 1;
+            return None;
+        }
+        schedule.times = schedule.times.checked_sub(1)?;
+        Some(fault.clone())
+    }
+
+    fn armed(&self) -> MutexGuard<'_, Option<(Schedule, Arc<Fault>)>> {
+        self.armed.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// The handshake that names an application can itself be made to fail.
+fn application(call: &Call) -> Option<String> {
+    let known = call.connection.application.borrow().clone();
+    known.or_else(|| commands::application_name(call.arguments.peek("client")?.as_document()?))
+}
+
+impl Fault {
+    pub(crate) fn read(mut data: Arguments) -> Result<Self> {
+        let owned = |names: Vec<&str>| names.into_iter().map(str::to_owned).collect();
+        let canonical = |name| commands::named(name).map_or(name, |command| command.name);
+        let block_time = data.optional("blockTimeMS")?.map(Duration::from_millis);
+        let fault = Self {
+            commands: owned(data.required::<Vec<&str>>("failCommands")?.into_iter().map(canonical).collect()),
+            application: data.optional::<&str>("appName")?.map(str::to_owned),
+            block: if data.flag("blockConnection")? { block_time } else { None },
+            close_connection: data.flag("closeConnection")?,
+            code: data.optional::<i64>("errorCode")?.map(|code| Code(code as i32)),
+            write_concern_error: data.optional::<&bson::RawDocument>("writeConcernError")?.map(ToOwned::to_owned),
+            labels: data.optional("errorLabels")?.map(owned),
+        };
+        // There are no internal clients to spare.
+        data.ignore(&["failInternalCommands"]);
+        data.finish()?;
+        Ok(fault)
+    }
+
+    /// What happens before the command runs. With an answer, it does not run at all.
+    pub(crate) async fn strike(&self, command: &Command, call: &mut Call<'_>) -> Option<Answer> {
+        if let Some(span) = self.block {
+            call.worker().sleep(span).await;
+        }
+        if self.close_connection {
+            return Some(Answer::HangUp);
+        }
+        let code = self.code?;
+        let error = Error::new(code, "Failing command via 'failCommand' failpoint");
+        reply::failure(call.reply, &error, &self.labels(code, command, call));
+        Some(Answer::Complete)
+    }
+
+    /// Whether it added a `writeConcernError` to the reply of a command that has run.
+    pub(crate) fn spoil_write_concern(&self, command: &Command, call: &mut Call) -> bool {
+        let Some(error) = &self.write_concern_error else { return false };
+        let mut labels = self.labels(Code(error.get_i32("code").unwrap_or_default()), command, call);
+        // A driver that saw this would run a committed transaction again.
+        labels.retain(|label| *label != TRANSIENT);
+        call.reply.document("writeConcernError", error.as_bytes());
+        reply::error_labels(call.reply, &labels);
+        true
+    }
+
+    /// As MongoDB would label the code. Real errors are never labelled by their code.
+    fn labels(&self, code: Code, command: &Command, call: &Call) -> Vec<&str> {
+        if let Some(labels) = &self.labels {
+            return labels.iter().map(String::as_str).collect();
+        }
+        let is_statement = call.options.in_transaction && command.kind != Kind::EndTransaction;
+        let is_retryable = RETRYABLE_CODES.contains(&code.0);
+        if call.options.in_transaction && TRANSIENT_CODES.contains(&code.0) || is_statement && is_retryable {
+            vec![TRANSIENT]
+        } else if is_retryable && call.options.transaction_number.is_some() {
+            vec![RETRYABLE_WRITE]
+        } else {
+            Vec::new()
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What a server or a simulator drives: frames from clients go in, and frames for clients come out.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use waybill_router::{TaskId, Worker};
+
+use crate::connection::Connection;
+use crate::fail_point::FailPoints;
+use crate::frame::Malformed;
+
+/// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
+///
+/// Its driver loops: pass in what has arrived (`handle_*`), call `Worker::run`, then call `drain_effects`.
+pub struct Frontend {
+    host: Rc<Host>,
+    connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
+}
+
+/// What the frontends of one router process share. Make one with `default`, and clone it for each thread.
+#[derive(Clone, Default)]
+pub struct Service(Arc<Shared>);
+
+/// Chosen by the driver, and never reused on one frontend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// An effect may name a connection that has closed since.
+#[derive(Debug)]
+pub enum Effect {
+    /// Write this whole frame, after those before it. Do not read from a client that leaves much of it unread.
+    Send { connection: ConnectionId, frame: Vec<u8> },
+    /// Read from this connection again, after `handle_frame` said to stop.
+    Resume { connection: ConnectionId },
+    /// Close the socket, and call `handle_closed`. There is no `cause` when a fail point asked for it.
+    Close { connection: ConnectionId, cause: Option<Malformed> },
+}
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub(crate) fail_points: FailPoints,
+    pub(crate) connections_opened: AtomicU64,
+    pub(crate) connections_open: AtomicU64,
+}
+
+/// What the connections of one thread share.
+pub(crate) struct Host {
+    pub(crate) worker: Worker,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) effects: RefCell<Vec<Effect>>,
+}
+
+impl Frontend {
+    pub fn new(service: &Service, worker: Worker) -> Self {
+        let host = Host { worker, shared: service.0.clone(), effects: RefCell::default() };
+        Self { host: Rc::new(host), connections: FxHashMap::default() }
+    }
+
+    pub fn handle_opened(&mut self, id: ConnectionId) {
+        self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
+        let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
+        let connection = Rc::new(Connection::new(self.host.clone(), id, serial));
+        let task = self.host.worker.spawn(connection.clone().serve());
+        let earlier = self.connections.insert(id, (connection, task));
+        assert!(earlier.is_none(), "{id:?} was opened twice");
+    }
+
+    /// Takes one whole frame, as [`frame_length`](crate::frame_length) measured it. A connection's frames run one at a
+    /// time, in order.
+    ///
+    /// Returns whether to go on reading from the connection. If not, `Effect::Resume` will follow. Frames that have
+    /// been read already may still be passed in.
+    #[must_use]
+    pub fn handle_frame(&mut self, id: ConnectionId, frame: Bytes) -> bool {
+        self.connections.get(&id).is_none_or(|(connection, _)| connection.receive(frame))
+    }
+
+    /// Drops the command that the client was waiting for, if any. Its unacknowledged writes still run.
+    pub fn handle_closed(&mut self, id: ConnectionId) {
+        let Some((connection, task)) = self.connections.remove(&id) else { return };
+        self.host.shared.connections_open.fetch_sub(1, Ordering::Relaxed);
+        if connection.owes_reply() {
+            self.host.worker.cancel(task);
+        } else {
+            connection.close();
+        }
+    }
+
+    /// `apply` may call this frontend.
+    pub fn drain_effects(&mut self, mut apply: impl FnMut(&mut Self, Effect)) {
+        let mut effects = self.host.effects.take();
+        effects.drain(..).for_each(|effect| apply(self, effect));
+        // Only tasks add effects, and none has run since. The buffer goes back for the sake of its capacity.
+        effects.append(&mut self.host.effects.borrow_mut());
+        self.host.effects.replace(effects);
+    }
+}

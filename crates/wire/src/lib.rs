@@ -1,0 +1,21 @@
+//! MongoDB's wire protocol and commands, as a `mongos` speaks them, turned into calls on the router's core.
+//!
+//! A frame is opened and validated (`frame`), its generic fields are read (`options`), the table in `commands` picks
+//! its handler, and the reply is written straight into the frame that goes out (`writer`, `reply`). This crate does no
+//! I/O: a driver feeds it through a [`Frontend`].
+
+mod arguments;
+mod call;
+mod commands;
+mod compression;
+mod connection;
+mod dispatch;
+mod fail_point;
+mod frame;
+mod frontend;
+mod options;
+mod reply;
+mod writer;
+
+pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length};
+pub use frontend::{ConnectionId, Effect, Frontend, Service};

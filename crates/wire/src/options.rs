@@ -1,0 +1,212 @@
+//! The fields that any command may carry: its session, transaction, concerns and time limit.
+//!
+//! No concern weakens a promise: every write waits for a majority, and every read is of committed data, from primaries.
+//! So concerns are only checked, and one that asks for more than that is refused.
+
+use std::time::Duration;
+
+use bson::{RawBsonRef, RawDocument};
+use waybill_document::{Code, Error, Result, field};
+use waybill_protocol::{SessionId, Timestamp, TransactionId};
+use waybill_router::{Context, Mode, RecoveryToken};
+
+use crate::arguments::Arguments;
+use crate::commands::Kind;
+
+/// How many members are sure to have a write when it is acknowledged: a majority of three.
+const ACKNOWLEDGING_MEMBERS: u64 = 2;
+
+const API_VERSION_ERROR: Code = Code(322);
+const NOT_A_RETRYABLE_WRITE_COMMAND: Code = Code(50768);
+
+#[derive(Default)]
+pub(crate) struct Options<'a> {
+    pub(crate) database: Option<&'a str>,
+    session: Option<SessionId>,
+    pub(crate) transaction_number: Option<u64>,
+    /// `autocommit: false`.
+    pub(crate) in_transaction: bool,
+    starts_transaction: bool,
+    read_concern: Option<ReadConcern<'a>>,
+    write_concern: Option<WriteConcern<'a>>,
+    cluster_time: Option<Timestamp>,
+    recovery_token: Option<&'a RawDocument>,
+    pub(crate) time_limit: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ReadConcern<'a> {
+    level: Option<&'a str>,
+    after: Option<Timestamp>,
+    at: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy)]
+enum WriteConcern<'a> {
+    Majority,
+    Members(u64),
+    Tag(&'a str),
+}
+
+impl<'a> Options<'a> {
+    /// Whether this is a generic field, which is then no business of the command's handler.
+    pub(crate) fn take(&mut self, name: &str, value: RawBsonRef<'a>, command: &Arguments<'a>) -> Result<bool> {
+        match name {
+            "$db" => self.database = Some(command.convert(name, value)?),
+            "lsid" => self.session = Some(command.convert(name, value)?),
+            "txnNumber" => self.transaction_number = Some(command.convert(name, value)?),
+            "autocommit" if command.convert(name, value)? => return Err(invalid("autocommit may only be false")),
+            "autocommit" => self.in_transaction = true,
+            "startTransaction" if command.convert(name, value)? => self.starts_transaction = true,
+            "startTransaction" => return Err(invalid("startTransaction may only be true")),
+            "readConcern" => self.read_concern = Some(ReadConcern::read(command.convert(name, value)?, command)?),
+            "writeConcern" => self.write_concern = Some(WriteConcern::read(command.convert(name, value)?, command)?),
+            "$clusterTime" => {
+                let time = field(command.convert(name, value)?, "clusterTime");
+                self.cluster_time = Some(command.convert("clusterTime", time.unwrap_or(RawBsonRef::Null))?);
+            }
+            "recoveryToken" => self.recovery_token = Some(command.convert(name, value)?),
+            "maxTimeMS" => {
+                let millis: u64 = command.convert(name, value)?;
+                if millis > i32::MAX as u64 {
+                    return Err(Error::new(Code::BadValue, format!("{millis} value for maxTimeMS is out of range")));
+                }
+                self.time_limit = (millis > 0).then(|| Duration::from_millis(millis));
+            }
+            "apiVersion" if value.as_str() != Some("1") => {
+                return Err(Error::new(API_VERSION_ERROR, "API version must be \"1\""));
+            }
+            "apiVersion" | "apiStrict" | "apiDeprecationErrors" | "$readPreference" | "comment" => {}
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// The latest time that the client has seen or asks to read at.
+    pub(crate) fn latest_time(&self) -> Option<Timestamp> {
+        let ReadConcern { after, at, .. } = self.read_concern.unwrap_or_default();
+        self.cluster_time.max(after).max(at)
+    }
+
+    pub(crate) fn context(&self) -> Result<Context> {
+        let at = self.read_concern.and_then(|concern| concern.at);
+        let mode = match self.transaction_number {
+            _ if self.starts_transaction && !self.in_transaction => {
+                return Err(invalid("startTransaction requires autocommit: false"));
+            }
+            None if self.in_transaction => return Err(invalid("autocommit requires a transaction number")),
+            None if self.is_snapshot() => Mode::Snapshot { at },
+            None => Mode::Plain,
+            Some(_) if self.session.is_none() => return Err(invalid("a transaction number requires a session ID")),
+            Some(number) if self.in_transaction => Mode::Transaction { number, start: self.starts_transaction, at },
+            Some(number) => Mode::Retryable { number },
+        };
+        Ok(Context { session: self.session, mode, time_limit: self.time_limit })
+    }
+
+    /// Refuses a command that cannot run as these options ask.
+    pub(crate) fn check(&self, name: &str, kind: Kind, mode: Mode) -> Result<()> {
+        match mode {
+            Mode::Transaction { start, .. } => self.check_statement(name, kind, start),
+            Mode::Retryable { .. } if kind != Kind::Write => {
+                let message = format!("txnNumber may only be given for transactions and retryable writes, not {name}");
+                Err(Error::new(NOT_A_RETRYABLE_WRITE_COMMAND, message))
+            }
+            _ if self.is_snapshot() && kind != Kind::Read => {
+                Err(invalid(format!("{name} does not support read concern snapshot")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_statement(&self, name: &str, kind: Kind, is_first: bool) -> Result<()> {
+        if !matches!(kind, Kind::Read | Kind::Write | Kind::Create) {
+            let message = format!("Cannot run '{name}' in a multi-document transaction.");
+            return Err(Error::new(Code::OperationNotSupportedInTransaction, message));
+        }
+        if self.write_concern.is_some() {
+            return Err(invalid("writeConcern is not allowed within a multi-statement transaction"));
+        }
+        match self.read_concern {
+            Some(_) if !is_first => Err(invalid("Only the first command in a transaction may specify a readConcern")),
+            Some(ReadConcern { level: Some("available" | "linearizable"), .. }) => {
+                Err(invalid("The readConcern level must be 'local', 'majority' or 'snapshot' in a transaction"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a read must tell the client what time it read at.
+    pub(crate) fn is_snapshot(&self) -> bool {
+        !self.in_transaction && self.read_concern.is_some_and(|concern| concern.level == Some("snapshot"))
+    }
+
+    /// The transaction that a commit or an abort is for.
+    pub(crate) fn transaction(&self, command: &str) -> Result<TransactionId> {
+        match (self.session, self.transaction_number) {
+            (Some(session), Some(number)) if self.in_transaction => Ok(TransactionId { session, number }),
+            _ => Err(invalid(format!("{command} must be run within a transaction"))),
+        }
+    }
+
+    pub(crate) fn recovery_token(&self) -> Option<RecoveryToken> {
+        RecoveryToken::from_document(self.recovery_token?)
+    }
+
+    /// As in MongoDB, the write has still been made, and the reply says that its concern was not met.
+    pub(crate) fn unmet_write_concern(&self) -> Option<Error> {
+        match self.write_concern? {
+            WriteConcern::Majority | WriteConcern::Members(..=ACKNOWLEDGING_MEMBERS) => None,
+            WriteConcern::Members(count) => Some(Error::new(
+                Code::UnsatisfiableWriteConcern,
+                format!("Not enough data-bearing nodes: Waybill waits for a majority of a group, not for {count}"),
+            )),
+            WriteConcern::Tag(tag) => {
+                Some(Error::new(Code::UnknownReplWriteConcern, format!("No write concern mode named '{tag}' found")))
+            }
+        }
+    }
+}
+
+impl<'a> ReadConcern<'a> {
+    fn read(document: &'a RawDocument, command: &Arguments<'a>) -> Result<Self> {
+        let mut fields = command.nested("readConcern", document)?;
+        let concern = Self {
+            level: fields.optional("level")?,
+            after: fields.optional("afterClusterTime")?,
+            at: fields.optional("atClusterTime")?,
+        };
+        fields.ignore(&["provenance"]);
+        fields.finish()?;
+        match concern {
+            Self { after: Some(_), at: Some(_), .. } => {
+                Err(invalid("afterClusterTime and atClusterTime cannot be given together"))
+            }
+            Self { level: Some("snapshot"), .. } => Ok(concern),
+            Self { at: Some(_), .. } => Err(invalid("atClusterTime requires read concern snapshot")),
+            Self { level: None | Some("local" | "majority" | "available" | "linearizable"), .. } => Ok(concern),
+            Self { level: Some(level), .. } => {
+                Err(Error::new(Code::FailedToParse, format!("'{level}' is not a read concern level")))
+            }
+        }
+    }
+}
+
+impl<'a> WriteConcern<'a> {
+    fn read(document: &'a RawDocument, command: &Arguments<'a>) -> Result<Self> {
+        let mut fields = command.nested("writeConcern", document)?;
+        let concern = match fields.optional("w")? {
+            None | Some(RawBsonRef::String("majority")) => Self::Majority,
+            Some(RawBsonRef::String(tag)) => Self::Tag(tag),
+            Some(count) => Self::Members(fields.convert("w", count)?),
+        };
+        // Every write is synced. None is applied before a majority has it, so `wtimeout` has no wait to cut short.
+        fields.ignore(&["j", "fsync", "wtimeout", "provenance"]);
+        fields.finish()?;
+        Ok(concern)
+    }
+}
+
+fn invalid(message: impl Into<String>) -> Error {
+    Error::new(Code::InvalidOptions, message)
+}

@@ -1,0 +1,87 @@
+//! The parts that many replies share: errors and their labels, cursors, and the cluster's time.
+
+use bson::RawDocument;
+use waybill_document::{Code, Error};
+use waybill_protocol::Timestamp;
+use waybill_router::{Advice, Batch};
+
+use crate::writer::Writer;
+
+pub(crate) const TRANSIENT: &str = "TransientTransactionError";
+pub(crate) const RETRYABLE_WRITE: &str = "RetryableWriteError";
+const UNKNOWN_COMMIT: &str = "UnknownTransactionCommitResult";
+
+/// An error may quote its input, and a reply must stay within the size of a document.
+const MESSAGE_BYTES_MAX: usize = 16 << 10;
+
+/// Drivers act on labels, not codes, so each is a promise that only the router's core can make.
+pub(crate) fn labels(error: &waybill_router::Error) -> &'static [&'static str] {
+    match error.advice {
+        Advice::None => &[],
+        Advice::RerunTransaction => &[TRANSIENT],
+        Advice::RepeatCommit if error.cause.code == Code::MaxTimeMSExpired => &[UNKNOWN_COMMIT],
+        // Drivers differ in which of the two they look for.
+        Advice::RepeatCommit => &[RETRYABLE_WRITE, UNKNOWN_COMMIT],
+        Advice::RepeatWrite => &[RETRYABLE_WRITE],
+        Advice::BackOff => &["SystemOverloadedError", "RetryableError"],
+    }
+}
+
+/// Replaces whatever has been written with an `ok: 0` reply.
+pub(crate) fn failure(reply: &mut Writer, cause: &Error, labels: &[&str]) {
+    reply.clear();
+    reply.double("ok", 0.0);
+    error(reply, cause);
+    error_labels(reply, labels);
+}
+
+pub(crate) fn error_labels(reply: &mut Writer, labels: &[&str]) {
+    if !labels.is_empty() {
+        reply.array("errorLabels", labels.iter().copied(), Writer::string);
+    }
+}
+
+pub(crate) fn error(reply: &mut Writer, error: &Error) {
+    reply.string("codeName", &error.code.name());
+    write_error(reply, error);
+}
+
+/// An entry of `writeErrors`, which has no `codeName`.
+pub(crate) fn write_error(reply: &mut Writer, error: &Error) {
+    reply.int("code", error.code.0);
+    reply.string("errmsg", &error.message[..error.message.floor_char_boundary(MESSAGE_BYTES_MAX)]);
+    if let Some(Ok(details)) = error.details.as_ref().map(RawDocument::from_bytes) {
+        reply.fields(details);
+    }
+}
+
+pub(crate) fn first_batch(reply: &mut Writer, namespace: &str, batch: &Batch, read_at: Option<Timestamp>) {
+    cursor(reply, "firstBatch", namespace, batch, read_at);
+}
+
+pub(crate) fn next_batch(reply: &mut Writer, namespace: &str, batch: &Batch) {
+    cursor(reply, "nextBatch", namespace, batch, None);
+}
+
+fn cursor(reply: &mut Writer, field: &'static str, namespace: &str, batch: &Batch, read_at: Option<Timestamp>) {
+    const ELEMENT_HEADER_BYTES: usize = 8;
+    reply.reserve(batch.documents.iter().map(|document| ELEMENT_HEADER_BYTES + document.len()).sum());
+    reply.object("cursor", |cursor| {
+        cursor.array(field, batch.documents.iter().map(|document| &document[..]), Writer::document);
+        cursor.long("id", batch.cursor.map_or(0, |id| id.0)).string("ns", namespace);
+        if let Some(time) = read_at {
+            cursor.timestamp("atClusterTime", time);
+        }
+    });
+}
+
+/// Ends every reply, errors too. Drivers only echo the signature, but some insist on its shape. What comes back is not
+/// trusted: the router refuses a time that is far ahead of its clock.
+pub(crate) fn times(reply: &mut Writer, time: Timestamp) {
+    reply.object("$clusterTime", |gossip| {
+        gossip.timestamp("clusterTime", time).object("signature", |signature| {
+            signature.binary("hash", &[0; 20]).long("keyId", 0);
+        });
+    });
+    reply.timestamp("operationTime", time);
+}

@@ -1,0 +1,63 @@
+"""Pipelines, whose answers must not depend on how many groups hold the documents."""
+
+import pytest
+from bson import Decimal128
+from harness import fails, ids
+
+
+@pytest.fixture
+def invoices(collection):
+    collection.insert_many(
+        {"_id": key, "customer": f"c{key % 3}", "lines": [{"cents": key}, {"cents": 100}], "fee": Decimal128("0.10")}
+        for key in range(300)
+    )
+    return collection
+
+
+def test_a_report(invoices):
+    pipeline = [
+        {"$match": {"_id": {"$lt": 30}}},
+        {"$unwind": "$lines"},
+        {"$group": {"_id": "$customer", "cents": {"$sum": "$lines.cents"}, "lines": {"$sum": 1}}},
+        {"$sort": {"cents": -1}},
+        {"$limit": 2},
+        {"$project": {"_id": 0, "customer": "$_id", "mean": {"$divide": ["$cents", "$lines"]}}},
+    ]
+    assert list(invoices.aggregate(pipeline)) == [{"customer": "c2", "mean": 57.75}, {"customer": "c1", "mean": 57.25}]
+
+
+def test_accumulators(invoices):
+    group = {
+        "_id": None,
+        "first": {"$first": "$_id"},
+        "low": {"$min": "$_id"},
+        "mean": {"$avg": "$_id"},
+        "fees": {"$sum": "$fee"},
+        "customers": {"$addToSet": "$customer"},
+    }
+    [found] = invoices.aggregate([{"$sort": {"_id": -1}}, {"$group": group}])
+    assert sorted(found.pop("customers")) == ["c0", "c1", "c2"]
+    assert found == {"_id": None, "first": 299, "low": 0, "mean": 149.5, "fees": Decimal128("30.00")}
+
+
+def test_results_come_in_batches(invoices):
+    pipeline = [{"$unwind": "$lines"}, {"$sort": {"_id": 1}}, {"$skip": 100}]
+    assert ids(invoices.aggregate(pipeline, batchSize=17)) == sorted(2 * list(range(50, 300)))
+
+
+def test_counting(invoices):
+    assert list(invoices.aggregate([{"$match": {"customer": "c1"}}, {"$count": "n"}])) == [{"n": 100}]
+    assert list(invoices.aggregate([{"$match": {"customer": "nobody"}}, {"$count": "n"}])) == []
+    assert invoices.count_documents({}, skip=290, limit=20) == 10
+
+
+def test_a_pipeline_in_a_transaction_sees_its_writes(client, invoices):
+    with client.start_session() as session, session.start_transaction():
+        invoices.delete_many({"_id": {"$lt": 10}}, session=session)
+        assert invoices.count_documents({}, session=session) == 290
+        assert invoices.count_documents({}) == 300
+
+
+def test_an_unknown_stage_is_named(invoices):
+    with fails(40324, mentioning="$frobnicate"):
+        invoices.aggregate([{"$frobnicate": {}}])

@@ -1,0 +1,131 @@
+"""Secondary indexes: queries really use them, they follow every write, and unique means unique."""
+
+import pytest
+from harness import fails, ids, shard
+from pymongo.errors import DuplicateKeyError
+
+
+def explained(collection, query, **options):
+    """The index that served a query, or None, and how many documents were examined."""
+    reply = collection.database.command(
+        "explain", {"find": collection.name, "filter": query, **options}, verbosity="executionStats"
+    )
+    stage = reply["queryPlanner"]["winningPlan"]
+    if "shards" in stage:
+        stage = stage["shards"][0]["winningPlan"]
+    while "inputStage" in stage:
+        stage = stage["inputStage"]
+    return stage.get("indexName"), reply["executionStats"]["totalDocsExamined"]
+
+
+@pytest.fixture
+def parcels(collection):
+    collection.insert_many(
+        {"_id": key, "depot": key % 50, "day": key // 50, "tags": [key, key + 1]} for key in range(500)
+    )
+    return collection
+
+
+def test_an_index_built_on_existing_data_is_used(parcels):
+    assert explained(parcels, {"depot": 7}) == (None, 500)
+    assert parcels.create_index("depot") == "depot_1"
+    assert explained(parcels, {"depot": 7}) == ("depot_1", 10)
+    assert sorted(ids(parcels.find({"depot": 7}))) == list(range(7, 500, 50))
+
+
+def test_a_compound_index_serves_ranges_and_sorts(parcels):
+    parcels.create_index([("depot", 1), ("day", -1)])
+    query = {"depot": 7, "day": {"$gte": 6}}
+    assert explained(parcels, query) == ("depot_1_day_-1", 4)
+    assert ids(parcels.find(query, sort=[("day", -1)])) == [457, 407, 357, 307]
+    assert ids(parcels.find(query, sort=[("day", 1)], limit=2)) == [307, 357]
+
+
+def test_a_multikey_index_gives_each_document_once(parcels):
+    parcels.create_index("tags")
+    assert explained(parcels, {"tags": 10}) == ("tags_1", 2)
+    assert sorted(ids(parcels.find({"tags": {"$gte": 100}}, batch_size=9))) == list(range(99, 500))
+    parcels.create_index([("tags", 1), ("more", 1)])
+    with fails(171):
+        parcels.insert_one({"tags": [1], "more": [2]})
+
+
+def test_an_index_follows_writes(parcels):
+    parcels.create_index("depot")
+    parcels.update_one({"_id": 7}, {"$set": {"depot": "new"}})
+    parcels.delete_one({"_id": 57})
+    parcels.insert_many([{"_id": 900, "depot": 7.0}, {"_id": 901}])
+    assert sorted(ids(parcels.find({"depot": 7}, hint="depot_1"))) == [*range(107, 500, 50), 900]
+    assert ids(parcels.find({"depot": "new"}, hint="depot_1")) == [7]
+    assert ids(parcels.find({"depot": None}, hint="depot_1")) == [901]
+
+
+def test_an_index_shows_a_transaction_its_own_writes(client, parcels):
+    parcels.create_index("depot")
+    with client.start_session() as session, session.start_transaction():
+        parcels.update_one({"_id": 7}, {"$set": {"depot": "new"}}, session=session)
+        assert ids(parcels.find({"depot": "new"}, session=session)) == [7]
+        assert 7 not in ids(parcels.find({"depot": 7}, session=session))
+        assert ids(parcels.find({"depot": "new"})) == []
+
+
+def test_hints(parcels):
+    parcels.create_index("depot")
+    parcels.create_index("day")
+    assert explained(parcels, {"depot": 7, "day": 2}, hint={"day": 1}) == ("day_1", 50)
+    with fails(2):
+        parcels.find_one({}, hint="missing_1")
+
+
+def test_listing_and_dropping(parcels):
+    parcels.create_index("depot", name="by_depot")
+    parcels.create_index("depot", name="by_depot")
+    parcels.create_index("day")
+    assert {index["name"]: index["key"] for index in parcels.list_indexes()}.items() >= {
+        "_id_": {"_id": 1},
+        "by_depot": {"depot": 1},
+    }.items()
+    with fails(86):
+        parcels.create_index("tags", name="by_depot")
+    with fails(85):
+        parcels.create_index("depot", name="again")
+    parcels.drop_index("by_depot")
+    assert explained(parcels, {"depot": 7}) == (None, 500)
+    with fails(27):
+        parcels.drop_index("by_depot")
+    with fails(72):
+        parcels.drop_index("_id_")
+    parcels.drop_indexes()
+    assert "day_1" not in parcels.index_information()
+
+
+def test_a_unique_index_refuses_duplicates(db):
+    db.invoices.create_index("number", unique=True)
+    db.invoices.insert_many([{"_id": 1, "number": 10}, {"_id": 2, "number": 20}])
+    with pytest.raises(DuplicateKeyError) as duplicate:
+        db.invoices.insert_one({"number": 10.0})
+    assert duplicate.value.details["keyValue"] == {"number": 10}
+    with pytest.raises(DuplicateKeyError):
+        db.invoices.update_one({"_id": 2}, {"$set": {"number": 10}})
+    db.invoices.delete_one({"_id": 1})
+    db.invoices.update_one({"_id": 2}, {"$set": {"number": 10}})
+    db.invoices.insert_one({"number": 20})
+
+
+def test_a_unique_index_is_not_built_over_duplicates(db):
+    db.invoices.insert_many([{"number": 1}, {"number": 1}])
+    with fails(11000):
+        db.invoices.create_index("number", unique=True)
+    assert list(db.invoices.index_information()) == ["_id_"]
+    db.invoices.insert_one({"number": 1})
+
+
+@pytest.mark.waybill_only
+def test_uniqueness_across_groups_needs_the_shard_key(db):
+    stock = shard(db.stock, {"warehouse": "hashed"})
+    with fails(67):
+        stock.create_index("item", unique=True)
+    stock.create_index([("warehouse", 1), ("item", 1)], unique=True)
+    stock.insert_many({"warehouse": warehouse, "item": "nails"} for warehouse in range(20))
+    with pytest.raises(DuplicateKeyError):
+        stock.insert_one({"warehouse": 3, "item": "nails"})

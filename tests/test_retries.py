@@ -1,0 +1,200 @@
+"""What drivers send when they retry, replayed by hand: to the same router, to another, late, and twice at once."""
+
+import pytest
+from bson import Int64
+from harness import TRANSIENT, eventually, ids_by_group, shard, status
+from raw import Connection, message, new_session
+
+pytestmark = pytest.mark.waybill_only
+
+
+class Session:
+    """One `lsid`, over a connection to each router, on accounts that are each in a group of their own."""
+
+    def __init__(self, collection, routers):
+        self.collection, self.routers, self.lsid = collection, routers, new_session()
+        self.keys = list(ids_by_group(collection).values())[:3]
+        collection.insert_many({"_id": key, "n": 0} for key in self.keys)
+        self.token = {}
+
+    def body(self, command, number, **fields):
+        return {**command, "lsid": self.lsid, "txnNumber": Int64(number), **fields}
+
+    def retryable(self, command, number=1, router=0):
+        return self.routers[router].command(self.collection.database.name, self.body(command, number))
+
+    def increment(self, account):
+        return {
+            "update": self.collection.name,
+            "updates": [{"q": {"_id": self.keys[account]}, "u": {"$inc": {"n": 1}}}],
+        }
+
+    def statement(self, account, number=1, router=0, start=False):
+        fields = {"startTransaction": True} if start else {}
+        body = self.body(self.increment(account), number, autocommit=False, **fields)
+        reply = self.routers[router].command(self.collection.database.name, body)
+        if "recoveryToken" in reply:
+            self.token = {"recoveryToken": reply["recoveryToken"]}
+        return reply
+
+    def write(self, accounts, number=1):
+        for account in range(accounts):
+            assert self.statement(account, number, start=account == 0)["nModified"] == 1
+
+    def end(self, verb="commit", number=1, router=0):
+        return self.routers[router].command("admin", self.ending(verb, number))
+
+    def ending(self, verb="commit", number=1):
+        return self.body({f"{verb}Transaction": 1}, number, autocommit=False, **self.token)
+
+    def status(self, number=1):
+        return status(self.collection.database.client, {"sessionId": self.lsid, "transactionNumber": Int64(number)})
+
+    def balances(self):
+        return [self.collection.find_one(key)["n"] for key in self.keys]
+
+
+@pytest.fixture
+def routers(cluster):
+    with Connection(cluster.ports[0]) as first, Connection(cluster.ports[1]) as second:
+        yield first, second
+
+
+@pytest.fixture
+def session(sharded, routers):
+    return Session(sharded, routers)
+
+
+def assert_can_never_commit(reply):
+    assert (reply["ok"], reply["code"], reply["errorLabels"]) == (0, 251, [TRANSIENT]), reply
+
+
+@pytest.mark.parametrize("groups", [1, 3])
+@pytest.mark.parametrize("with_token", [True, False])
+def test_a_commit_repeated_through_another_router_succeeds(session, groups, with_token):
+    session.write(groups)
+    committed = session.end()
+    assert committed["ok"] == 1
+    if not with_token:
+        session.token = {}
+    repeated = session.end(router=1)
+    assert repeated["ok"] == 1, repeated
+    assert session.balances() == [1] * groups + [0] * (3 - groups)
+    assert session.end("abort", router=1)["ok"] == 0
+    assert session.status() == "committed"
+
+
+@pytest.mark.parametrize("groups", [1, 3])
+def test_a_commit_that_another_router_refuses_is_fenced(session, groups):
+    session.write(groups)
+    assert_can_never_commit(session.end(router=1))
+    assert_can_never_commit(session.end(router=0))
+    assert (session.balances(), session.status()) == ([0, 0, 0], "aborted")
+
+
+def test_two_routers_racing_to_commit_agree(session):
+    commits = 0
+    for number in range(1, 31):
+        session.write(3, number)
+        for router in session.routers[:: 1 if number % 2 else -1]:
+            router.send(message({**session.ending(number=number), "$db": "admin"}))
+        first, second = (router.receive() for router in session.routers)
+        assert first["ok"] == second["ok"] == (session.status(number) == "committed"), (first, second)
+        commits += first["ok"]
+    assert session.balances() == [commits] * 3
+
+
+def test_an_abort_through_another_router_holds(session):
+    session.write(2)
+    session.end("abort", router=1)
+    assert_can_never_commit(session.end())
+    assert session.balances() == [0, 0, 0]
+
+
+def test_a_second_start_does_not_reset_the_transaction(session):
+    """Node's driver marks every statement as the first when they run in parallel."""
+    for account in range(3):
+        assert session.statement(account, start=True)["ok"] == 1
+    assert session.end()["ok"] == 1
+    assert session.balances() == [1, 1, 1]
+
+
+def test_a_router_never_joins_a_transaction_part_way(session):
+    session.write(1)
+    assert_can_never_commit(session.statement(1, router=1))
+    assert session.balances()[1] == 0
+
+
+def test_a_higher_number_ends_an_open_transaction_and_a_lower_never_runs(session):
+    session.write(2, number=5)
+    session.write(1, number=6)
+    assert session.statement(2, number=4, start=True)["code"] == 225
+    assert session.end(number=5)["ok"] == 0
+    assert session.end(number=6)["ok"] == 1
+    assert session.balances() == [1, 0, 0]
+    assert [session.status(number) for number in (4, 5, 6)] == ["aborted", "aborted", "committed"]
+
+
+def test_an_id_that_was_called_aborted_never_commits(session):
+    assert session.status() == "aborted"
+    session.statement(0, start=True)
+    assert session.end()["ok"] == 0
+    assert session.balances() == [0, 0, 0]
+
+
+@pytest.mark.parametrize("point", ["holdAfterVotes", "holdAfterFirstDecide"])
+def test_a_commit_held_after_its_votes_is_committed_for_everyone(session, point):
+    owner = session.routers[0]
+    session.write(3)
+    with Connection(owner.socket.getpeername()[1]) as control:
+        assert control.command("admin", {"configureFailPoint": point, "mode": "alwaysOn"})["ok"] == 1
+        try:
+            owner.send(message({**session.ending(), "$db": "admin"}))
+            eventually(lambda: control.command("admin", {"serverStatus": 1})["parked"][point], "the commit is held")
+            assert session.end(router=1)["ok"] == 1
+            assert session.balances() == [1, 1, 1]
+        finally:
+            control.command("admin", {"configureFailPoint": point, "mode": "off"})
+    assert owner.receive()["ok"] == 1
+
+
+@pytest.mark.parametrize("router", [0, 1])
+def test_a_retried_write_applies_once_and_gets_its_first_answer(session, router):
+    name, key = session.collection.name, session.keys[0]
+    commands = [
+        session.increment(0),
+        {"insert": name, "documents": [{"_id": f"new {n}"} for n in range(10)]},
+        {"findAndModify": name, "query": {"_id": key}, "update": {"$inc": {"n": 1}}, "new": True},
+        {"update": name, "updates": [{"q": {"kind": "upserted"}, "u": {"$inc": {"n": 1}}, "upsert": True}]},
+        {"delete": name, "deletes": [{"q": {"_id": {"$type": "string"}}, "limit": 1}]},
+    ]
+    for number, command in enumerate(commands, start=1):
+        first = session.retryable(command, number)
+        assert first["ok"] == 1 and "writeErrors" not in first, first
+        session.collection.update_one({"_id": key}, {"$set": {"touched": number}})
+        second = session.retryable(command, number, router)
+        times = {"operationTime": None, "$clusterTime": None}
+        assert second | times == first | times
+        assert session.status(number) == "committed"
+    assert session.balances() == [2, 0, 0]
+    assert session.collection.count_documents({"_id": {"$type": "string"}}) == 9
+    assert [found["n"] for found in session.collection.find({"kind": "upserted"})] == [1]
+
+
+def test_a_retry_racing_its_original_applies_once(db, routers):
+    """With no shard key in the filter, the two copies could each pick a different group's document."""
+    session = Session(shard(db.accounts), routers)
+    update = {"update": "accounts", "updates": [{"q": {"n": {"$gte": 0}}, "u": {"$inc": {"n": 1}}}]}
+    for number in range(1, 21):
+        for router in routers:
+            router.send(message({**session.body(update, number), "$db": db.name}))
+        assert [router.receive().get("nModified") for router in routers] == [1, 1]
+    assert sum(session.balances()) == 20
+
+
+def test_a_delayed_write_does_not_run_after_a_later_one(session):
+    assert session.retryable(session.increment(0), number=2)["nModified"] == 1
+    for router in range(2):
+        late = session.retryable(session.increment(0), number=1, router=router)
+        assert late.get("writeErrors", [late])[0]["code"] == 225, late
+    assert session.balances() == [1, 0, 0]

@@ -1,0 +1,184 @@
+"""Transactions over several groups: all or nothing, one snapshot, and labels that drivers can safely act on."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TRANSIENT, fails, ids, ids_by_group, status, transaction_id
+from pymongo.errors import DuplicateKeyError
+from pymongo.read_concern import ReadConcern
+
+
+@pytest.fixture
+def keys(sharded):
+    """The `_id`s of three accounts of 100, each in a group of its own."""
+    keys = list(ids_by_group(sharded).values())[:3]
+    sharded.insert_many({"_id": key, "n": 100} for key in keys)
+    return keys
+
+
+@pytest.fixture
+def session(client):
+    with client.start_session() as started:
+        yield started
+
+
+def balances(collection, keys, session=None):
+    found = {account["_id"]: account["n"] for account in collection.find({"_id": {"$in": keys}}, session=session)}
+    return [found.get(key) for key in keys]
+
+
+def add(collection, key, amount, session=None):
+    assert collection.update_one({"_id": key}, {"$inc": {"n": amount}}, session=session).modified_count == 1
+
+
+def test_a_commit_shows_everything_at_once(sharded, keys, session):
+    with session.start_transaction():
+        add(sharded, keys[0], -10, session)
+        add(sharded, keys[1], 10, session)
+        sharded.delete_one({"_id": keys[2]}, session=session)
+        sharded.database.made_inside.insert_one({"_id": "receipt"}, session=session)
+        assert balances(sharded, keys, session) == [90, 110, None]
+        assert balances(sharded, keys) == [100, 100, 100]
+        assert sharded.database.made_inside.find_one() is None
+    assert balances(sharded, keys) == [90, 110, None]
+    assert sharded.database.made_inside.find_one() == {"_id": "receipt"}
+
+
+def test_an_abort_leaves_nothing_and_frees_its_locks(sharded, keys, session):
+    session.start_transaction()
+    sharded.update_many({}, {"$set": {"n": 0}}, session=session)
+    session.abort_transaction()
+    for key in keys:
+        add(sharded, key, 1)
+    assert balances(sharded, keys) == [101, 101, 101]
+
+
+def test_a_transaction_reads_one_snapshot_in_every_group(sharded, keys, session):
+    with session.start_transaction(ReadConcern("snapshot")):
+        assert balances(sharded, keys[:1], session) == [100]
+        sharded.update_many({}, {"$inc": {"n": 1}})
+        sharded.insert_one({"_id": "late"})
+        assert balances(sharded, keys, session) == [100, 100, 100]
+        assert sorted(ids(sharded.find(batch_size=1, session=session))) == sorted(keys)
+
+
+def test_an_update_is_never_lost(sharded, keys, session):
+    session.start_transaction()
+    [seen] = balances(sharded, keys[:1], session)
+    add(sharded, keys[0], 5)
+    with fails(112, TRANSIENT):
+        sharded.update_one({"_id": keys[0]}, {"$set": {"n": seen + 1}}, session=session)
+    with fails(251, TRANSIENT):
+        session.commit_transaction()
+    assert balances(sharded, keys) == [105, 100, 100]
+
+
+def test_a_lock_wait_is_bounded(client, sharded, session):
+    with client.start_session() as rival, session.start_transaction():
+        sharded.insert_one({"_id": 1, "by": "first"}, session=session)
+        rival.start_transaction()
+        with fails(112, TRANSIENT):
+            sharded.insert_one({"_id": 1, "by": "rival"}, session=rival)
+    assert sharded.find_one(1)["by"] == "first"
+
+
+def test_a_write_outside_waits_for_the_transaction(sharded, keys, session):
+    with ThreadPoolExecutor() as pool:
+        with session.start_transaction():
+            sharded.update_one({"_id": keys[0]}, {"$set": {"n": 7}}, session=session)
+            add(sharded, keys[1], 1, session)
+            outside = pool.submit(add, sharded, keys[0], 1)
+            with pytest.raises(TimeoutError):
+                outside.result(timeout=0.2)
+        outside.result()
+    assert balances(sharded, keys) == [8, 101, 100]
+
+
+def test_a_swallowed_error_cannot_commit_half(sharded, keys, session):
+    session.start_transaction()
+    add(sharded, keys[0], -10, session)
+    with pytest.raises(DuplicateKeyError) as duplicate:
+        sharded.insert_one({"_id": keys[1]}, session=session)
+    assert not duplicate.value.has_error_label(TRANSIENT)
+    with fails(251, TRANSIENT):
+        add(sharded, keys[2], 10, session)
+    with fails(251, TRANSIENT):
+        session.commit_transaction()
+    assert balances(sharded, keys) == [100, 100, 100]
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize(("command", "code"), [({"count": "sharded"}, 263), ({"find": "sharded", "filtre": {}}, 40415)])
+def test_a_refused_statement_aborts_too(sharded, keys, session, command, code):
+    session.start_transaction()
+    add(sharded, keys[0], -10, session)
+    with fails(code):
+        sharded.database.command(command, session=session)
+    with fails(251, TRANSIENT):
+        session.commit_transaction()
+    assert balances(sharded, keys) == [100, 100, 100]
+
+
+def test_a_commit_may_be_repeated(sharded, keys, session):
+    session.start_transaction()
+    add(sharded, keys[0], 1, session)
+    add(sharded, keys[1], 1, session)
+    session.commit_transaction()
+    session.commit_transaction()
+    assert balances(sharded, keys) == [101, 101, 100]
+
+
+def test_readers_never_see_half_of_a_transfer(client, sharded, keys):
+    """The transfers take their locks in every order, so they deadlock as well as conflict."""
+    finished = threading.Event()
+
+    def transfer(source, destination):
+        with client.start_session() as session:
+            for _ in range(40):
+                session.with_transaction(
+                    lambda _: (add(sharded, source, -1, session), add(sharded, destination, 1, session))
+                )
+
+    def watch():
+        totals = set()
+        while not finished.is_set():
+            totals.add(sum(balances(sharded.with_options(read_concern=ReadConcern("snapshot")), keys)))
+        return totals
+
+    pairs = [(keys[0], keys[1]), (keys[1], keys[0]), (keys[1], keys[2]), (keys[2], keys[0]), (keys[0], keys[2])]
+    with ThreadPoolExecutor(len(pairs) + 1) as pool:
+        watcher = pool.submit(watch)
+        try:
+            list(pool.map(transfer, *zip(*pairs)))
+        finally:
+            finished.set()
+        assert watcher.result() == {300}
+    assert balances(sharded, keys) == [100, 60, 140]
+
+
+@pytest.mark.waybill_only
+def test_status_is_the_same_from_every_router_for_ever(cluster, sharded, keys, session):
+    outcomes = []
+    for written, end in [(keys, "committed"), (keys, "aborted"), (keys[:1], "committed"), (keys[:1], "aborted")]:
+        session.start_transaction()
+        for key in written:
+            add(sharded, key, 1, session)
+        outcomes.append((transaction_id(session), end))
+        session.commit_transaction() if end == "committed" else session.abort_transaction()
+    for number in range(2):
+        with cluster.router(number) as router:
+            assert [(identity, status(router, identity)) for identity, _ in outcomes] == outcomes
+
+
+@pytest.mark.parametrize("asked", [0, 1])
+def test_asking_for_its_status_settles_an_open_transaction(cluster, sharded, keys, asked):
+    with cluster.router(0) as owner, cluster.router(asked) as other, owner.start_session() as session:
+        accounts = owner[sharded.database.name][sharded.name]
+        session.start_transaction()
+        add(accounts, keys[0], -10, session)
+        add(accounts, keys[1], 10, session)
+        assert status(other, transaction_id(session)) == "aborted"
+        with fails(251, TRANSIENT):
+            session.commit_transaction()
+    assert balances(sharded, keys) == [100, 100, 100]
