@@ -1,6 +1,12 @@
 //! The command line.
 
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::ensure;
 use serde::Serialize;
+
+use crate::schedule::BURST_LENGTH;
 
 /// Runs a freight company's peak hour against any MongoDB-compatible server, checks every answer and audits the data.
 ///
@@ -42,7 +48,7 @@ pub struct Args {
     /// The database to create, which must not hold data yet [default: a new name]
     #[arg(long)]
     pub database: Option<String>,
-    /// Leaves the database in place afterwards
+    /// Leaves the database in place afterwards, as a wrong answer also does
     #[arg(long)]
     pub keep: bool,
     /// Waits for a line on standard input before the audit, so that the data can be inspected or damaged
@@ -65,4 +71,46 @@ pub enum Workload {
     Hot,
     /// Only moves, all of which read one stock document and then write it
     Contended,
+}
+
+/// Leaves each thread mostly idle, so that operations do not queue inside the generator.
+const WRITES_PER_THREAD: u32 = 7000;
+
+impl Args {
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        if let Some(burst) = self.burst_window() {
+            let needed = burst.end + BURST_LENGTH;
+            ensure!(self.rate > 0, "--burst doubles --rate, so that cannot be 0");
+            ensure!(self.length() >= needed, "this burst needs --seconds {} or more, to drain", needed.as_secs());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn length(&self) -> Duration {
+        Duration::from_secs(self.seconds.into())
+    }
+
+    pub(crate) fn burst_window(&self) -> Option<Range<Duration>> {
+        self.burst.map(|at| Duration::from_secs(at.into())).map(|start| start..start + BURST_LENGTH)
+    }
+
+    pub(crate) fn clients(&self) -> usize {
+        // An open loop keeps starting work while a group elects, and whatever is waiting for it holds a connection.
+        let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum.unwrap_or(u64::MAX);
+        let default = if self.rate == 0 { 128 } else { (files / 2).min(10_000) as usize };
+        self.clients.map_or(default, |clients| clients as usize)
+    }
+
+    pub(crate) fn threads(&self) -> usize {
+        let wanted = match self.rate {
+            0 => self.clients().div_ceil(32).min(8),
+            rate => rate.div_ceil(WRITES_PER_THREAD) as usize * if self.burst.is_some() { 2 } else { 1 },
+        };
+        let default = wanted.min(cores().div_ceil(2));
+        self.threads.map_or(default, |threads| threads as usize).min(self.clients())
+    }
+}
+
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }

@@ -1,0 +1,141 @@
+//! What every thread knows about the deployment: which servers take writes, and the latest cluster time.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::connection::{Connection, body};
+use super::uri::Uri;
+use super::{ClusterTime, block_on};
+
+pub(crate) struct Topology {
+    pub(super) servers: Vec<Server>,
+    /// The servers are routers, not members of a replica set.
+    pub(crate) is_sharded: bool,
+    pub(super) became_available: Notify,
+    /// The time inside `signed_time`, readable without its lock.
+    cluster_time: AtomicU64,
+    signed_time: Mutex<Vec<u8>>,
+}
+
+pub(super) struct Server {
+    pub(super) address: String,
+    /// It answers, and is a router or the primary.
+    available: AtomicBool,
+    /// Rises when the server is lost, so that connections made before are not used again.
+    generation: AtomicU64,
+}
+
+const HEARTBEAT: Duration = Duration::from_millis(500);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Topology {
+    /// Finds the servers, and watches them from a thread of their own for as long as the result lives.
+    pub(crate) async fn discover(uri: &str) -> anyhow::Result<Arc<Self>> {
+        let Uri { mut hosts, direct } = Uri::parse(uri)?;
+        let hello = first_hello(&hosts).await?;
+        if let (false, Ok(members)) = (direct, hello.get_array("hosts")) {
+            hosts = members.into_iter().flatten().filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
+        }
+        let server = |address| Server { address, available: false.into(), generation: 0.into() };
+        let topology = Arc::new(Self {
+            servers: hosts.into_iter().map(server).collect(),
+            is_sharded: hello.get_str("msg").is_ok_and(|msg| msg == "isdbgrid"),
+            became_available: Notify::new(),
+            cluster_time: 0.into(),
+            signed_time: Mutex::default(),
+        });
+        let monitors: Vec<_> = (0..topology.servers.len()).map(|i| (Arc::downgrade(&topology), i)).collect();
+        std::thread::Builder::new().name("bench-monitor".into()).spawn(move || {
+            let monitors = monitors.into_iter().map(|(topology, index)| monitor(topology, index));
+            block_on(async { Ok(futures::future::join_all(monitors).await) })
+        })?;
+        Ok(topology)
+    }
+
+    /// Notes a reply's `$clusterTime`.
+    pub(super) fn advance_cluster_time(&self, time: ClusterTime, signed: &RawDocument) {
+        if time.0 > self.cluster_time.load(Relaxed) {
+            let mut latest = self.signed_time.lock();
+            if time.0 > self.cluster_time.fetch_max(time.0, Relaxed) {
+                signed.as_bytes().clone_into(&mut latest);
+            }
+        }
+    }
+
+    /// Calls `send` with the latest `$clusterTime` that any session has seen.
+    pub(super) fn gossip(&self, send: impl FnOnce(&RawDocument)) {
+        if let Ok(signed) = RawDocument::from_bytes(&*self.signed_time.lock()) {
+            send(signed);
+        }
+    }
+}
+
+impl Server {
+    pub(super) fn is_available(&self) -> bool {
+        self.available.load(Relaxed)
+    }
+
+    pub(super) fn generation(&self) -> u64 {
+        self.generation.load(Relaxed)
+    }
+
+    /// Takes the server out of selection until its next good heartbeat, and leaves its connections open.
+    pub(super) fn mark_not_primary(&self) {
+        self.available.store(false, Relaxed);
+    }
+
+    /// An error on a connection from an earlier `generation` is old news, and changes nothing.
+    pub(super) fn mark_lost(&self, generation: u64) {
+        if self.generation.compare_exchange(generation, generation + 1, Relaxed, Relaxed).is_ok() {
+            self.available.store(false, Relaxed);
+        }
+    }
+}
+
+async fn first_hello(hosts: &[String]) -> anyhow::Result<RawDocumentBuf> {
+    let mut problems = Vec::new();
+    for host in hosts {
+        let mut reply = Vec::new();
+        match timeout(CONNECT_TIMEOUT, Connection::open(host, &mut reply)).await {
+            Ok(Ok(_)) => return Ok(body(&reply).context("malformed hello")?.to_owned()),
+            Ok(Err(error)) => problems.push(format!("{host}: {error}")),
+            Err(_) => problems.push(format!("{host}: no answer")),
+        }
+    }
+    bail!("cannot reach a server ({}); start one, or name it with --uri", problems.join(", "))
+}
+
+async fn monitor(topology: Weak<Topology>, index: usize) {
+    let mut connection = None;
+    while let Some(topology) = topology.upgrade() {
+        let server = &topology.servers[index];
+        let generation = server.generation();
+        match timeout(CONNECT_TIMEOUT, takes_writes(&server.address, &mut connection)).await {
+            Ok(Ok(true)) => {
+                server.available.store(true, Relaxed);
+                topology.became_available.notify_waiters();
+            }
+            Ok(Ok(false)) => server.mark_not_primary(),
+            Ok(Err(_)) | Err(_) => server.mark_lost(generation),
+        }
+        drop(topology);
+        sleep(HEARTBEAT).await;
+    }
+}
+
+/// One heartbeat. `kept` holds a connection afterwards only if this succeeded.
+async fn takes_writes(address: &str, kept: &mut Option<Connection>) -> anyhow::Result<bool> {
+    let mut reply = Vec::new();
+    *kept = Some(match kept.take() {
+        Some(mut connection) => connection.hello(&RawDocumentBuf::new(), &mut reply).await.map(|()| connection)?,
+        None => Connection::open(address, &mut reply).await?,
+    });
+    Ok(body(&reply)?.get_bool("isWritablePrimary").unwrap_or(false))
+}

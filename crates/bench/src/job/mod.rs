@@ -1,0 +1,121 @@
+//! Larkspur's data and operations.
+
+pub(crate) mod load;
+pub(crate) mod network;
+pub(crate) mod pallet_move;
+pub(crate) mod placement;
+pub(crate) mod read;
+pub(crate) mod schema;
+pub(crate) mod write;
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::placement::Placement;
+use self::schema::{Collection, DocumentId, Schema};
+use crate::Workload;
+use crate::client::{ClusterTime, Pool, Session};
+use crate::ledger::Ledger;
+
+/// What every thread shares during a run.
+pub(crate) struct Job {
+    pub(crate) workload: Workload,
+    pub(crate) database: Arc<str>,
+    pub(crate) timeout: Duration,
+    pub(crate) schema: Schema,
+    pub(crate) placement: Placement,
+    pub(crate) ledger: Ledger,
+    /// When loading ended. Every session starts from here.
+    pub(crate) loaded_at: ClusterTime,
+}
+
+/// One of the application's users: a session, and its random choices.
+pub(crate) struct Clerk {
+    pub(crate) session: Session,
+    pub(crate) random: SmallRng,
+    last_written: Option<DocumentId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Update,
+    Insert,
+    Move,
+    Read,
+}
+
+/// A document this many places from the newest is half as busy as the newest.
+const RECENCY_SCALE: f64 = 1000.0;
+
+impl Job {
+    pub(crate) fn session(&self, pool: &Rc<Pool>) -> Session {
+        let mut session = Session::new(pool.clone(), self.database.clone());
+        session.advance_to(self.loaded_at);
+        session
+    }
+
+    pub(crate) fn clerk(&self, pool: &Rc<Pool>, seed: u64) -> Clerk {
+        Clerk { session: self.session(pool), random: SmallRng::seed_from_u64(seed), last_written: None }
+    }
+
+    pub(crate) fn operations_per_write(&self) -> f64 {
+        if self.workload == Workload::Peak { 2.0 } else { 1.0 }
+    }
+
+    pub(crate) fn draw_operation(&self, random: &mut SmallRng) -> Operation {
+        if self.workload != Workload::Peak {
+            return Operation::Move;
+        }
+        match random.random_range(0..200) {
+            0..65 => Operation::Update,
+            65..85 => Operation::Insert,
+            85..100 => Operation::Move,
+            _ => Operation::Read,
+        }
+    }
+
+    /// A document whose insert has been acknowledged, with a chance that falls as one over its age.
+    fn draw_recent(&self, collection: Collection, random: &mut SmallRng) -> DocumentId {
+        let count = self.ledger.allocated(collection);
+        loop {
+            let document = collection.document(count - 1 - zipf(random.random(), count, RECENCY_SCALE));
+            if self.ledger.must_exist(document) {
+                return document;
+            }
+        }
+    }
+
+    /// An item as often as its pallets move.
+    fn draw_item(&self, random: &mut SmallRng) -> u32 {
+        let network = &self.schema.network;
+        network.item_on(random.random_range(0..network.pallets))
+    }
+
+    fn draw_stock(&self, random: &mut SmallRng) -> DocumentId {
+        let network = &self.schema.network;
+        let item = self.draw_item(random);
+        network::stock(item, network.site(item, random.random_range(0..network.sites_per_item)))
+    }
+}
+
+/// Maps `uniform` in [0, 1) to a rank below `count`, with weight 1 / (rank + `scale`).
+fn zipf(uniform: f64, count: u64, scale: f64) -> u64 {
+    let rank = scale * (1.0 + count as f64 / scale).powf(uniform) - scale;
+    (rank as u64).min(count - 1)
+}
+
+/// SplitMix64's finaliser: consecutive numbers in, unrelated ones out.
+pub(crate) fn scramble(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

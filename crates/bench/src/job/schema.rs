@@ -1,0 +1,224 @@
+//! The collections and their documents.
+//!
+//! A document as inserted depends only on the seed and its number, so that any thread can check one without a copy.
+//! Every later write adds 1 to its `revision` and a random token to its `proof`; the ledger keeps the same sums.
+
+use std::fmt;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+
+use super::network::{self, Network};
+use super::scramble;
+use crate::Workload;
+use crate::client::Writer;
+
+pub(crate) struct Schema {
+    seed: u64,
+    docs: u64,
+    pub(crate) customers: u64,
+    pub(crate) network: Network,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Collection {
+    Shipments,
+    Invoices,
+    Customs,
+    Stock,
+    Pallets,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct DocumentId {
+    pub(crate) collection: Collection,
+    /// Its `_id`.
+    pub(crate) number: u64,
+}
+
+pub(crate) const STATUSES: [&str; 6] = ["booked", "collected", "at depot", "in transit", "in customs", "delivered"];
+/// No warehouse ever fills, so a guard against this always holds.
+pub(crate) const CAPACITY_UNITS: i64 = 1 << 40;
+/// 2027-01-01, the date of everything that has not been scanned yet.
+const BOOKED_AT_UNIX_MS: u64 = 1_798_761_600_000;
+/// Sizes follow an exponential distribution, which with the other fields averages 3.3 KB.
+const CONTENTS_BYTES_MEAN: f64 = 3100.0;
+const CONTENTS_BYTES_MAX: f64 = 30_000.0;
+
+impl Collection {
+    pub(crate) const ALL: [Self; 5] = [Self::Shipments, Self::Invoices, Self::Customs, Self::Stock, Self::Pallets];
+
+    pub(crate) fn name(self) -> &'static str {
+        ["shipments", "invoices", "customs", "stock", "pallets"][self as usize]
+    }
+
+    /// The field whose hash decides a document's group.
+    pub(crate) fn shard_key(self) -> &'static str {
+        match self {
+            Self::Shipments | Self::Invoices | Self::Customs => "customer",
+            Self::Stock => "warehouse",
+            Self::Pallets => "_id",
+        }
+    }
+
+    pub(crate) fn has_contents(self) -> bool {
+        matches!(self, Self::Shipments | Self::Invoices | Self::Customs)
+    }
+
+    pub(crate) fn document(self, number: u64) -> DocumentId {
+        DocumentId { collection: self, number }
+    }
+
+    /// The collection of a new document, in the proportions that were loaded.
+    pub(crate) fn draw_paperwork(random: &mut SmallRng) -> Self {
+        match random.random_range(0..100) {
+            0..50 => Self::Shipments,
+            50..85 => Self::Invoices,
+            _ => Self::Customs,
+        }
+    }
+}
+
+impl fmt::Display for DocumentId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{}", self.collection.name(), self.number)
+    }
+}
+
+impl Schema {
+    pub(crate) fn new(workload: Workload, seed: u64, docs: u64, clients: usize) -> Self {
+        // A pallet is in one move at a time, so there must be plenty for every client.
+        let pallets = (docs / 10).max(20_000).max(2 * clients as u64);
+        Self { seed, docs, customers: (docs / 4).clamp(1000, 200_000), network: Network::new(workload, pallets) }
+    }
+
+    /// The numbers below this are loaded, except in `stock`, which uses only some of them.
+    pub(crate) fn loaded(&self, collection: Collection) -> u64 {
+        match collection {
+            Collection::Shipments => self.docs / 2,
+            Collection::Invoices => self.docs * 35 / 100,
+            Collection::Customs => self.docs - self.docs / 2 - self.docs * 35 / 100,
+            Collection::Stock => (self.network.items * network::WAREHOUSES).into(),
+            Collection::Pallets => self.network.pallets,
+        }
+    }
+
+    /// Whether the number names a document, given that it is in range.
+    pub(crate) fn is_used(&self, id: DocumentId) -> bool {
+        id.collection != Collection::Stock
+            || self.network.stock_of(network::item_and_warehouse(id).0).any(|other| other == id)
+    }
+
+    fn fingerprint(&self, id: DocumentId) -> u64 {
+        scramble(scramble(self.seed) ^ (id.number << 3 | id.collection as u64))
+    }
+
+    pub(crate) fn shard_key_of(&self, id: DocumentId) -> u64 {
+        match id.collection {
+            Collection::Stock => network::item_and_warehouse(id).1.into(),
+            Collection::Pallets => id.number,
+            _ => self.fingerprint(id) % self.customers,
+        }
+    }
+
+    /// The fields that find one document, on one group.
+    pub(crate) fn write_key(&self, w: &mut Writer, id: DocumentId) {
+        w.long("_id", id.number as i64);
+        if id.collection != Collection::Pallets {
+            w.long(id.collection.shard_key(), self.shard_key_of(id) as i64);
+        }
+    }
+
+    /// Unique to the shipment, and in no useful order.
+    pub(crate) fn write_tracking(&self, w: &mut Writer, shipment: DocumentId) {
+        w.formatted("tracking", format_args!("LF{:016X}", self.fingerprint(shipment)));
+    }
+
+    /// An invoice's total before any move is charged to it.
+    pub(crate) fn base_cents(&self, invoice: DocumentId) -> i64 {
+        (self.fingerprint(invoice) >> 44) as i64
+    }
+
+    /// A document as it is inserted. `stock_levels` is needed only for stock.
+    pub(crate) fn write_document(&self, w: &mut Writer, id: DocumentId, stock_levels: &[i64]) {
+        self.write_key(w, id);
+        w.long("revision", 0).long("proof", 0);
+        let choice = scramble(self.fingerprint(id));
+        let depot = (choice % u64::from(network::WAREHOUSES)) as i32;
+        match id.collection {
+            Collection::Shipments => {
+                self.write_tracking(w, id);
+                w.str("status", STATUSES[0]).int("depot", depot).date("scannedAt", BOOKED_AT_UNIX_MS + id.number);
+            }
+            Collection::Invoices => {
+                w.str("currency", "EUR").long("totalCents", self.base_cents(id)).long("paidCents", 0);
+                w.array("moves", |_| {});
+            }
+            Collection::Customs => {
+                w.long("shipment", (choice % self.loaded(Collection::Shipments)) as i64).int("office", depot);
+                w.str("procedure", "export").date("declaredAt", BOOKED_AT_UNIX_MS + id.number);
+            }
+            Collection::Stock => {
+                let item = network::item_and_warehouse(id).0;
+                w.int("item", item as i32).long("units", stock_levels[id.number as usize]);
+            }
+            Collection::Pallets => {
+                w.int("item", self.network.item_on(id.number) as i32).long("units", network::units_on(id.number));
+                w.long("warehouse", self.network.first_warehouse(id.number).into());
+            }
+        }
+        if id.collection.has_contents() {
+            w.array("contents", |w| self.write_contents(w, id));
+        }
+    }
+
+    /// The bulk of a document, which no write changes: lines of goods, described in random text.
+    pub(crate) fn write_contents(&self, w: &mut Writer, id: DocumentId) {
+        const LINE_OVERHEAD_BYTES: f64 = 58.0;
+        let mut random = SmallRng::seed_from_u64(self.fingerprint(id));
+        let mut bytes_left = (-CONTENTS_BYTES_MEAN * (1.0 - random.random::<f64>()).ln()).min(CONTENTS_BYTES_MAX);
+        for line in 0usize.. {
+            let words = random.random_range(8..40);
+            w.document(line, |w| {
+                w.int("sku", random.random_range(0..1_000_000)).int("count", random.random_range(1..500));
+                w.int("grams", random.random_range(1..100_000)).text("notes", |text| {
+                    // Eight characters at a time, each one of the 64 from '0' to 'o'.
+                    let word = |_| (random.next_u64() & 0x3f3f_3f3f_3f3f_3f3f) + 0x3030_3030_3030_3030;
+                    (0..words).map(word).for_each(|word| text.extend_from_slice(&word.to_le_bytes()));
+                });
+            });
+            bytes_left -= LINE_OVERHEAD_BYTES + 8.0 * f64::from(words);
+            if bytes_left <= 0.0 {
+                break;
+            }
+        }
+    }
+}
+
+/// The `$inc` fields that every write carries.
+pub(crate) fn write_receipt(w: &mut Writer, token: u32) {
+    w.long("revision", 1).long("proof", token.into());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::Sequence;
+
+    #[test]
+    fn documents_vary_around_the_stated_size() {
+        let schema = Schema::new(Workload::Peak, 1, 1000, 1);
+        let mut random = SmallRng::seed_from_u64(1);
+        let mut sizes: Vec<_> = (0..50_000)
+            .map(|number| {
+                let (id, mut buffer) = (Collection::draw_paperwork(&mut random).document(number), Vec::new());
+                Sequence(&mut buffer).push(|w| schema.write_document(w, id, &[]));
+                buffer.len()
+            })
+            .collect();
+        sizes.sort();
+        let mean = sizes.iter().sum::<usize>() / sizes.len();
+        assert!((3250..3400).contains(&mean), "{mean}");
+        assert!(sizes[5_000] < 1000 && sizes[45_000] > 6000);
+    }
+}

@@ -1,0 +1,184 @@
+//! From the threads' records to the report's figures.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::{BurstReport, GroupReport, Report, SecondReport};
+use crate::Args;
+use crate::audit::Audit;
+use crate::cpu::CpuMeter;
+use crate::record::{MoveSample, Record, Second, percentile_ms};
+use crate::worker::Stage;
+
+pub(crate) struct Measurements {
+    pub(crate) record: Record,
+    pub(crate) server_cpu: CpuMeter,
+    pub(crate) own_cpu: CpuMeter,
+}
+
+const FAILOVER_WINDOW: Duration = Duration::from_secs(30);
+const TARGET_P99_MS: f64 = 25.0;
+
+impl Report {
+    pub(crate) fn new(args: &Args, stage: &Stage, load: Duration, measured: Measurements, audit: Audit) -> Self {
+        let Measurements { mut record, server_cpu, own_cpu } = measured;
+        let clock = stage.clock.wait();
+        let seconds = clock.end().as_secs_f64().max(f64::EPSILON);
+        record.moves.sort_unstable_by_key(|sample| sample.due_ms);
+        let mut total = Second::default();
+        record.seconds.iter().for_each(|second| total.merge(second));
+
+        let txn_ms = |fraction| percentile_ms(&record.moves, fraction).unwrap_or(0.0);
+        let write_ms = |fraction| record.write_latency_us.value_at_quantile(fraction) as f64 / 1000.0;
+        let read_ms = |fraction| record.read_latency_us.value_at_quantile(fraction) as f64 / 1000.0;
+        let server_cpu_s = (!args.pids.is_empty()).then(|| server_cpu.seconds());
+        let groups = groups(stage, &record.moves);
+        Self {
+            workload: args.workload,
+            database: stage.job.database.to_string(),
+            seed: args.seed,
+            docs: args.docs,
+            rate: args.rate,
+            clients: args.clients(),
+            threads: args.threads(),
+            load_s: load.as_secs_f64(),
+            started_unix_ms: clock.start_unix_ms,
+            seconds,
+            interrupted: clock.end() < args.length(),
+            writes: total.writes,
+            writes_per_s: total.writes as f64 / seconds,
+            reads_per_s: total.reads as f64 / seconds,
+            txn_per_s: total.moves as f64 / seconds,
+            txn_p50_ms: txn_ms(0.5),
+            txn_p99_ms: txn_ms(0.99),
+            txn_p999_ms: txn_ms(0.999),
+            txn_max_ms: txn_ms(1.0),
+            txn_retries: record.move_retries,
+            txn_attempts_max: record.move_attempts_max,
+            txn_spread: stage.job.placement.is_known().then(|| spread(&record.moves)),
+            write_p50_ms: write_ms(0.5),
+            write_p99_ms: write_ms(0.99),
+            read_p50_ms: read_ms(0.5),
+            read_p99_ms: read_ms(0.99),
+            failures: total.failures,
+            wrong_answers: record.violations.total() + audit.violations.total(),
+            audit,
+            server_cpu_s,
+            writes_per_server_cpu_s: server_cpu_s.map(|cpu_s| total.writes as f64 / cpu_s),
+            pids_exited: server_cpu.exited(),
+            generator_cpu_s: own_cpu.seconds(),
+            generator_cpu_us_per_write: own_cpu.seconds() * 1e6 / total.writes.max(1) as f64,
+            longest_gap_ms: groups.iter().map(|group| group.longest_gap_ms).fold(0.0, f64::max),
+            groups,
+            burst: args.burst_window().map(|window| burst(&record, window, clock.start_unix_ms)),
+            timeline: timeline(&record, clock.end(), clock.start_unix_ms),
+            errors: record.errors,
+            violations: record.violations,
+        }
+    }
+}
+
+/// `moves` must be in the order in which they were due.
+fn due_in(moves: &[MoveSample], window: Range<Duration>) -> &[MoveSample] {
+    let position = |time: Duration| moves.partition_point(|sample| u128::from(sample.due_ms) < time.as_millis());
+    &moves[position(window.start)..position(window.end)]
+}
+
+fn due_in_second(moves: &[MoveSample], second: u64) -> &[MoveSample] {
+    due_in(moves, Duration::from_secs(second)..Duration::from_secs(second + 1))
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1000.0
+}
+
+fn spread(moves: &[MoveSample]) -> BTreeMap<usize, f64> {
+    let mut counts = BTreeMap::<_, f64>::new();
+    for groups in moves.iter().map(|sample| sample.groups.as_slice().len()).filter(|&groups| groups > 0) {
+        *counts.entry(groups).or_default() += 1.0;
+    }
+    let total: f64 = counts.values().sum();
+    counts.into_iter().map(|(groups, count)| (groups, count / total)).collect()
+}
+
+fn groups(stage: &Stage, moves: &[MoveSample]) -> Vec<GroupReport> {
+    let (placement, clock) = (&stage.job.placement, stage.clock.wait());
+    let report = |group| {
+        let (writes, gap) = stage.silences.of(group, clock.end());
+        let avoids = |sample: &&MoveSample| !sample.groups.as_slice().contains(&(group as u16));
+        let avoiding_p99_ms = |moves: &[MoveSample]| percentile_ms(moves.iter().filter(avoids), 0.99);
+        GroupReport {
+            name: placement.name(group).to_owned(),
+            writes,
+            longest_gap_ms: milliseconds(gap.end - gap.start),
+            gap_began_unix_ms: clock.start_unix_ms + gap.start.as_millis() as u64,
+            txn_avoiding_p99_ms: avoiding_p99_ms(moves),
+            txn_avoiding_p99_after_gap_ms: avoiding_p99_ms(due_in(moves, gap.start..gap.start + FAILOVER_WINDOW)),
+        }
+    };
+    let mut groups: Vec<_> = (0..placement.group_count()).map(report).collect();
+    groups.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    groups
+}
+
+fn burst(record: &Record, window: Range<Duration>, start_unix_ms: u64) -> BurstReport {
+    let calm_p99_ms = percentile_ms(due_in(&record.moves, Duration::ZERO..window.start), 0.99).unwrap_or(0.0);
+    let recovered_p99_ms = TARGET_P99_MS.max(2.0 * calm_p99_ms);
+    let has_recovered = |&second: &u64| {
+        percentile_ms(due_in_second(&record.moves, second), 0.99).is_some_and(|ms| ms <= recovered_p99_ms)
+    };
+    let recovered_at = (window.end.as_secs()..record.seconds.len() as u64).find(has_recovered).map(Duration::from_secs);
+    let cleared_at = record.seconds.iter().take(window.end.as_secs() as usize).map(|second| second.cleared_at).max();
+    BurstReport {
+        began_unix_ms: start_unix_ms + window.start.as_millis() as u64,
+        txn_p99_ms: percentile_ms(due_in(&record.moves, window.clone()), 0.99),
+        recovered_p99_ms,
+        drain_ms: recovered_at.map(|at| milliseconds(at.max(cleared_at.unwrap_or_default()) - window.end)),
+    }
+}
+
+fn timeline(record: &Record, run_end: Duration, start_unix_ms: u64) -> Vec<SecondReport> {
+    let report = |index: u64| {
+        let second = record.seconds.get(index as usize).copied().unwrap_or_default();
+        let moves = due_in_second(&record.moves, index);
+        SecondReport {
+            unix_ms: start_unix_ms + 1000 * index,
+            writes: second.writes,
+            txns: second.moves,
+            reads: second.reads,
+            failures: second.failures,
+            txn_p50_ms: percentile_ms(moves, 0.5),
+            txn_p99_ms: percentile_ms(moves, 0.99),
+        }
+    };
+    (0..run_end.as_secs_f64().ceil() as u64).map(report).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::job::Operation;
+    use crate::record::{Ending, Finished};
+
+    /// A burst from second 10 to 20 in a run of 30, with one move a second.
+    fn drain_ms(latency_ms: impl Fn(u64) -> u64) -> Option<f64> {
+        let mut record = Record::new(Duration::MAX);
+        for second in 0..30 {
+            let due = Duration::from_secs(second);
+            let (at, ending) = (due + Duration::from_millis(latency_ms(second)), Ending::Acknowledged);
+            let finished =
+                Finished { operation: Operation::Move, due, at, ending, groups: <_>::default(), attempts: 1 };
+            record.add(finished, Duration::MAX);
+        }
+        burst(&record, Duration::from_secs(10)..Duration::from_secs(20), 0).drain_ms
+    }
+
+    #[test]
+    fn a_burst_has_drained_when_its_work_is_done_and_latency_is_back() {
+        assert_eq!(drain_ms(|_| 5), Some(0.0));
+        assert_eq!(drain_ms(|second| if (10..24).contains(&second) { 900 } else { 5 }), Some(4000.0));
+        assert_eq!(drain_ms(|second| if second == 19 { 7000 } else { 5 }), Some(6000.0));
+        assert_eq!(drain_ms(|second| if second >= 10 { 900 } else { 5 }), None);
+    }
+}
