@@ -1,0 +1,57 @@
+"""Loads a cluster through pymongo, strikes it with faults drawn from a seed, and checks every promise."""
+
+import argparse
+import collections
+import json
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from . import checks, faults
+from .drill import Drill
+from .record import Record, fields_of
+
+SHOWN_PER_RULE = 3
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m drills.chaos", description=__doc__)
+    parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
+    parser.add_argument("--seconds", type=float, default=240, help="no round of faults starts later than this")
+    parser.add_argument("--port", type=int, default=30600, help="the first of three routers' ports")
+    parser.add_argument("--faults", nargs="+", choices=faults.KINDS, default=list(faults.KINDS), metavar="FAULT")
+    parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record instead of running")
+    arguments = parser.parse_args()
+    if arguments.recheck:
+        return report(Record.read(arguments.recheck), {"seed": None})
+
+    evidence = Path(tempfile.mkdtemp(prefix=f"waybill-chaos-{arguments.seed}-"))
+    print(f"seed {arguments.seed}; if it fails, the record and the servers' logs stay in {evidence}", file=sys.stderr)
+    kinds = [faults.KINDS[name] for name in arguments.faults]
+    drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, logs=evidence / "logs")
+    drill.run()
+    drill.record.save(evidence / "record.json.gz")
+    if failed := report(drill.record, {"seed": arguments.seed, "skipped": drill.skipped}):
+        return failed
+    shutil.rmtree(evidence)
+    return 0
+
+
+def report(record: Record, summary: dict) -> int:
+    violations, exercised = checks.judge(record)
+    counts = collections.Counter()
+    for violation in violations:
+        counts[violation.rule] += 1
+        if counts[violation.rule] <= SHOWN_PER_RULE:
+            print(f"VIOLATION of {violation.rule}: {violation.what}")
+            for item in violation.evidence:
+                print("   ", json.dumps(item, default=fields_of)[:1500])
+    totals = {"faults": len(record.faults), "operations": len(record.operations), "violations": len(violations)}
+    print(json.dumps({**summary, **totals, "violations_by_rule": counts, "exercised": exercised}))
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,63 @@
+"""What is asked once the load has stopped and the cluster is whole: the status of IDs, and all of the data."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pymongo
+from pymongo.errors import PyMongoError
+
+from drills.cluster import ClusterError, wait_for
+
+from . import schema
+from .connections import Connections
+from .record import OK, UNKNOWN, Operation, Record
+
+PATIENCE_S = 30
+SAMPLE = 600
+
+
+def worth_asking_about(record: Record, seed: int) -> list[Operation]:
+    """Every ID in doubt, and samples of those that were asked about under load and of the rest."""
+    draw = random.Random(seed)
+    with_id = [operation for operation in record.operations if operation.id]
+    chosen = [operation for operation in with_id if operation.outcome == UNKNOWN]
+    for asked_before in (True, False):
+        others = [each for each in with_id if each.outcome != UNKNOWN and bool(each.answers) == asked_before]
+        chosen += draw.sample(others, min(SAMPLE, len(others)))
+    return chosen
+
+
+def ask_statuses(connections: Connections, operations: list[Operation], when: str) -> None:
+    """Asks every router about each operation until it gives a settled answer."""
+
+    def ask(operation: Operation) -> None:
+        for port in connections.by_port:
+            wait_for(
+                lambda port=port: connections.ask_status(operation, port, 10, when) in ("committed", "aborted"),
+                f"the status of {operation.id} to settle at {port}, {when}",
+                PATIENCE_S,
+            )
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(ask, operations))
+
+
+def read_everything(connections: Connections, record: Record, when: str) -> None:
+    """Reads every list, by index and then by key, and counts the pallets. The last such read is the final state."""
+    database = connections.any_router[schema.DATABASE]
+    keys = range(1 + max((key for operation in record.operations for _, key, _ in operation.steps), default=0))
+    for query, hint in [({"bay": {"$gte": 0}}, schema.BAY_INDEX), ({}, None)]:
+        operation = Operation("audit", time.monotonic(), options=when)
+        while operation.outcome != OK:
+            try:
+                with pymongo.timeout(PATIENCE_S):
+                    documents = list(database.lists.find(query, hint=hint))
+                    operation.pallets = [document["pallet"] for document in database.pallets.find()]
+                schema.note_read(operation, keys, documents)
+                operation.outcome, operation.end = OK, time.monotonic()
+            except PyMongoError as error:
+                if time.monotonic() > operation.start + PATIENCE_S:
+                    raise ClusterError(f"could not read the data {when}: {error}") from error
+                time.sleep(0.2)
+        record.operations.append(operation)

@@ -1,0 +1,70 @@
+"""A run that exercised too little proves nothing, and fails."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from ..record import FAILED, OK, UNKNOWN
+from . import availability
+from .history import History, Violation
+
+# Low enough for a minute on two cores.
+LEAST = {
+    "faults_under_load": 2,
+    "acknowledged_during_faults": 200,
+    "commits_across_groups": 50,
+    "failed_transactions": 10,
+    "unknown_outcomes": 1,
+    "writes_without_shard_key": 20,
+    "repeated_writes": 5,
+    "reads_of_written_lists": 500,
+    "session_operations": 200,
+    "statuses_committed": 50,
+    "statuses_aborted": 20,
+    "probe_writes": 200,
+    "ok_read": 50,
+    "ok_cursor": 50,
+    "ok_snapshot": 10,
+    "ok_move": 10,
+    "ok_census": 10,
+    "ok_batch": 10,
+    "ok_audit": 6,
+}
+
+
+def check(exercised: dict) -> Iterator[Violation]:
+    for name, least in LEAST.items():
+        if exercised.get(name, 0) < least:
+            yield Violation("enough-exercised", f"{name} is {exercised.get(name, 0)}, short of {least}")
+
+
+def count(history: History) -> dict:
+    record, counts = history.record, Counter()
+    group_of = dict(record.placement)
+    faults = [fault for fault in record.faults if fault.start < record.load[1]]
+    for operation in history.operations:
+        appends, answers = operation.appends(), {answer for _, _, answer in operation.answers}
+        if operation.outcome == OK:
+            counts[f"ok_{operation.kind}"] += 1
+            counts["session_operations"] += bool(operation.session)
+            counts["reads_of_written_lists"] += operation.kind != "audit" and any(dict(operation.reads()).values())
+        if operation.outcome == OK and appends:
+            counts["acknowledged_during_faults"] += any(fault.start < operation.end < fault.end for fault in faults)
+            counts["commits_across_groups"] += len({group_of.get(key) for key, _ in appends}) > 1
+            counts["writes_without_shard_key"] += operation.kind == "write" and operation.conditional
+        if operation.outcome == UNKNOWN and operation.id and appends:
+            counts["unknown_outcomes"] += 1
+            counts["unknown_commits"] += operation.in_transaction
+            counts["unknown_that_took_effect"] += history.took_effect(operation)
+        counts["failed_transactions"] += operation.outcome == FAILED
+        counts["repeated_writes"] += len(operation.replies) > 1
+        counts["statuses_committed"] += "committed" in answers
+        counts["statuses_aborted"] += "aborted" in answers
+    gaps_s = [end - start for _, _, (start, end) in availability.unexcused_gaps(record)]
+    return {
+        **dict(sorted(counts.items())),
+        "faults_under_load": len(faults),
+        "kinds_of_fault": len({fault.name for fault in faults}),
+        "probe_writes": sum(len(probe.acknowledged) for probe in record.probes),
+        "outages_with_bystanders": len(list(availability.outages_with_bystanders(record))),
+        "longest_unexcused_gap_s": round(max(gaps_s, default=0), 2),
+    }

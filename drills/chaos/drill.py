@@ -1,0 +1,114 @@
+"""One run: start a cluster, load it, strike it, audit it, and return the record."""
+
+import itertools
+import random
+import sys
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from drills.cluster import Cluster, ClusterError, wait_for
+
+from . import audit, delay, faults, load, probes, schedule, schema
+from .connections import Connections
+from .disks import Disks
+from .record import Record
+from .scene import LIBFAKETIME
+
+
+@dataclass
+class Drill:
+    seed: int
+    seconds: float
+    port: int
+    kinds: list[faults.Kind]
+    logs: Path
+    record: Record = field(default_factory=Record)
+    # Why each fault that this machine cannot stage was left out.
+    skipped: dict[str, str] = field(default_factory=dict)
+
+    def run(self) -> None:
+        # A short log makes a member that was away resync rather than catch up.
+        settings = {"log_retention_mib": random.Random(self.seed).choice([1, 4, 256]), "cache_mib": 256}
+        with Cluster(self.port, groups=3, routers=3, settings=settings) as cluster, Disks(cluster) as disks:
+            try:
+                disks.mount_all()
+                cluster.wait_until_healthy()
+                # A replica set without routers, such as MongoDB's, has no probes and is asked for no status.
+                ports = {router.name: router.port for router in cluster.routers()}
+                with Connections(cluster.uri, list(ports.values())) as connections:
+                    self._strike_under_load(cluster, disks, connections, ports)
+                    self._audit(cluster, disks, connections)
+            except ClusterError as error:
+                self.record.incidents.append([time.monotonic(), str(error)])
+            finally:
+                cluster.save_logs(self.logs)
+        for log in sorted(self.logs.iterdir()):
+            for panic in log.read_text(errors="replace").split("panicked at")[1:4]:
+                self.record.incidents.append([time.monotonic(), f"{log.stem} panicked at{panic[:300]}"])
+
+    def _strike_under_load(self, cluster: Cluster, disks: Disks, connections: Connections, ports: dict) -> None:
+        database = connections.any_router[schema.DATABASE]
+        schema.create(database, sharded=bool(ports))
+        probe_keys = probes.choose_keys(database, list(ports)) if ports else {}
+        groups = sorted({process.group for process in cluster.status() if process.group})
+        rounds = schedule.rounds(self.seed, self._possible_kinds(cluster, disks), groups, list(ports))
+        with load.applied(self.record, self.seed, cluster.uri, ports, probe_keys):
+            try:
+                for number in itertools.count(1):
+                    if (elapsed_s := time.monotonic() - self.record.load[0]) > self.seconds:
+                        break
+                    print(f"round {number}, at {elapsed_s:.0f} s", file=sys.stderr)
+                    schedule.play(next(rounds), f"{self.seed}/{number}", cluster, disks, self.record)
+                    time.sleep(1)
+                self._wait_out_the_bound(cluster)
+            except ClusterError as error:
+                # What the clients saw up to here is still worth checking.
+                self.record.incidents.append([time.monotonic(), str(error)])
+        if ports:
+            keys = range(1 + max(key for operation in self.record.operations for _, key, _ in operation.steps))
+            self.record.placement = list(zip(keys, schema.locate(database, "lists", keys), strict=True))
+
+    def _wait_out_the_bound(self, cluster: Cluster) -> None:
+        """Gives the last round's outage the time to show itself as too long."""
+        last_excuse = max((end for fault in self.record.faults for _, _, end in fault.excuses), default=0)
+        time.sleep(max(0, last_excuse + 10.5 - time.monotonic()))
+        schedule.recover(cluster, self.record)
+
+    def _audit(self, cluster: Cluster, disks: Disks, connections: Connections) -> None:
+        print("audit", file=sys.stderr)
+        wait_for(
+            lambda: not any(process.prepared for process in cluster.status()),
+            "prepared transactions to settle with nobody asking",
+            audit.PATIENCE_S,
+        )
+        asked = audit.worth_asking_about(self.record, self.seed)
+        audit.ask_statuses(connections, asked, "after the load")
+        audit.read_everything(connections, self.record, "after the load")
+
+        restart = [(faults.KINDS["reboot_everything"], None, None)]
+        schedule.play(restart, f"{self.seed}/audit", cluster, disks, self.record)
+        audit.ask_statuses(connections, asked, "after a reboot of everything")
+        audit.read_everything(connections, self.record, "after a reboot of everything")
+
+        # What the other two members hold must be enough.
+        cluster.kill(*(process for process in cluster.status() if process.state == "primary"))
+        audit.read_everything(connections, self.record, "with every primary killed")
+
+    def _possible_kinds(self, cluster: Cluster, disks: Disks) -> list[faults.Kind]:
+        first, second, *_ = cluster.status()
+        obstacles = {
+            faults.FIREWALL: cluster.firewall.why_unavailable(),
+            faults.DELAY: delay.why_unavailable(cluster.firewall, [first], [second]),
+            faults.MOUNTS: disks.why_not_mounted,
+            faults.FAKETIME: None if LIBFAKETIME else "libfaketime is not installed",
+        }
+        self.skipped = {kind.name: obstacles[kind.needs] for kind in self.kinds if obstacles.get(kind.needs)}
+        possible = [kind for kind in self.kinds if kind.name not in self.skipped]
+        if disks.why_not_mounted:
+            self.skipped["losing unsynced writes in a reboot"] = disks.why_not_mounted
+        for name, reason in self.skipped.items():
+            print(f"SKIPPED {name}: {reason}", file=sys.stderr)
+        if not possible:
+            raise ClusterError("this machine can stage none of the faults asked for")
+        return possible

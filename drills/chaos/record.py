@@ -1,0 +1,110 @@
+"""Everything that clients sent and got back, and what was done to the cluster meanwhile.
+
+Times are seconds on the machine's monotonic clock, which all the drill's processes share and no fault skews.
+"""
+
+import dataclasses
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+OK = "ok"
+FAILED = "failed"  # The client was told, or made sure, that it can never take effect.
+UNKNOWN = "unknown"
+
+APPEND = "append"
+READ = "read"
+
+
+@dataclass(slots=True)
+class Operation:
+    """One transaction, one statement outside a transaction, or the reads of one snapshot session."""
+
+    kind: str
+    start: float = 0.0
+    end: float = 0.0
+    outcome: str = UNKNOWN
+    # `[APPEND, key, element]` or `[READ, key, elements]`. A missing document reads as empty. No element is reused.
+    steps: list = field(default_factory=list)
+    in_transaction: bool = False
+    # Whether a write statement was sent, even one that matched nothing.
+    wrote: bool = False
+    # Whether "committed" says nothing of its append: it shares its ID with a batch, or may have matched nothing.
+    conditional: bool = False
+    # Operations with the same causal session ran one after another, passing their times along.
+    session: str | None = None
+    # `[lsid in hex, txnNumber]`, if the driver sent one.
+    id: list | None = None
+    # What was later said of that ID: `[time, who was asked, status]`.
+    answers: list = field(default_factory=list)
+    # `[reply, reply, ...]` when the very same command was delivered more than once.
+    replies: list = field(default_factory=list)
+    # The pallets that a census found.
+    pallets: list | None = None
+    # Ways in which a reply was wrong on its face, such as a document returned twice.
+    defects: list = field(default_factory=list)
+    # For diagnosis only.
+    options: str = ""
+    ports: list = field(default_factory=list)
+    error: str | None = None
+
+    def appends(self) -> list[tuple[int, int]]:
+        return [(key, value) for verb, key, value in self.steps if verb == APPEND]
+
+    def reads(self) -> list[tuple[int, list[int]]]:
+        return [(key, value) for verb, key, value in self.steps if verb == READ]
+
+
+@dataclass
+class Fault:
+    name: str
+    # The groups and routers that it touched.
+    scopes: list[str]
+    start: float
+    # When the cluster was seen healthy again.
+    end: float = 0.0
+    # `[scope, from, to]`: the scope was not bound to serve then. A blow that starts an election has no length.
+    excuses: list = field(default_factory=list)
+    # `[time, what was done]`.
+    notes: list = field(default_factory=list)
+
+
+@dataclass
+class Probe:
+    """When one group acknowledged the writes of a client that tried one router over and over."""
+
+    group: str
+    router: str
+    acknowledged: list[float]
+
+
+@dataclass
+class Record:
+    operations: list[Operation] = field(default_factory=list)
+    probes: list[Probe] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    # `[time, what]`: a process that exited unasked, a node that never caught up, an audit that got no answer.
+    incidents: list = field(default_factory=list)
+    # When the probes began and ended.
+    load: list[float] = field(default_factory=lambda: [0.0, 0.0])
+    # `[key, group]` for every key.
+    placement: list = field(default_factory=list)
+
+    def save(self, path: Path) -> None:
+        with gzip.open(path, "wt", compresslevel=1) as file:
+            file.write(json.dumps(self, default=fields_of))
+
+    @classmethod
+    def read(cls, path: Path) -> "Record":
+        with gzip.open(path, "rt") as file:
+            record = cls(**json.load(file))
+        record.operations = [Operation(**operation) for operation in record.operations]
+        record.probes = [Probe(**probe) for probe in record.probes]
+        record.faults = [Fault(**fault) for fault in record.faults]
+        return record
+
+
+def fields_of(value) -> dict:
+    """A shallow `dataclasses.asdict`, for `json.dumps(default=...)`."""
+    return {each.name: getattr(value, each.name) for each in dataclasses.fields(value)}

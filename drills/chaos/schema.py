@@ -1,0 +1,71 @@
+"""The drill's three collections.
+
+`lists` holds append-only lists of unique elements, so that one read shows the whole order of a document's writes.
+`pallets` holds one document per pallet, which a move deletes from one site and inserts at another.
+`probes` holds one document per group and router, which nothing else touches.
+"""
+
+import hashlib
+
+from pymongo.database import Database
+
+from .record import READ, Operation
+
+DATABASE = "chaos"
+KEYS_PER_BAY = 8
+# Every append moves a document within this index, since `length` changes.
+BAY_INDEX = [("bay", 1), ("length", 1)]
+PALLETS = 24
+SITES = 16
+
+
+def create(database: Database, sharded: bool) -> None:
+    if sharded:
+        for collection, key in [("lists", "key"), ("pallets", "site"), ("probes", "key")]:
+            database.client.admin.command("shardCollection", f"{DATABASE}.{collection}", key={key: "hashed"})
+    database.lists.create_index(BAY_INDEX)
+    database.pallets.create_index("pallet")
+    database.pallets.insert_many([pallet_at(pallet, pallet % SITES) for pallet in range(PALLETS)])
+
+
+def locate(database: Database, collection: str, keys: range) -> list[str]:
+    return database.command("locate", collection, keys=[{"key": key} for key in keys])["groups"]
+
+
+def pallet_at(pallet: int, site: int) -> dict:
+    return {"_id": f"{pallet}@{site}", "site": site, "pallet": pallet}
+
+
+def by_shard_key(key: int) -> dict:
+    return {"_id": key, "key": key}
+
+
+def keys_of(bay: int) -> range:
+    return range(bay * KEYS_PER_BAY, (bay + 1) * KEYS_PER_BAY)
+
+
+def appending(key: int, element: int) -> dict:
+    return {"$push": {"list": element}, "$inc": {"length": 1}, "$setOnInsert": _fixed_fields(key)}
+
+
+def holding(key: int, elements: list[int]) -> dict:
+    return {**by_shard_key(key), **_fixed_fields(key), "list": elements, "length": len(elements)}
+
+
+def note_read(operation: Operation, keys, documents: list[dict], complete: bool = True) -> None:
+    """Records what a query for `keys` returned. Only a `complete` answer shows that the other keys are missing."""
+    found = {}
+    for document in documents:
+        key, elements = document.get("_id"), document.get("list", [])
+        if key not in keys or document != holding(key, elements):
+            operation.defects.append(f"a document that was not asked for, or never written: {document}")
+        elif key in found:
+            operation.defects.append(f"document {key} twice: {found[key]} and {elements}")
+        else:
+            found[key] = elements
+    operation.steps += [[READ, key, found.get(key, [])] for key in keys if complete or key in found]
+
+
+def _fixed_fields(key: int) -> dict:
+    # The cargo fills logs and store files, and shows damage if any is served.
+    return {"bay": key // KEYS_PER_BAY, "cargo": hashlib.shake_128(str(key).encode()).digest(1200)}
