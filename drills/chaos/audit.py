@@ -46,13 +46,15 @@ def ask_statuses(connections: Connections, operations: list[Operation], when: st
 def read_everything(connections: Connections, record: Record, when: str) -> None:
     """Reads every list, by index and then by key, and counts the pallets. The last such read is the final state."""
     database = connections.any_router[schema.DATABASE]
-    keys = range(1 + max((key for operation in record.operations for _, key, _ in operation.steps), default=0))
+    keys = dict.fromkeys(sorted({key for operation in record.operations for _, key, _ in operation.steps}))
     for query, hint in [({"bay": {"$gte": 0}}, schema.BAY_INDEX), ({}, None)]:
         operation = Operation("audit", time.monotonic(), options=when)
         while operation.outcome != OK:
             try:
                 with pymongo.timeout(PATIENCE_S):
                     documents = list(database.lists.find(query, hint=hint))
+                    for key in filter(lambda key: key < 0, keys):
+                        documents += schema.home_of(key, database.lists).find()
                     operation.pallets = [document["pallet"] for document in database.pallets.find()]
                 schema.note_read(operation, keys, documents)
                 operation.outcome, operation.end = OK, time.monotonic()

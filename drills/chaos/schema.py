@@ -1,12 +1,14 @@
-"""The drill's three collections.
+"""The drill's collections.
 
 `lists` holds append-only lists of unique elements, so that one read shows the whole order of a document's writes.
+A list with a negative key has a collection to itself, which its first write creates, so the catalog is written too.
 `pallets` holds one document per pallet, which a move deletes from one site and inserts at another.
 `probes` holds one document per group and router, which nothing else touches.
 """
 
 import hashlib
 
+from pymongo.collection import Collection
 from pymongo.database import Database
 
 from .record import READ, Operation
@@ -30,6 +32,13 @@ def create(database: Database, sharded: bool) -> None:
 
 def locate(database: Database, collection: str, keys: range) -> list[str]:
     return database.command("locate", collection, keys=[{"key": key} for key in keys])["groups"]
+
+
+def home_of(key: int, lists: Collection) -> Collection:
+    if key >= 0:
+        return lists
+    options = lists.codec_options, lists.read_preference, lists.write_concern, lists.read_concern
+    return lists.database.get_collection(f"list{key}", *options)
 
 
 def pallet_at(pallet: int, site: int) -> dict:

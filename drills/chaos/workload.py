@@ -95,7 +95,7 @@ class Client:
 
     def batch(self) -> None:
         """Several documents in one command. It is not atomic, so each statement is an operation of its own."""
-        appends = [(key, next(self.elements)) for key in {self._key() for _ in range(4)}]
+        appends = [(key, next(self.elements)) for key in {abs(self._key()) for _ in range(4)}]
         lists = self._lists()
         with self._operation("batch", None, lists) as whole:
             if self._chance(0.5):
@@ -118,7 +118,7 @@ class Client:
             self.operations.append(statement)
 
     def unacknowledged_write(self) -> None:
-        key, element = self._key(), next(self.elements)
+        key, element = abs(self._key()), next(self.elements)
         operation = Operation("write w:0", time.monotonic(), time.monotonic(), steps=[[APPEND, key, element]])
         self.operations.append(operation)
         lists = self._lists(write_concern=WriteConcern(w=0))
@@ -170,11 +170,12 @@ class Client:
     # Statements, inside a transaction or not.
 
     def _find_one(self, operation: Operation, lists: Collection, key: int, session: ClientSession | None) -> None:
+        lists = schema.home_of(key, lists)
         document = lists.find_one(self.random.choice([schema.by_shard_key(key), {"_id": key}]), session=session)
         schema.note_read(operation, [key], [document] if document else [])
 
     def _find_bay(self, operation: Operation, lists: Collection, key: int, session: ClientSession | None) -> None:
-        bay = key // schema.KEYS_PER_BAY
+        bay = abs(key) // schema.KEYS_PER_BAY
         keys, batch_size = schema.keys_of(bay), self.random.choice([2, 3, 100])
         way = self.random.choice(["index", "index", "range", "aggregate"])
         operation.options += f" {way}/{batch_size}"
@@ -196,6 +197,7 @@ class Client:
             schema.note_read(operation, keys, documents, complete)
 
     def _append(self, operation: Operation, lists: Collection, key: int, session: ClientSession | None) -> None:
+        lists = schema.home_of(key, lists)
         element, with_shard_key = next(self.elements), self._chance(0.7)
         query = schema.by_shard_key(key) if with_shard_key else {"_id": key}
         arguments = {"filter": query, "update": schema.appending(key, element), "upsert": with_shard_key}
@@ -218,6 +220,7 @@ class Client:
 
     def _rewrite(self, operation: Operation, lists: Collection, key: int, session: ClientSession) -> None:
         """Appends by reading the list and writing all of it back, which only snapshot isolation makes safe."""
+        lists = schema.home_of(key, lists)
         document = lists.find_one(schema.by_shard_key(key), session=session)
         schema.note_read(operation, [key], [document] if document else [])
         element = next(self.elements)
@@ -313,6 +316,8 @@ class Client:
 
     def _key(self) -> int:
         newest = BUSY_KEYS + int((time.monotonic() - self.began) * KEYS_PER_SECOND)
+        if self._chance(0.015):
+            return -1 - max(0, newest // KEYS_PER_SECOND - self.random.choice([0, 0, 1, 10]))
         return self.random.randrange(newest) if self._chance(0.1) else newest - self.random.randrange(BUSY_KEYS)
 
     def _lists(self, **options) -> Collection:

@@ -49,7 +49,7 @@ def count(history: History) -> dict:
             counts["reads_of_written_lists"] += operation.kind != "audit" and any(dict(operation.reads()).values())
         if operation.outcome == OK and appends:
             counts["acknowledged_during_faults"] += any(fault.start < operation.end < fault.end for fault in faults)
-            counts["commits_across_groups"] += len({group_of.get(key) for key, _ in appends}) > 1
+            counts["commits_across_groups"] += len({group_of.get(key) for key, _ in appends if key >= 0}) > 1
             counts["writes_without_shard_key"] += operation.kind == "write" and operation.conditional
         if operation.outcome == UNKNOWN and operation.id and appends:
             counts["unknown_outcomes"] += 1

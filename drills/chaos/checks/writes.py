@@ -54,7 +54,8 @@ def _check_reads(history: History, operation: Operation) -> Iterator[Violation]:
             if any(writer.outcome == FAILED for writer in writers):
                 yield Violation("G1a", f"a read of list {key} saw {strays} from a failed transaction", evidence)
             else:
-                yield Violation("never-rolled-back", f"list {key} was read as {elements}, but did not stay so", evidence)
+                yield Violation("never-rolled-back", f"list {key} was read as {elements}, and changed", evidence)
         elif elements and (writer := history.writer.get((key, elements[-1]))):
-            if [element for other, element in writer.appends() if other == key][-1] != elements[-1]:
+            last_append = dict(writer.appends())[key]
+            if elements[-1] != last_append:
                 yield Violation("G1b", f"a read of list {key} saw a transaction half done", [operation, writer])

@@ -1,0 +1,29 @@
+"""A short run of the chaos drill, on real processes."""
+
+import json
+import subprocess
+import sys
+import warnings
+
+from drills.cluster import REPOSITORY
+
+FAULTS = [
+    "kill_primary",
+    "kill_router",
+    "pause_router",
+    "cut_primary_from_peers",
+    "lagging_backup_and_old_disk",
+    "reboot_group",
+]
+
+
+def test_the_promises_hold_under_faults():
+    arguments = ["--seed", "1", "--seconds", "25", "--port", "30690", "--faults", *FAULTS]
+    run = subprocess.run(
+        [sys.executable, "-m", "drills.chaos", *arguments], cwd=REPOSITORY, stdout=subprocess.PIPE, text=True
+    )
+    assert run.returncode == 0, run.stdout
+    summary = json.loads(run.stdout.splitlines()[-1])
+    assert summary["violations"] == 0
+    for fault, reason in summary["skipped"].items():
+        warnings.warn(f"the chaos drill skipped {fault}: {reason}", stacklevel=1)

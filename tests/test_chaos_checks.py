@@ -1,0 +1,258 @@
+"""Each of the chaos drill's rules fires on a doctored record, and stays quiet on the nearest innocent one."""
+
+import itertools
+
+import pytest
+
+from drills.chaos import checks, faults, schedule, schema
+from drills.chaos.record import APPEND, FAILED, OK, READ, UNKNOWN, Fault, Operation, Probe, Record
+
+X, Y = 0, 1
+
+
+def append(key, element):
+    return [APPEND, key, element]
+
+
+def read(key, *elements):
+    return [READ, key, list(elements)]
+
+
+def transaction(*steps, outcome=OK, **fields):
+    wrote = any(verb == APPEND for verb, _, _ in steps)
+    return Operation("transaction", outcome=outcome, steps=list(steps), in_transaction=True, wrote=wrote, **fields)
+
+
+def plain(*steps, outcome=OK, **fields):
+    return Operation("plain", outcome=outcome, steps=list(steps), **fields)
+
+
+def called(*statuses):
+    return [[time, "status, after the load", status] for time, status in enumerate(statuses, 50)]
+
+
+def rules(record):
+    return {violation.rule for violation in checks.find_violations(checks.History(record))}
+
+
+def broken(*operations, x=(), y=()):
+    """The rules broken by `operations`, if the lists end up as `x` and `y`."""
+    audit = Operation("audit", 100, 101, OK, [read(X, *x), read(Y, *y)])
+    return rules(Record([*operations, audit]))
+
+
+def test_a_sound_history_breaks_nothing():
+    assert not broken(
+        transaction(read(X), append(X, 1), append(Y, 1), read(X, 1), session="s", answers=called("committed")),
+        transaction(append(X, 2), read(X, 1, 2), outcome=FAILED, start=1, session="s", answers=called("aborted")),
+        transaction(append(X, 3), outcome=UNKNOWN, start=2, session="s", answers=called("pending", "committed")),
+        transaction(append(Y, 4), outcome=UNKNOWN, answers=called("aborted", "aborted")),
+        transaction(read(X, 1), read(Y, 1), start=3, session="s", answers=called("aborted")),
+        plain(read(X, 1, 3), start=60, pallets=list(range(schema.PALLETS))),
+        x=[1, 3],
+        y=[1],
+    )
+
+
+def test_a_lost_write():
+    assert broken(plain(append(X, 1))) == {"durable"}
+    assert not broken(plain(append(X, 1), outcome=UNKNOWN))
+
+
+def test_half_a_transaction():
+    assert broken(transaction(append(X, 1), append(Y, 1), outcome=UNKNOWN), x=[1]) == {"atomic"}
+
+
+def test_a_read_of_what_was_rolled_back():
+    assert broken(plain(append(X, 1), outcome=UNKNOWN), plain(read(X, 1))) == {"never-rolled-back"}
+
+
+def test_a_read_in_another_order():
+    writes = plain(append(X, 1)), plain(append(X, 2))
+    assert broken(*writes, plain(read(X, 2, 1)), x=[1, 2]) == {"never-rolled-back"}
+
+
+def test_a_write_applied_twice():
+    assert broken(plain(append(X, 1)), x=[1, 1]) == {"exactly-once"}
+
+
+def test_a_repeated_write_with_another_reply():
+    assert broken(plain(append(X, 1), replies=[1, 0]), x=[1]) == {"exactly-once"}
+
+
+def test_an_element_from_nowhere():
+    assert broken(x=[7]) == {"sound-replies"}
+
+
+@pytest.mark.parametrize(
+    "documents",
+    [
+        [schema.holding(X, []), schema.holding(X, [])],
+        [schema.holding(Y, [])],
+        [{**schema.holding(X, []), "cargo": b"damaged"}],
+        [{**schema.holding(X, []), "length": 1}],
+    ],
+)
+def test_an_unsound_document(documents):
+    schema.note_read(operation := plain(), [X], documents)
+    assert broken(operation) == {"sound-replies"}
+
+
+@pytest.mark.parametrize("pallets", [range(1, schema.PALLETS), [0, *range(schema.PALLETS)], []])
+def test_a_pallet_in_no_place_or_two(pallets):
+    assert broken(plain(pallets=list(pallets))) == {"pallets-conserved"}
+
+
+def test_g0():
+    writers = transaction(append(X, 1), append(Y, 1)), transaction(append(X, 2), append(Y, 2))
+    assert broken(*writers, x=[1, 2], y=[2, 1]) == {"G0"}
+    assert not broken(*writers, x=[2, 1], y=[2, 1])
+
+
+def test_g1a():
+    assert broken(transaction(append(X, 1), outcome=FAILED), plain(read(X, 1))) == {"G1a"}
+    assert broken(transaction(append(X, 1), outcome=FAILED), x=[1]) == {"G1a"}
+
+
+def test_g1b():
+    assert "G1b" in broken(transaction(append(X, 1), append(X, 2)), plain(read(X, 1)), x=[1, 2])
+
+
+def test_g1c():
+    circle = transaction(append(X, 1), read(Y, 2)), transaction(append(Y, 2), read(X, 1))
+    assert broken(*circle, x=[1], y=[2]) == {"G1c"}
+
+
+@pytest.mark.parametrize("reader_outcome", [OK, FAILED])
+def test_a_reader_sees_half_a_transaction(reader_outcome):
+    reader = transaction(read(X, 1), read(Y), outcome=reader_outcome)
+    assert broken(transaction(append(X, 1), append(Y, 1)), reader, x=[1], y=[1]) == {"G-single"}
+
+
+def test_a_long_fork():
+    writers = plain(append(X, 1)), plain(append(Y, 1))
+    readers = plain(read(X, 1), read(Y)), plain(read(X), read(Y, 1))
+    assert broken(*writers, *readers, x=[1], y=[1]) == {"G-nonadjacent"}
+
+
+def test_write_skew_is_allowed():
+    assert not broken(transaction(read(X), append(Y, 1)), transaction(read(Y), append(X, 2)), x=[2], y=[1])
+
+
+def test_a_lost_update():
+    rivals = transaction(read(X), append(X, 1)), transaction(read(X), append(X, 2))
+    assert broken(*rivals, x=[1, 2]) == {"lost-update", "G-single"}
+
+
+def test_a_transaction_misses_its_own_write():
+    assert broken(transaction(append(X, 1), read(X)), x=[1]) == {"internal"}
+
+
+def test_a_list_changes_under_a_transaction():
+    assert "internal" in broken(plain(append(X, 1)), transaction(read(X), read(X, 1)), x=[1])
+
+
+def test_a_stale_read():
+    write = plain(append(X, 1), start=1, end=2)
+    assert broken(write, plain(read(X), start=3), x=[1]) == {"fresh"}
+    assert not broken(write, plain(read(X), start=1.5, end=3), x=[1])
+    assert not broken(write, transaction(read(X), start=3), x=[1])
+
+
+def test_a_stale_read_after_a_status_of_committed():
+    write = transaction(append(X, 1), outcome=UNKNOWN, answers=called("committed"))
+    assert broken(write, plain(read(X), start=60), x=[1]) == {"fresh"}
+
+
+def test_a_session_misses_its_own_write():
+    session = plain(append(X, 1), session="s"), transaction(read(X), start=1, session="s")
+    assert broken(*session, x=[1]) == {"read-your-writes", "session-order"}
+
+
+def test_a_session_goes_backwards():
+    session = transaction(read(X, 1), session="s"), transaction(read(X), start=1, session="s")
+    assert broken(plain(append(X, 1)), *session, x=[1]) == {"monotonic-reads", "session-order"}
+
+
+def test_a_session_sees_an_effect_and_then_misses_its_cause():
+    writers = plain(append(X, 1)), transaction(read(X, 1), append(Y, 2))
+    session = transaction(read(Y, 2), session="s"), transaction(read(X), start=1, session="s")
+    assert broken(*writers, *session, x=[1], y=[2]) == {"session-order"}
+
+
+@pytest.mark.parametrize(
+    ("outcome", "statuses", "final", "expected"),
+    [
+        (UNKNOWN, ["aborted", "committed"], [1], {"status-permanent", "status-true"}),
+        (UNKNOWN, ["pending"], [], {"status-settles"}),
+        (UNKNOWN, ["forgotten"], [], {"status-settles"}),
+        (UNKNOWN, ["aborted"], [1], {"status-true"}),
+        (UNKNOWN, ["committed"], [], {"status-true"}),
+        (OK, ["aborted"], [1], {"status-true"}),
+        (FAILED, ["committed"], [], {"status-true"}),
+    ],
+)
+def test_a_wrong_status(outcome, statuses, final, expected):
+    assert broken(transaction(append(X, 1), outcome=outcome, answers=called(*statuses)), x=final) == expected
+
+
+def test_status_speaks_of_write_statements():
+    assert broken(transaction(read(X), answers=called("committed"))) == {"status-true"}
+    matched_nothing = transaction(read(X), answers=called("aborted"))
+    matched_nothing.wrote = True
+    assert broken(matched_nothing) == {"status-true"}
+
+
+def availability(excuses=(), scope="g0", **silences):
+    """The rules broken if `scope` is struck from 10 s to 40 s, and each group is silent for the span given."""
+    probes = [
+        Probe(group, "router", [time for time in range(60) if not start < time < end])
+        for group, (start, end) in silences.items()
+    ]
+    return rules(Record(probes=probes, faults=[Fault("fault", [scope], 10, 40, list(excuses))], load=[0, 60]))
+
+
+def test_ten_seconds():
+    assert not availability(g0=(10, 20))
+    assert availability(g0=(10, 21)) == {"ten-seconds"}
+    assert availability(g0=(45, 99)) == {"ten-seconds"}
+
+
+def test_ten_seconds_run_from_the_end_of_an_excuse():
+    assert not availability([["g0", 11, 25]], g0=(10, 35))
+    assert availability([["g0", 11, 25]], g0=(10, 36)) == {"ten-seconds"}
+    assert availability([["g0", 25, 30]], g0=(10, 35)) == {"ten-seconds"}
+    assert availability([["g1", 11, 25]], g0=(10, 35)) == {"ten-seconds"}
+
+
+def test_a_bystander_waits():
+    assert not availability(g0=(10, 18), g1=(12, 14))
+    assert availability(g0=(10, 18), g1=(12, 16)) == {"others-serve"}
+    assert availability(scope="catalog", g0=(12, 16)) == {"others-serve"}
+
+
+def test_a_crash():
+    assert rules(Record(incidents=[[1, "g0-a exited unasked"]])) == {"recovers"}
+
+
+def test_an_idle_run_fails():
+    violations, _ = checks.judge(Record())
+    assert {violation.rule for violation in violations} == {"enough-exercised"}
+
+
+def test_a_record_survives_saving(tmp_path):
+    record = Record([transaction(append(X, 1))], [Probe("g0", "router", [1.5])], [Fault("fault", ["g0"], 1)])
+    record.save(tmp_path / "record.json.gz")
+    assert Record.read(tmp_path / "record.json.gz") == record
+
+
+def test_a_seed_deals_every_fault_and_never_two_to_one_target():
+    def deal():
+        kinds = list(faults.KINDS.values())
+        return list(itertools.islice(schedule.rounds(7, kinds, ["catalog", "g0", "g1", "g2"], ["r0", "r1"]), 25))
+
+    assert deal() == deal()
+    assert {kind.name for blows in deal() for kind, _, _ in blows} == set(faults.KINDS)
+    for blows in deal():
+        targets = [target for _, *both in blows for target in both if target]
+        assert len(targets) == len(set(targets))
