@@ -86,7 +86,8 @@ impl Shard {
         let oldest_sealed = self.sealed.oldest();
         let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(self.routers.oldest_snapshot());
         // A prepared deletion must not land behind the point that removal has reached.
-        let still_needed = snapshots.chain(oldest_sealed).min().unwrap_or(Timestamp::MAX);
+        let still_needed =
+            snapshots.chain(oldest_sealed.map(|time| Timestamp(time.0 - 1))).min().unwrap_or(Timestamp::MAX);
         self.timeline.advance_horizon(&mut self.overlay, self.now, self.config.history, still_needed);
 
         // Only a time that was used for a write will do: a successor's clock is sure to start above that.
@@ -97,13 +98,13 @@ impl Shard {
         }
     }
 
-    /// Removes the last traces of documents deleted before the horizon.
+    /// Removes the last traces of documents deleted at or before the horizon.
     fn remove_deleted(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        let horizon = self.timeline.horizon();
-        if self.marks.deletions_from >= horizon {
+        let until = Timestamp(self.timeline.horizon().0 + 1);
+        if self.marks.deletions_from >= until || self.timeline.horizon() == Timestamp::ZERO {
             return Ok(());
         }
-        let (start, end) = (keys::deletion(self.marks.deletions_from, &[]), keys::deletion(horizon, &[]));
+        let (start, end) = (keys::deletion(self.marks.deletions_from, &[]), keys::deletion(until, &[]));
         let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
         let (mut rows, mut due) = (self.overlay.view(store).scan(scan), Vec::new());
         while due.len() < self.config.rows_per_turn as usize && rows.advance()? {
@@ -118,7 +119,7 @@ impl Shard {
             self.overlay.delete_record(key);
         }
         if !more {
-            self.marks.deletions_from = horizon;
+            self.marks.deletions_from = until;
         }
         self.overlay.log_record(keys::MARKS, &self.marks);
         Ok(())

@@ -1,0 +1,5 @@
+//! One primary on a store in memory, with its log under the test's control. The simulator covers whole clusters.
+
+mod primary;
+mod queries;
+mod transactions;

@@ -1,0 +1,241 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bson::RawDocumentBuf;
+use waybill_protocol::*;
+use waybill_shard::{Shard, ShardConfig};
+use waybill_storage::MemoryStore;
+
+pub(crate) type Answer = Result<Reply, Failure>;
+
+pub(crate) const GROUP: GroupId = GroupId(0);
+const ROUTER: RouterId = RouterId(1);
+const LINK: LinkId = LinkId(1);
+
+pub(crate) struct Primary {
+    pub(crate) store: MemoryStore,
+    pub(crate) shard: Shard,
+    pub(crate) collection: Collection,
+    pub(crate) now: Now,
+    config: ShardConfig,
+    term: Term,
+    serial: u64,
+    /// The latest time on any reply, as a router would know it.
+    clock: Timestamp,
+    answers: BTreeMap<RequestId, Answer>,
+}
+
+/// A router's view of one transaction.
+#[derive(Clone, Copy)]
+pub(crate) struct Transaction {
+    pub(crate) participation: Participation,
+    pub(crate) snapshot: Timestamp,
+}
+
+pub(crate) fn bytes(document: RawDocumentBuf) -> Document {
+    document.into_bytes().into()
+}
+
+pub(crate) fn query(filter: RawDocumentBuf) -> Query {
+    Query { filter: bytes(filter), sort: None, hint: None }
+}
+
+pub(crate) fn update(filter: RawDocumentBuf, update: RawDocumentBuf) -> Change {
+    let target = Target { query: query(filter), only: None };
+    Change::Update { target, update: bytes(bson::rawdoc! { "u": update }), upsert: None, image: None }
+}
+
+pub(crate) fn delete(filter: RawDocumentBuf) -> Change {
+    Change::Delete { target: Target { query: query(filter), only: None }, image: false }
+}
+
+impl Primary {
+    pub(crate) fn new(config: ShardConfig) -> Self {
+        let (store, term) = (MemoryStore::default(), Term(1));
+        let now = Now { instant: Instant::default(), wall: Timestamp::new(1000, 0) };
+        let collection = Collection {
+            id: CollectionId(7),
+            version: 1,
+            namespace: "freight.pallets".into(),
+            shard_key: None,
+            indexes: Vec::new(),
+            placed_at: Timestamp::ZERO,
+            dropped: false,
+        };
+        let shard = Shard::open(&store, config.clone(), GROUP, term, now).unwrap();
+        let mut primary = Self {
+            store,
+            shard,
+            collection,
+            now,
+            config,
+            term,
+            serial: 0,
+            clock: Timestamp::ZERO,
+            answers: BTreeMap::new(),
+        };
+        primary.install();
+        primary
+    }
+
+    fn install(&mut self) {
+        self.call(Request::Install(Install { collection: self.collection.clone(), unless_empty: None })).unwrap();
+    }
+
+    /// Starts the build, and returns the request that awaits it.
+    pub(crate) fn add_index(&mut self, spec: RawDocumentBuf) -> Request {
+        self.collection.version += 1;
+        let index = IndexId(self.collection.version as u32);
+        self.collection.indexes.push(Index { id: index, spec: bytes(spec) });
+        self.install();
+        Request::AwaitIndex { collection: self.collection.id, index }
+    }
+
+    /// Loses all that was not replicated.
+    pub(crate) fn fail_over(&mut self) {
+        self.term.0 += 1;
+        self.shard = Shard::open(&self.store, self.config.clone(), GROUP, self.term, self.now).unwrap();
+    }
+
+    pub(crate) fn tell(&mut self, message: RouterMessage) {
+        self.shard.handle_message(&self.store, self.now, LINK, message).unwrap();
+    }
+
+    pub(crate) fn send(&mut self, request: Request) -> RequestId {
+        self.serial += 1;
+        self.tell(RouterMessage::Request { id: RequestId(self.serial), request });
+        RequestId(self.serial)
+    }
+
+    pub(crate) fn answer(&mut self, id: RequestId) -> Option<Answer> {
+        while let Some((_, message)) = self.shard.poll_message() {
+            if let NodeMessage::Reply { id, clock, result } = message {
+                self.clock = self.clock.max(clock);
+                self.answers.insert(id, result);
+            }
+        }
+        self.answers.remove(&id)
+    }
+
+    pub(crate) fn replicate(&mut self) {
+        while let Some((number, entry)) = self.shard.take_entry(self.now) {
+            self.store.apply_entry(&entry).unwrap();
+            self.shard.handle_applied(number);
+        }
+        if let Some(round) = self.shard.take_confirmation() {
+            self.shard.handle_confirmed(round);
+        }
+    }
+
+    /// Lets time pass with a live router and a healthy majority.
+    pub(crate) fn pass(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            let step = Duration::from_millis(1);
+            self.now = Now { instant: self.now.instant + step, wall: self.now.wall.after(step) };
+            self.tell(RouterMessage::Ping { router: ROUTER, oldest_snapshot: None });
+            self.shard.handle_timeout(&self.store, self.now).unwrap();
+            self.replicate();
+        }
+    }
+
+    pub(crate) fn await_answer(&mut self, id: RequestId) -> Answer {
+        (0..5000).find_map(|_| (self.pass(1), self.answer(id)).1).expect("no answer in five seconds")
+    }
+
+    pub(crate) fn call(&mut self, request: Request) -> Answer {
+        let id = self.send(request);
+        self.await_answer(id)
+    }
+
+    pub(crate) fn fresh_id(&mut self) -> TransactionId {
+        self.serial += 1;
+        TransactionId { session: SessionId(u128::from(self.serial).to_be_bytes()), number: 1 }
+    }
+
+    fn write_request(&self, scope: WriteScope, change: Change) -> Request {
+        let statements = vec![Statement { number: 0, change }];
+        Request::Write(Write { collection: self.collection.reference(), scope, statements, ordered: true })
+    }
+
+    pub(crate) fn alone(&mut self, change: Change) -> Request {
+        let id = self.fresh_id();
+        self.write_request(WriteScope::Alone { id, floor: Timestamp::ZERO }, change)
+    }
+
+    pub(crate) fn write(&mut self, change: Change) -> StatementResult {
+        let request = self.alone(change);
+        result(self.call(request))
+    }
+
+    pub(crate) fn begin(&mut self) -> Transaction {
+        self.pass(1);
+        let (id, attempt) = (self.fresh_id(), Attempt { router: ROUTER, serial: self.serial });
+        Transaction {
+            participation: Participation { id, attempt, sequence: 0, term: None },
+            snapshot: self.now.wall.max(self.clock),
+        }
+    }
+
+    pub(crate) fn send_in(&mut self, transaction: &mut Transaction, change: Change, may_advance: bool) -> RequestId {
+        let Transaction { participation, snapshot } = *transaction;
+        transaction.participation.sequence += 1;
+        transaction.participation.term.get_or_insert(self.term);
+        self.send(
+            self.write_request(WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance }, change),
+        )
+    }
+
+    pub(crate) fn write_in(&mut self, transaction: &mut Transaction, change: Change) -> StatementResult {
+        let id = self.send_in(transaction, change, false);
+        result(self.await_answer(id))
+    }
+
+    pub(crate) fn seal(&mut self, transaction: &Transaction, groups: &[GroupId]) -> Vote {
+        let Transaction { participation, snapshot } = *transaction;
+        vote(self.call(Request::Seal(Seal { participation, groups: groups.to_vec(), snapshot, receipt: None })))
+    }
+
+    pub(crate) fn read_request(&self, query: Query, time: ReadTime, transaction: Option<&Transaction>) -> Read {
+        Read {
+            collection: self.collection.reference(),
+            query,
+            time,
+            transaction: transaction.map(|transaction| transaction.participation),
+            yields: Yield::Documents,
+            limit: None,
+            page_documents_max: 3,
+            resume: None,
+        }
+    }
+
+    /// Every page, and whether they came in the query's order.
+    pub(crate) fn read(&mut self, mut read: Read) -> (Vec<Document>, bool) {
+        let mut documents = Vec::new();
+        loop {
+            let page = page(self.call(Request::Read(read.clone())));
+            documents.extend(page.documents);
+            (read.time, read.resume) = (ReadTime::At(page.time), page.resume);
+            if read.resume.is_none() {
+                return (documents, page.ordered);
+            }
+        }
+    }
+}
+
+pub(crate) fn result(answer: Answer) -> StatementResult {
+    match answer {
+        Ok(Reply::Written(mut written)) => written.results.remove(0),
+        Err(Failure::Error(error)) => StatementResult::Failed(error),
+        other => panic!("{other:?}"),
+    }
+}
+
+pub(crate) fn page(answer: Answer) -> Page {
+    let Ok(Reply::Page(page)) = answer else { panic!("{answer:?}") };
+    page
+}
+
+pub(crate) fn vote(answer: Answer) -> Vote {
+    let Ok(Reply::Vote(vote)) = answer else { panic!("{answer:?}") };
+    vote
+}

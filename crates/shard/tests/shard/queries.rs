@@ -1,0 +1,141 @@
+//! Random writes and queries against a plain map, under random tuning: indexes, deltas, caches, paging and clean-up
+//! must change no answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bson::{RawBson, RawDocumentBuf, rawbson, rawdoc};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_document::{Filter, Sort, trusted};
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+use waybill_storage::{Scan, Store, Table};
+
+use crate::primary::*;
+
+type Model = BTreeMap<i32, Document>;
+
+const HISTORY: Duration = Duration::from_millis(300);
+
+fn value(rng: &mut SmallRng) -> RawBson {
+    let mut number = || rng.random_range(0..6);
+    match number() {
+        0 => rawbson!([number(), number()]),
+        1 => RawBson::Null,
+        _ => RawBson::Int32(number()),
+    }
+}
+
+/// Returns the change, having made it in the model.
+fn change(rng: &mut SmallRng, model: &mut Model) -> Change {
+    let (id, a, b) = (rng.random_range(0..20), value(rng), rng.random_range(0..4));
+    let document = bytes(rawdoc! { "_id": id, "a": a.clone(), "text": "x".repeat(300), "b": b });
+    match model.insert(id, document.clone()) {
+        None => Change::Insert(document),
+        Some(_) if rng.random_ratio(1, 4) => (model.remove(&id), delete(rawdoc! { "_id": id })).1,
+        Some(_) => update(rawdoc! { "_id": id }, rawdoc! { "$set": { "a": a, "b": b } }),
+    }
+}
+
+fn random_query(rng: &mut SmallRng) -> Query {
+    let (low, high) = (rng.random_range(0..4), rng.random_range(2..15));
+    let filters = [
+        rawdoc! {},
+        rawdoc! { "_id": high },
+        rawdoc! { "_id": { "$gt": low, "$lte": high } },
+        rawdoc! { "_id": { "$in": [low, high, 7] } },
+        rawdoc! { "a": value(rng) },
+        rawdoc! { "a": { "$gt": low, "$lt": high } },
+        rawdoc! { "b": { "$in": [low, 2] } },
+        rawdoc! { "b": low, "a": { "$gte": 1 } },
+    ];
+    let direction = if rng.random() { 1 } else { -1 };
+    let sorts = ["_id", "a", "b"].map(|field| {
+        let mut sort = RawDocumentBuf::new();
+        sort.append(bson::raw::CString::try_from(field).unwrap(), direction);
+        bytes(sort)
+    });
+    let sort = sorts.get(rng.random_range(0..5)).cloned();
+    Query { sort, ..query(filters[rng.random_range(0..filters.len())].clone()) }
+}
+
+fn check(primary: &mut Primary, rng: &mut SmallRng, model: &Model, time: ReadTime, transaction: Option<&Transaction>) {
+    let query = random_query(rng);
+    let (mut found, ordered) = primary.read(primary.read_request(query.clone(), time, transaction));
+    if let Some(sort) = query.sort.as_ref().filter(|_| ordered) {
+        let sort = Sort::parse(trusted(sort)).unwrap();
+        assert!(found.is_sorted_by_key(|document| sort.key(trusted(document)).unwrap()), "{query:?}");
+    }
+    found.sort_by_key(|document| trusted(document).get_i32("_id").unwrap());
+    let filter = Filter::parse(trusted(&query.filter)).unwrap();
+    let expected: Vec<_> =
+        model.values().filter(|document| filter.matches(trusted(document)).unwrap()).cloned().collect();
+    assert_eq!(found, expected, "{query:?}");
+}
+
+fn run(seed: u64) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let mut primary = Primary::new(ShardConfig {
+        cache_bytes: rng.random_range(0..20_000),
+        deltas_max: rng.random_range(0..5),
+        rows_per_turn: rng.random_range(1..30),
+        history: HISTORY,
+        ..ShardConfig::default()
+    });
+    let mut indexes =
+        vec![rawdoc! { "key": { "a": 1 }, "name": "a" }, rawdoc! { "key": { "b": -1, "a": 1 }, "name": "b_a" }];
+    let mut model = Model::new();
+    let mut past = (model.clone(), Timestamp::ZERO, primary.now.instant);
+    for _ in 0..300 {
+        match rng.random_range(0..20) {
+            0 => drop(indexes.pop().map(|spec| primary.add_index(spec))),
+            1 => primary.store.compact(),
+            2 => primary.fail_over(),
+            3 => {
+                let read = primary.read_request(query(rawdoc! {}), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+                past = (model.clone(), page(primary.call(Request::Read(read))).time, primary.now.instant);
+            }
+            4..7 if primary.now.instant - past.2 < HISTORY / 2 => {
+                check(&mut primary, rng, &past.0, ReadTime::At(past.1), None)
+            }
+            4..10 => check(&mut primary, rng, &model, ReadTime::Fresh { floor: Timestamp::ZERO }, None),
+            10..13 => transact(&mut primary, rng, &mut model),
+            _ => assert!(matches!(primary.write(change(rng, &mut model)), StatementResult::Done { matched: true, .. })),
+        }
+    }
+
+    for id in model.into_keys() {
+        primary.write(delete(rawdoc! { "_id": id }));
+    }
+    primary.pass(10_000);
+    primary.store.compact();
+    for table in [Table::Documents, Table::Indexes] {
+        let everything = Scan { table, start: &[], end: &[0xFF], reverse: false, one_document: false };
+        assert!(!primary.store.scan(everything).advance().unwrap(), "seed {seed} left rows in {table:?}");
+    }
+}
+
+fn transact(primary: &mut Primary, rng: &mut SmallRng, model: &mut Model) {
+    let (mut transaction, mut draft) = (primary.begin(), model.clone());
+    for _ in 0..rng.random_range(1..8) {
+        let result = primary.write_in(&mut transaction, change(rng, &mut draft));
+        assert!(matches!(result, StatementResult::Done { matched: true, .. }), "{result:?}");
+        check(primary, rng, &draft, ReadTime::At(transaction.snapshot), Some(&transaction));
+    }
+    let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!("refused") };
+    if rng.random_ratio(1, 4) {
+        primary.fail_over();
+    }
+    let decision = if rng.random_ratio(3, 4) { Decision::Commit(time) } else { Decision::Abort };
+    primary.call(Request::Decide { attempt: ballot.attempt, decision }).unwrap();
+    primary.tell(RouterMessage::Forget { attempt: ballot.attempt });
+    if decision != Decision::Abort {
+        *model = draft;
+    }
+}
+
+#[test]
+fn every_query_agrees_with_a_plain_map_and_history_is_cleaned_up() {
+    (0..200).for_each(run);
+}

@@ -1,0 +1,189 @@
+//! One short story for each rule about locks, votes and what a reply may reveal.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::{Code, trusted};
+use waybill_protocol::*;
+use waybill_shard::{ShardConfig, count_prepared};
+
+use crate::primary::*;
+
+const TWO_GROUPS: [GroupId; 2] = [GROUP, GroupId(1)];
+const FRESH: ReadTime = ReadTime::Fresh { floor: Timestamp::ZERO };
+
+fn with_stock() -> Primary {
+    let mut primary = Primary::new(ShardConfig::default());
+    for id in [1, 2] {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "count": 0 })));
+    }
+    primary
+}
+
+fn set(id: i32, count: i32) -> Change {
+    update(rawdoc! { "_id": id }, rawdoc! { "$set": { "count": count } })
+}
+
+fn send_read(primary: &mut Primary, id: i32) -> RequestId {
+    primary.send(Request::Read(primary.read_request(query(rawdoc! { "_id": id }), FRESH, None)))
+}
+
+fn count_in(answer: Answer) -> i32 {
+    trusted(&page(answer).documents[0]).get_i32("count").unwrap()
+}
+
+fn count(primary: &mut Primary, id: i32) -> i32 {
+    let read = send_read(primary, id);
+    count_in(primary.await_answer(read))
+}
+
+fn prepare(primary: &mut Primary, change: Change) -> (Attempt, Timestamp) {
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, change);
+    let Vote::Prepared { ballot, time } = primary.seal(&transaction, &TWO_GROUPS) else { panic!("refused") };
+    (ballot.attempt, time)
+}
+
+fn failed_with(result: StatementResult) -> Code {
+    let StatementResult::Failed(error) = result else { panic!("{result:?}") };
+    error.code
+}
+
+#[test]
+fn no_reply_reveals_a_write_that_a_majority_lacks() {
+    let mut primary = with_stock();
+    let write = primary.alone(set(1, 5));
+    let (write, read) = (primary.send(write), send_read(&mut primary, 1));
+    let round = primary.shard.take_confirmation().unwrap();
+    primary.shard.handle_confirmed(round);
+    assert!(primary.answer(write).is_none() && primary.answer(read).is_none());
+    primary.replicate();
+    assert_eq!(count_in(primary.answer(read).unwrap()), 5);
+}
+
+#[test]
+fn a_successor_holds_the_lock_and_only_that_document_waits() {
+    let mut primary = with_stock();
+    let (attempt, time) = prepare(&mut primary, set(1, 5));
+    primary.fail_over();
+    assert_eq!(count_prepared(&primary.store).unwrap(), 1);
+    let write = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": 1 } }));
+    let write = primary.send(write);
+    primary.pass(5000);
+    assert!(primary.answer(write).is_none());
+    assert_eq!(count(&mut primary, 2), 0);
+    primary.call(Request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
+    assert_eq!(count(&mut primary, 1), 6);
+}
+
+#[test]
+fn a_fresh_read_rises_to_a_commit_far_above_the_clock() {
+    let mut primary = with_stock();
+    let (attempt, time) = prepare(&mut primary, set(1, 5));
+    let read = send_read(&mut primary, 1);
+    primary.send(Request::Decide { attempt, decision: Decision::Commit(time.after(Duration::from_secs(500))) });
+    assert_eq!(count_in(primary.await_answer(read)), 5);
+}
+
+#[test]
+fn a_poll_fences_an_open_transaction_for_good() {
+    let mut primary = with_stock();
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, set(1, 5));
+    let poll = Request::Poll { id: transaction.participation.id, attempt: None };
+    assert!(matches!(vote(primary.call(poll)), Vote::Refused { .. }));
+    primary.fail_over();
+    (transaction.participation.sequence, transaction.participation.term) = (0, None);
+    assert_eq!(failed_with(primary.write_in(&mut transaction, set(1, 5))), Code::NoSuchTransaction);
+    assert!(matches!(primary.seal(&transaction, &[GROUP]), Vote::Refused { .. }));
+}
+
+#[test]
+fn statements_lost_with_a_primary_doom_the_rest() {
+    let mut primary = with_stock();
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, set(1, 5));
+    primary.fail_over();
+    assert_eq!(failed_with(primary.write_in(&mut transaction, set(2, 5))), Code::NoSuchTransaction);
+    assert!(matches!(primary.seal(&transaction, &[GROUP]), Vote::Refused { .. }));
+}
+
+#[test]
+fn status_outlives_the_outcome_and_thousands_of_later_numbers() {
+    let mut primary = with_stock();
+    let session = primary.fresh_id().session;
+    for number in (0..3000).step_by(7) {
+        let mut transaction = primary.begin();
+        transaction.participation.id = TransactionId { session, number };
+        primary.write_in(&mut transaction, set(1, number as i32 + 1));
+        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &TWO_GROUPS) else { panic!("refused") };
+        let decision = if number % 2 == 0 { Decision::Commit(time) } else { Decision::Abort };
+        primary.call(Request::Decide { attempt: ballot.attempt, decision }).unwrap();
+        primary.tell(RouterMessage::Forget { attempt: ballot.attempt });
+    }
+    primary.pass(20);
+    primary.fail_over();
+    assert_eq!(primary.shard.status().outcomes, 0);
+    for number in (0..4000).rev() {
+        let status = vote(primary.call(Request::Poll { id: TransactionId { session, number }, attempt: None }));
+        assert_eq!(matches!(status, Vote::Committed { .. }), number < 3000 && number % 14 == 0, "{number}");
+    }
+}
+
+#[test]
+fn a_repeated_write_is_answered_from_its_receipt_by_the_next_primary() {
+    let mut primary = with_stock();
+    let write = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": 1 } }));
+    let first = result(primary.call(write.clone()));
+    primary.fail_over();
+    assert_eq!(result(primary.call(write)), first);
+    assert_eq!(count(&mut primary, 1), 1);
+}
+
+#[test]
+fn a_deadlock_costs_the_younger_transaction_only() {
+    let mut primary = with_stock();
+    let (mut older, mut younger) = (primary.begin(), primary.begin());
+    primary.write_in(&mut older, set(1, 5));
+    primary.write_in(&mut younger, set(2, 6));
+    let (of_older, of_younger) =
+        (primary.send_in(&mut older, set(2, 5), false), primary.send_in(&mut younger, set(1, 6), false));
+    assert_eq!(failed_with(result(primary.await_answer(of_younger))), Code::NoSuchTransaction);
+    primary.await_answer(of_older).unwrap();
+    assert!(matches!(primary.seal(&older, &[GROUP]), Vote::Committed { .. }));
+}
+
+#[test]
+fn a_changed_document_is_a_conflict_unless_the_snapshot_may_advance() {
+    let mut primary = with_stock();
+    let (mut strict, mut flexible) = (primary.begin(), primary.begin());
+    primary.pass(1);
+    primary.write(set(1, 5));
+    assert_eq!(failed_with(primary.write_in(&mut strict, set(1, 6))), Code::WriteConflict);
+    let write = primary.send_in(&mut flexible, set(1, 6), true);
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { advanced_to: Some(_), .. }))));
+}
+
+#[test]
+fn a_unique_key_given_to_another_document_cannot_be_taken_back() {
+    let mut primary = with_stock();
+    primary.write(set(2, 1));
+    let built = primary.add_index(rawdoc! { "key": { "count": 1 }, "name": "count", "unique": true });
+    primary.call(built).unwrap();
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, set(1, 9));
+    primary.write_in(&mut transaction, set(2, 0));
+    assert_eq!(failed_with(primary.write_in(&mut transaction, set(1, 0))), Code::DuplicateKey);
+}
+
+#[test]
+fn an_index_build_waits_for_an_earlier_prepare_and_finds_its_duplicate() {
+    let mut primary = with_stock();
+    primary.write(set(2, 1));
+    let (attempt, time) = prepare(&mut primary, set(1, 1));
+    let built = primary.add_index(rawdoc! { "key": { "count": 1 }, "name": "count", "unique": true });
+    let built = primary.send(built);
+    primary.pass(100);
+    primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
+    assert!(matches!(primary.await_answer(built), Err(Failure::Error(error)) if error.code == Code::DuplicateKey));
+}
