@@ -1,0 +1,143 @@
+"""A primary is cut off from its peers for 90 seconds while writes still reach it, under the main job.
+
+It happens twice. The first time the log still reaches back, and the old primary rolls back. The second time gigabytes
+are written during the cut, so its rollback point is gone and it must resync beside the live traffic.
+"""
+
+import asyncio
+import itertools
+import os
+import statistics
+import time
+from pathlib import Path
+
+import pymongo
+
+from drills import staging
+from drills.cluster import Cluster, Process, wait_for
+from drills.staging import DATABASE, MainJob, connect, require, say
+
+BALLAST_DOCUMENT_BYTES = 16 << 10
+BURST_BATCH = 100
+# Shorter than an election, so that the router gives up on the burst and does not send it to the successor.
+BURST_LIMIT_S = 0.45
+CALM_S = 10
+
+
+class Drill:
+    def __init__(self, args):
+        self.args = args
+
+    async def __call__(self, cluster: Cluster, job: MainJob) -> dict:
+        require(not (why := cluster.firewall.why_unavailable()), f"this drill cuts the network: {why}")
+        self.cluster, self.client = cluster, connect(cluster.routers()[0])
+        self.database = self.client[DATABASE]
+        await self.database.ballast.insert_one({"_id": "first"})
+        # The collection is not sharded, so all that is written to it goes to this one group.
+        self.group = (await self.database.command("locate", "ballast", keys=[{"_id": 0}]))["groups"][0]
+        self.keys = (await staging.shard(self.client, "burst", (self.args.burst * 3 + 200) * self.args.groups))[self.group]
+
+        before, after, _ = await self.cut_off(ballast_bytes=0)
+        rolled_back_ops = after.rolled_back_ops - before.rolled_back_ops
+        require(after.resyncs == before.resyncs, f"{after.name} resynced although the log was intact")
+        require(rolled_back_ops >= self.args.burst * 2 // 3, f"{after.name} rolled back only {rolled_back_ops} operations")
+
+        before, after, healed = await self.cut_off(ballast_bytes=self.args.ballast_mib << 20)
+        caught_up = time.time()
+        require(after.resyncs > before.resyncs, f"{after.name} caught up without a resync")
+        resynced_bytes = sum(file.stat().st_size for file in Path(after.data_dir).rglob("*.sst"))
+        require(resynced_bytes >= self.args.ballast_mib << 20, f"{after.name} holds only {resynced_bytes} bytes")
+
+        # The member that was cut off must not show the dropped writes when it leads again either.
+        await self.make_primary(after.name)
+        await self.require_burst_invisible()
+        timeline = job.finish()["timeline"]
+        calm, during = seconds_between(timeline, healed - CALM_S, healed), seconds_between(timeline, healed, caught_up)
+        return {
+            "cut_s": self.args.cut_s,
+            "rolled_back_ops": rolled_back_ops,
+            "resyncs": after.resyncs - before.resyncs,
+            "dropped_by_resync_ops": after.rolled_back_ops - before.rolled_back_ops,
+            "resynced_bytes": resynced_bytes,
+            "resync_s": round(caught_up - healed, 1),
+            "throughput_kept": round(mean(during, "writes") / mean(calm, "writes"), 3),
+            "txn_p99_ms_before": round(mean(calm, "txn_p99_ms"), 1),
+            "txn_p99_ms_during": round(mean(during, "txn_p99_ms"), 1),
+        }
+
+    async def cut_off(self, ballast_bytes: int) -> tuple[Process, Process, float]:
+        """Returns the primary before the cut and once it has caught up, and when the cut ended."""
+        self.cluster.wait_until_healthy()
+        primary = self.cluster.primary(self.group)
+        keys = list(itertools.islice(self.keys, self.args.burst))
+        batches = [[{"_id": key} for key in keys[at : at + BURST_BATCH]] for at in range(0, len(keys), BURST_BATCH)]
+        # Opens the connections that the burst will need.
+        await asyncio.gather(*(self.database.burst.find_one() for _ in batches))
+        say(f"cutting {primary.name} off for {self.args.cut_s} s")
+        with self.cluster.firewall.cut([primary], self.cluster.backups(self.group)):
+            ends = time.monotonic() + self.args.cut_s
+            acknowledged = await asyncio.gather(*map(self.insert_briefly, batches))
+            require(not any(acknowledged), "a primary without a majority acknowledged a write")
+            await self.require_burst_invisible()
+            await self.add_ballast(ballast_bytes)
+            ends = max(ends, time.monotonic() + CALM_S)
+            while time.monotonic() < ends:
+                await self.require_burst_invisible()
+                await asyncio.sleep(0.5)
+        healed = time.time()
+
+        def rejoined():
+            member, leader = self.cluster.process(primary.name), self.cluster.primary(self.group)
+            changed = (member.rolled_back_ops, member.resyncs) != (primary.rolled_back_ops, primary.resyncs)
+            return member if changed and member.state == "backup" and member.term == leader.term else None
+
+        after = wait_for(rejoined, f"{primary.name} to catch up", 1200, every_s=0.5)
+        say(f"{after.name} is back: {after.rolled_back_ops} operations rolled back and {after.resyncs} resyncs in all")
+        await self.require_burst_invisible()
+        return primary, after, healed
+
+    async def insert_briefly(self, documents: list[dict]) -> bool:
+        try:
+            with pymongo.timeout(BURST_LIMIT_S):
+                await self.database.burst.insert_many(documents, ordered=False)
+        except pymongo.errors.PyMongoError:
+            return False
+        return True
+
+    async def require_burst_invisible(self) -> None:
+        visible = await self.database.burst.count_documents({})
+        require(visible == 0, f"{visible} writes that no majority stored are visible")
+
+    async def add_ballast(self, size: int) -> None:
+        async def add_mebibyte(_):
+            batch = [{"noise": os.urandom(BALLAST_DOCUMENT_BYTES)} for _ in range((1 << 20) // BALLAST_DOCUMENT_BYTES)]
+            await self.database.ballast.insert_many(batch)
+
+        await staging.in_parallel(add_mebibyte, list(range(size >> 20)), width=2)
+
+    async def make_primary(self, name: str) -> None:
+        for _ in range(30):
+            self.cluster.wait_until_healthy()
+            if (primary := self.cluster.primary(self.group)).name == name:
+                return
+            self.cluster.terminate(primary)
+            self.cluster.start(primary)
+        require(False, f"{name} never became primary again")
+
+
+def seconds_between(timeline: list[dict], start: float, end: float) -> list[dict]:
+    return [second for second in timeline if start - 1 < second["unix_ms"] / 1000 < end]
+
+
+def mean(seconds: list[dict], key: str) -> float:
+    return statistics.mean(second[key] for second in seconds if second[key] is not None)
+
+
+if __name__ == "__main__":
+    parser = staging.arguments(__doc__)
+    parser.add_argument("--cut-s", type=int, default=90)
+    parser.add_argument("--burst", type=int, default=3000, help="writes sent to the primary after the cut")
+    parser.add_argument("--ballast-mib", type=int, default=2048, help="written during the second cut")
+    parser.add_argument("--log-retention-mib", type=int, default=512)
+    options = parser.parse_args()
+    staging.run_drill(Drill(options), options, log_retention_mib=options.log_retention_mib)

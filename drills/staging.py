@@ -1,0 +1,197 @@
+"""What the three staged drills share: the main job beside them, and transactions held at a chosen stage of commit."""
+
+import argparse
+import asyncio
+import dataclasses
+import itertools
+import json
+import resource
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+
+import pymongo
+from bson import Int64
+
+from drills.cluster import Cluster, Process, wait_for
+
+WRITES_PER_GROUP_S = 1167
+DATABASE = "drill"
+# Longer than any promise allows, so that reaching it is a failure and not a slow machine.
+PATIENCE_S = 120
+
+
+class Broken(Exception):
+    """A promise did not hold, or the drill could not stage what it set out to."""
+
+
+def require(condition: object, what: str) -> None:
+    if not condition:
+        raise Broken(what)
+
+
+def say(message: str) -> None:
+    print(f"{time.strftime('%H:%M:%S')} {message}", file=sys.stderr, flush=True)
+
+
+def milliseconds_since(start: float) -> int:
+    return round((time.monotonic() - start) * 1000)
+
+
+def arguments(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--port", type=int, default=27500, help="of the first router")
+    parser.add_argument("--groups", type=int, default=5)
+    parser.add_argument("--rate", type=int, help=f"of the main job [default: {WRITES_PER_GROUP_S} writes/s a group]")
+    return parser
+
+
+def run_drill(drill: Callable[[Cluster, "MainJob"], Awaitable[dict]], args: argparse.Namespace, **settings) -> None:
+    """Runs `drill` on a new cluster under the main job, audits, and prints the figures as JSON."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with Cluster(args.port, args.groups, routers=3, settings={"test_commands": True, **settings}) as cluster:
+        try:
+            with MainJob(cluster, args.rate or WRITES_PER_GROUP_S * args.groups) as job:
+                figures = asyncio.run(drill(cluster, job))
+                report = job.finish()
+        except Exception as error:
+            logs = cluster.scratch.with_name(f"{cluster.scratch.name}-logs")
+            cluster.save_logs(logs)
+            say(f"the servers' logs are in {logs}")
+            if not isinstance(error, Broken):
+                raise
+            print(json.dumps({"ok": False, "broken": str(error)}))
+            sys.exit(1)
+    main_job = {key: report[key] for key in ("writes_per_s", "txn_p99_ms", "longest_gap_ms", "failures", "wrong_answers")}
+    print(json.dumps({"ok": True, **figures, "main_job": main_job}))
+
+
+class MainJob:
+    """`waybill bench` at a fixed rate, through every router, until `finish`."""
+
+    def __init__(self, cluster: Cluster, rate: int):
+        self._progress = cluster.scratch / "bench.log"
+        self._output = cluster.scratch / "bench.json"
+        self._argv = [cluster.binary, "bench", "--uri", cluster.uri, "--rate", str(rate), "--seconds", "3000", "--json"]
+        self._report = None
+
+    def __enter__(self) -> "MainJob":
+        with self._progress.open("w") as progress, self._output.open("w") as output:
+            self._process = subprocess.Popen(self._argv, stdin=subprocess.DEVNULL, stdout=output, stderr=progress)
+        # The first seconds pay for connections and cold caches.
+        wait_for(lambda: self._progress.read_text().count("writes/s") >= 5 or self._process.poll(), "the main job", 600)
+        require(self._process.poll() is None, f"the main job ended early: {self._progress.read_text()[-1000:]}")
+        say("the main job is running")
+        return self
+
+    def __exit__(self, *_) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def finish(self) -> dict:
+        if self._report is None:
+            say("auditing the main job")
+            self._process.send_signal(signal.SIGINT)
+            code = self._process.wait(timeout=1800)
+            require(code == 0, f"the main job's audit: {self._output.read_text()[:2000]} {self._progress.read_text()[-1000:]}")
+            self._report = json.loads(self._output.read_text())
+            require(self._report["failures"] == 0, f"the main job saw errors: {self._report['errors']}")
+        return self._report
+
+
+def connect(router: Process, **options) -> pymongo.AsyncMongoClient:
+    """A client of one router alone, with a connection for each of thousands of commits."""
+    return pymongo.AsyncMongoClient("127.0.0.1", router.port, maxPoolSize=None, maxConnecting=64, **options)
+
+
+async def hold(client: pymongo.AsyncMongoClient, point: str, collection: str | None = None) -> None:
+    data = {"namespace": f"{DATABASE}.{collection}"} if collection else {}
+    await client.admin.command("configureFailPoint", point, mode="alwaysOn", data=data)
+
+
+async def lift(client: pymongo.AsyncMongoClient, point: str) -> None:
+    await client.admin.command("configureFailPoint", point, mode="off")
+
+
+async def until_parked(client: pymongo.AsyncMongoClient, point: str, count: int) -> None:
+    async with asyncio.timeout(PATIENCE_S):
+        while (await client.admin.command("serverStatus"))["parked"][point] < count:
+            await asyncio.sleep(0.1)
+
+
+async def in_parallel(work: Callable, items: list, width: int = 64) -> list:
+    slots = asyncio.Semaphore(width)
+
+    async def one(item):
+        async with slots:
+            return await work(item)
+
+    return await asyncio.gather(*map(one, items))
+
+
+async def shard(client: pymongo.AsyncMongoClient, collection: str, keys: int) -> dict[str, Iterator[int]]:
+    """Spreads a new collection, and returns for each group the `_id`s below `keys` that it owns."""
+    await client.admin.command("shardCollection", f"{DATABASE}.{collection}", key={"_id": "hashed"})
+    owned = defaultdict(list)
+    for start in range(0, keys, 10_000):
+        ids = range(start, min(start + 10_000, keys))
+        located = await client[DATABASE].command("locate", collection, keys=[{"_id": key} for key in ids])
+        for key, group in zip(ids, located["groups"], strict=True):
+            owned[group].append(key)
+    return {group: iter(ids) for group, ids in sorted(owned.items())}
+
+
+@dataclasses.dataclass
+class Transfer:
+    """One transaction that marks a document in each of two groups."""
+
+    collection: str
+    keys: tuple[int, int]
+    session: pymongo.asynchronous.client_session.AsyncClientSession | None = None
+    id: dict | None = None
+
+    @classmethod
+    async def plan(cls, client, collection: str, count: int, groups: int, through: str | None = None) -> list["Transfer"]:
+        """Makes the documents for `count` transfers that share none. All involve the group `through`, if given."""
+        owned = await shard(client, collection, (count * 2 + 200) * groups)
+        pairs = [pair for pair in itertools.permutations(owned, 2) if through in (None, *pair)]
+        transfers = [cls(collection, (next(owned[a]), next(owned[b]))) for a, b in itertools.islice(itertools.cycle(pairs), count)]
+        await client[DATABASE][collection].insert_many(
+            [{"_id": key, "marks": []} for transfer in transfers for key in transfer.keys], ordered=False
+        )
+        return transfers
+
+    async def begin(self, client: pymongo.AsyncMongoClient) -> None:
+        self.session = client.start_session()
+        await self.session.start_transaction()
+        for key in self.keys:
+            await client[DATABASE][self.collection].update_one({"_id": key}, {"$push": {"marks": "moved"}}, session=self.session)
+        self.id = {"sessionId": self.session.session_id, "transactionNumber": Int64(self.session._transaction_id)}
+
+    def commit(self) -> asyncio.Task:
+        return asyncio.create_task(self.session.commit_transaction())
+
+    async def status(self, client: pymongo.AsyncMongoClient) -> str:
+        return (await client.admin.command({"transactionStatus": 1, **self.id}))["status"]
+
+
+async def outcomes_in_data(client: pymongo.AsyncMongoClient, transfers: list[Transfer]) -> list[str]:
+    """What the documents say became of each transfer. Reading them waits for any that is still prepared."""
+    marks = {}
+    for collection in {transfer.collection for transfer in transfers}:
+        async for document in client[DATABASE][collection].find():
+            marks[collection, document["_id"]] = document["marks"].count("moved")
+    halves = [[marks[transfer.collection, key] for key in transfer.keys] for transfer in transfers]
+    torn = [transfer.keys for transfer, half in zip(transfers, halves) if half not in ([0, 0], [1, 1])]
+    require(not torn, f"{len(torn)} transactions are half applied or applied twice, such as {torn[:3]}")
+    return ["committed" if half == [1, 1] else "aborted" for half in halves]
+
+
+async def require_statuses(router: Process, transfers: list[Transfer], expected: list[str]) -> None:
+    async with connect(router) as client:
+        statuses = await in_parallel(lambda transfer: transfer.status(client), transfers)
+    wrong = [(transfer.id, said) for transfer, said, data in zip(transfers, statuses, expected) if said != data]
+    require(not wrong, f"{router.name} gave {len(wrong)} statuses that disagree with the data, such as {wrong[:3]}")
