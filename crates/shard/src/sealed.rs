@@ -113,6 +113,10 @@ impl SealedTransactions {
         self.by_attempt.values().map(|sealed| sealed.prepared_at).min()
     }
 
+    pub(crate) fn oldest_prepared(&self) -> Option<Timestamp> {
+        self.by_attempt.values().filter(|sealed| sealed.committed_at.is_none()).map(|sealed| sealed.prepared_at).min()
+    }
+
     /// The latest prepare time that this primary has held.
     pub(crate) fn newest(&self) -> Timestamp {
         self.newest

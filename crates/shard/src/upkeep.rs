@@ -83,15 +83,16 @@ impl Shard {
     }
 
     fn advance_horizon(&mut self) {
-        let oldest_sealed = self.sealed.oldest();
         let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(self.routers.oldest_snapshot());
         // A prepared deletion must not land behind the point that removal has reached.
-        let still_needed =
-            snapshots.chain(oldest_sealed.map(|time| Timestamp(time.0 - 1))).min().unwrap_or(Timestamp::MAX);
+        let still_needed = snapshots
+            .chain(self.sealed.oldest_prepared().map(|time| Timestamp(time.0 - 1)))
+            .min()
+            .unwrap_or(Timestamp::MAX);
         self.timeline.advance_horizon(&mut self.overlay, self.now, self.config.history, still_needed);
 
         // Only a time that was used for a write will do: a successor's clock is sure to start above that.
-        let sealed_from = oldest_sealed.unwrap_or(self.sealed.newest());
+        let sealed_from = self.sealed.oldest().unwrap_or(self.sealed.newest());
         if sealed_from > self.marks.sealed_from {
             self.marks.sealed_from = sealed_from;
             self.overlay.log_record(keys::MARKS, &self.marks);
