@@ -36,6 +36,8 @@ pub enum Rule {
     SyncBeforeAcknowledging,
     /// A restarted member proves its disk current before it takes part.
     RestartGate,
+    /// A member proven by its peers supports no candidate whose log ends before theirs did.
+    VoteFloor,
 }
 
 impl Rule {

@@ -1,22 +1,30 @@
-//! One member of a replica group.
+//! One member of a replica group: election, replication, rollback, resync and the restart gate.
+//!
+//! Invariant: an entry reaches the store only once a majority has synced it, and such an entry is in the log or the
+//! store of every later primary, even if one member's disk has been emptied, damaged or turned back.
+//!
+//! raft-rs decides terms, votes and log matching. It trusts its disk and draws its own timeouts, so the timers, the
+//! disk, the messages' encoding and all that follows a restart are ours. Nothing here looks inside an entry, beyond
+//! its count of operations.
 
+mod apply;
 mod config;
+mod confirm;
+mod consensus;
+mod donor;
+mod election;
+mod gate;
+mod handover;
+mod message;
+mod peers;
+mod replica;
+mod replication;
+mod resync;
+mod retention;
 mod status;
+mod sync;
 
 pub use config::ReplicaConfig;
+pub use message::PeerMessage;
+pub use replica::{Fatal, Replica};
 pub use status::{Counters, ReplicaStatus, State};
-
-use serde::{Deserialize, Serialize};
-use waybill_protocol::MemberId;
-
-/// Opaque to drivers: carry it with `waybill_protocol::encode`. It may be lost, repeated, delayed or reordered.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PeerMessage {
-    pub from: MemberId,
-    pub to: MemberId,
-}
-
-/// The node cannot go on safely. The driver must drop it; a restart recovers from what the disk holds.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Fatal(pub String);

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{LogIndex, MemberId, Term};
+use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
+
+use crate::Replica;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -67,4 +70,62 @@ pub struct Counters {
     pub entries_proposed: u64,
     pub confirmations: u64,
     pub messages_sent: u64,
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub fn status(&self) -> ReplicaStatus {
+        let recovering = self.recovery_waits_for();
+        let state = match recovering {
+            _ if self.is_primary() => State::Primary,
+            None => State::Backup,
+            Some(_) => State::Recovering,
+        };
+        let last_index = self.log().end().index;
+        let lag_entries = match self.leading {
+            Some(_) => {
+                last_index.0 - self.peers.iter().map(|peer| self.matched(peer.member)).fold(last_index, Ord::min).0
+            }
+            None => {
+                let target = self.following.heartbeat.map(|heartbeat| heartbeat.target).unwrap_or_default();
+                target.max(self.majority_committed()).0.saturating_sub(self.applied().0)
+            }
+        };
+        let space = self.is_disk_full().then(|| "space on its disk".to_owned());
+        ReplicaStatus {
+            state,
+            term: self.term(),
+            primary: self.primary(),
+            waiting_for: match (recovering, space) {
+                (Some(recovering), Some(space)) => Some(format!("{space}, and {recovering}")),
+                (recovering, space) => recovering.or(space),
+            },
+            log_base: self.log().base().index,
+            last_index,
+            majority_committed: self.majority_committed(),
+            applied: self.applied(),
+            lag_entries,
+            log_bytes: self.log().bytes(),
+            disk_full: self.is_disk_full(),
+            counters: Counters { log_reads: self.log().file_reads(), ..self.counters },
+        }
+    }
+
+    /// Whether the store may be read, if only for a count.
+    pub fn has_sound_store(&self) -> bool {
+        self.applier.damage.is_none()
+    }
+
+    fn recovery_waits_for(&self) -> Option<String> {
+        if self.gate.is_open() && self.resync_need().is_some() {
+            let reason = match &self.applier.damage {
+                Some(why) => format!("its store is damaged ({why})"),
+                None => "the log no longer reaches back to its store".to_owned(),
+            };
+            return Some(format!("{}, because {reason}", self.resync.progress()));
+        }
+        self.gate_waits_for().or_else(|| {
+            let goal = self.primary().map_or("a primary to be elected", |_| "the entries that it missed");
+            (!self.following.caught_up).then(|| goal.to_owned())
+        })
+    }
 }

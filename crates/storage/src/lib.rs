@@ -13,7 +13,9 @@ mod store;
 
 pub use batch::{Batch, Mutation};
 pub use fs::{LogDirectory, TmpfsMark};
-pub use log::{FileNumber, LogError, LogFiles, LogJob, LogStep};
+pub use log::{
+    FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing, TermHistory, Unreadable,
+};
 pub use mark::{Mark, MarkFile};
 pub use memory::MemoryStore;
 pub use replica_store::{CheckpointFile, LogPosition, ReplicaStore};

@@ -1,0 +1,76 @@
+//! Applying majority-committed entries to the store, and what to do when the store cannot be trusted.
+//!
+//! An entry is applied once a majority has synced it, whether or not this member is yet among them. If the store then
+//! outlives the log's tail, the next start carries on from the store.
+
+use waybill_protocol::LogIndex;
+use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
+
+use crate::Replica;
+
+#[derive(Default)]
+pub(crate) struct Applier {
+    pub(crate) applied: LogPosition,
+    /// The store refused a write for lack of space. It is tried again at the next tick.
+    pub(crate) full: bool,
+    /// The store is left alone until a copy replaces it. It is not wiped: were a bug to make every member's store
+    /// look damaged in turn, that would destroy the data.
+    pub(crate) damage: Option<String>,
+}
+
+/// A backlog is applied this much at a time, so that heartbeats are answered in between.
+const SLICE_BYTES: usize = 1 << 20;
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub(crate) fn can_apply(&self) -> bool {
+        self.applied() < self.majority_committed() && !self.applier.full && self.store_need().is_none()
+    }
+
+    /// If the log cannot bring this store up to date, the least that a checkpoint must hold.
+    pub(crate) fn store_need(&self) -> Option<LogIndex> {
+        let readable_after = self.log().damaged_through().unwrap_or(self.log().base().index);
+        (self.applier.damage.is_some() || self.applied() < readable_after).then_some(readable_after)
+    }
+
+    pub(crate) fn apply_committed(&mut self) {
+        if self.can_apply()
+            && let first = LogIndex(self.applied().0 + 1)
+            && let Ok(entries) = self.log().read(first, self.majority_committed(), SLICE_BYTES)
+        {
+            let index = LogIndex(self.applied().0 + entries.len() as u64);
+            let through = LogPosition { term: self.log().term(index).expect("it was just read"), index };
+            match self.store.apply(&entries, through) {
+                Ok(()) => self.applier.applied = through,
+                Err(error) => self.handle_store_error(error),
+            }
+            self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
+            self.settle_proposals();
+        }
+        if self.leading.is_some() && self.store_need().is_some() {
+            self.resign();
+        }
+    }
+
+    /// For any error from the store, whoever met it.
+    pub fn handle_store_error(&mut self, error: StoreError) {
+        match error {
+            StoreError::Full => {
+                self.counters.full_disk_waits += 1;
+                self.applier.full = true;
+            }
+            StoreError::Damaged(why) => {
+                if self.applier.damage.is_none() {
+                    tracing::error!("the store is damaged, and will be copied from another member: {why}");
+                    self.counters.damaged_stores += 1;
+                    self.applier.damage = Some(why);
+                }
+                self.resign();
+            }
+            StoreError::Failed(_) => self.stop(error.to_string()),
+        }
+    }
+
+    pub(crate) fn check<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
+        result.map_err(|error| self.handle_store_error(error)).ok()
+    }
+}

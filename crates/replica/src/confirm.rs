@@ -1,0 +1,70 @@
+//! Confirming that a primary still leads, for reads that must be fresh.
+//!
+//! Invariant: a round is confirmed only when a majority has said, after it began, that it has seen no later term. Any
+//! successor needs a vote from one of them, so none had been elected when the round began.
+//!
+//! A backup answers from memory: what it remembers is never behind what it has promised. One is asked, in the same
+//! write as its entries; all are asked if it does not answer promptly.
+
+use std::time::Duration;
+
+use waybill_protocol::{Instant, MemberId, Term};
+use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
+
+use crate::Replica;
+use crate::message::Body;
+
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    /// Never reused within a run.
+    latest_round: u64,
+    /// Present while the latest round is unconfirmed.
+    pub(crate) resend_at: Option<Instant>,
+}
+
+const FIRST_BACKUP_PATIENCE: Duration = Duration::from_millis(5);
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// Begins a round, which has succeeded once `is_confirming` is false while this term's `is_primary` lasts.
+    pub fn confirm(&mut self) {
+        let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
+        self.counters.confirmations += 1;
+        self.confirmations.latest_round += 1;
+        self.confirmations.resend_at = Some(self.now + FIRST_BACKUP_PATIENCE);
+        let ask = Body::Confirm { term: self.term(), round: self.confirmations.latest_round };
+        if first == self.config.member || self.peers_needed() > 1 {
+            self.send_to_all(&ask)
+        } else {
+            self.send(first, ask)
+        }
+    }
+
+    pub fn is_confirming(&self) -> bool {
+        self.confirmations.resend_at.is_some()
+    }
+
+    pub(crate) fn confirm_again_if_due(&mut self) {
+        if self.confirmations.resend_at.is_some_and(|due| due <= self.now) {
+            self.confirmations.resend_at = Some(self.now + self.config.heartbeat / 2);
+            self.send_to_all(&Body::Confirm { term: self.term(), round: self.confirmations.latest_round });
+        }
+    }
+
+    pub(crate) fn handle_confirm(&mut self, from: MemberId, term: Term, round: u64) {
+        if term >= self.term() {
+            self.send(from, Body::Confirmed { term, round });
+        }
+    }
+
+    pub(crate) fn handle_confirmed(&mut self, from: MemberId, term: Term, round: u64) {
+        let Some(backup) = self.heard_from_backup(from, term) else { return };
+        backup.confirmed_round = backup.confirmed_round.max(round);
+        let (latest, needed, usable) =
+            (self.confirmations.latest_round, self.peers_needed(), self.is_replicating_to(from));
+        let Some(leading) = &mut self.leading else { return };
+        let answers = leading.backups.iter().filter(|backup| backup.confirmed_round == latest).count();
+        if answers >= needed && self.confirmations.resend_at.take().is_some() && usable {
+            leading.first_backup = from;
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The restart gate.
+//!
+//! Invariant: no member acknowledges, votes or confirms until it has shown that it remembers every promise that it
+//! made, or has bound itself to keep any that it may have forgotten. An old disk looks like a current one, so every
+//! start is unproven until one of three things happens:
+//!
+//! 1. Its mark names a sync that the disk holds. Every promise followed a mark, so none is forgotten.
+//! 2. Every peer answers a fresh probe. A forgotten vote or acknowledgement went to one of them, so it is covered by
+//!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
+//! 3. An operator vouches for it.
+
+use waybill_protocol::{Instant, MemberId, Rule};
+use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, ReplicaStore, Standing};
+
+use crate::message::Report;
+use crate::{Fatal, Replica};
+
+pub(crate) enum Gate {
+    /// `lost` says how the disk is known to have lost data, if it is.
+    Closed {
+        lost: Option<String>,
+    },
+    /// Proven, once the sync with this number is done.
+    Opening {
+        sync: u64,
+    },
+    Open,
+}
+
+impl Gate {
+    pub(crate) fn is_open(&self) -> bool {
+        matches!(self, Self::Open)
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        matches!(self, Self::Closed { .. })
+    }
+
+    pub(crate) fn is_lost(&self) -> bool {
+        matches!(self, Self::Closed { lost: Some(_) })
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub(crate) fn examine_disk(&mut self, found: Found) -> Result<(), Fatal> {
+        let (group, member) = (self.config.group, self.config.member);
+        let standing = self.log().standing();
+        if found != Found::Nothing && (standing.group, standing.member) != (group, member) {
+            return Err(Fatal(format!(
+                "this data directory belongs to member {} of group {}, not to member {member} of group {group}; \
+                 start on the right directory, or on an empty one to copy the data from the other members",
+                standing.member, standing.group
+            )));
+        }
+        self.log_mut().set_standing(Standing { group, member, ..standing });
+
+        let mark = self.mark.load();
+        let lost = match found {
+            // Any mark is from a group that no longer exists. If it is not, the peers' answers make up for that.
+            Found::Nothing if self.config.bootstrap => {
+                self.mark.store(None).map_err(|error| Fatal(format!("erasing the mark: {error}")))?;
+                return Ok(());
+            }
+            Found::Nothing => Some("empty".to_owned()),
+            Found::Damaged(why) => {
+                self.counters.damaged_logs += 1;
+                Some(format!("damaged ({why})"))
+            }
+            Found::Intact { torn_tail, damaged_prefix } => {
+                self.counters.torn_tails += u64::from(torn_tail);
+                self.counters.damaged_logs += u64::from(damaged_prefix);
+                let holds = |mark: Mark| mark.token == standing.token && mark.syncs <= self.log().durable_sync();
+                let old = mark.is_some_and(|mark| !holds(mark) && standing.proven_by != Some(mark));
+                old.then(|| "older than its last sync".to_owned())
+            }
+        };
+        if let Some(how) = &lost {
+            tracing::warn!("this member's disk is {how}; it will catch up before it votes");
+            self.counters.lost_disks += 1;
+        }
+        if mark.is_some() && lost.is_none() || !Rule::RestartGate.holds() {
+            self.counters.proven_by_mark += 1;
+            self.record_proof(mark, standing.floor);
+        } else {
+            self.gate = Gate::Closed { lost };
+        }
+        Ok(())
+    }
+
+    pub(crate) fn report(&self) -> Report {
+        let floor = self.floor().map(|floor| floor.end);
+        Report { term: self.term(), end: self.log().end(), floor, lost: self.gate.is_lost() }
+    }
+
+    pub(crate) fn try_proof_by_peers(&mut self) {
+        // With a majority's disks lost, an acknowledged entry may have been on those alone.
+        if !self.gate.is_closed() || !self.silent_peers().is_empty() || self.lost_members().len() > self.peers_needed()
+        {
+            return;
+        }
+        // A peer's own floor counts: it may be all that is left to say that entries are missing.
+        let claims = self.reports().chain([self.report()]).flat_map(|report| [Some(report.end), report.floor]);
+        let end = claims.flatten().max().unwrap_or_default();
+        let learner = self.gate.is_lost() || self.floor().is_some_and(|floor| floor.learner);
+        self.counters.proven_by_peers += 1;
+        self.bind(Floor { end, learner });
+    }
+
+    /// An operator declares this disk fit to vote with. Returns false if nothing was holding it back.
+    pub fn vouch(&mut self, now: Instant) -> bool {
+        self.now = now;
+        let closed = self.gate.is_closed();
+        if !closed && self.floor().is_none() {
+            return false;
+        }
+        tracing::warn!("an operator vouched for this member's disk");
+        self.counters.proven_by_operator += 1;
+        if closed {
+            // Peers that have answered are still heeded, so that no more is lost than has to be.
+            let end = self.reports().map(|report| report.end).max().unwrap_or_default();
+            self.bind(Floor { end, learner: false });
+        } else {
+            self.set_floor(None);
+        }
+        true
+    }
+
+    fn bind(&mut self, floor: Floor) {
+        let term = self.reports().map(|report| report.term).max().unwrap_or_default();
+        self.become_follower(term);
+        // A vote for itself, with no campaign, is a vote that nobody can have.
+        self.raft.vote = self.config.member.0;
+        self.absorb();
+        self.record_proof(None, Some(floor).filter(|floor| floor.end > self.log().end() && Rule::VoteFloor.holds()));
+    }
+
+    fn record_proof(&mut self, proven_by: Option<Mark>, floor: Option<Floor>) {
+        let standing = Standing { token: self.incarnation.0, proven_by, floor, ..self.log().standing() };
+        self.log_mut().set_standing(standing);
+        self.gate = Gate::Opening { sync: self.log().covering_sync() };
+    }
+
+    /// Called after every sync, before any message that rests on it is released.
+    pub(crate) fn mark_sync(&mut self) {
+        let syncs = self.log().durable_sync();
+        if matches!(self.gate, Gate::Opening { sync } if sync <= syncs) {
+            self.gate = Gate::Open;
+            self.campaign_soon();
+        }
+        if !self.gate.is_open() {
+            return;
+        }
+        if let Err(error) = self.mark.store(Some(Mark { token: self.incarnation.0, syncs })) {
+            return self.stop(format!("storing the mark: {error}"));
+        }
+        if self.floor().is_some_and(|floor| floor.end <= self.log().durable_end()) {
+            self.set_floor(None);
+        }
+    }
+
+    pub(crate) fn floor(&self) -> Option<Floor> {
+        self.log().standing().floor
+    }
+
+    fn set_floor(&mut self, floor: Option<Floor>) {
+        let standing = Standing { floor, ..self.log().standing() };
+        self.log_mut().set_standing(standing);
+    }
+
+    /// Whether the floor lets this member vote for a candidate whose log ends there.
+    pub(crate) fn may_support(&self, end: LogPosition) -> bool {
+        self.floor().is_none_or(|floor| !floor.learner && end >= floor.end)
+    }
+
+    fn reports(&self) -> impl Iterator<Item = Report> {
+        self.peers.iter().filter_map(|peer| peer.report)
+    }
+
+    fn silent_peers(&self) -> Vec<MemberId> {
+        self.peers.iter().filter(|peer| peer.report.is_none()).map(|peer| peer.member).collect()
+    }
+
+    fn lost_members(&self) -> Vec<MemberId> {
+        let peers = self.peers.iter().filter(|peer| peer.report.is_some_and(|report| report.lost));
+        self.gate.is_lost().then_some(self.config.member).into_iter().chain(peers.map(|peer| peer.member)).collect()
+    }
+
+    pub(crate) fn gate_waits_for(&self) -> Option<String> {
+        let lost = match &self.gate {
+            Gate::Closed { lost } => lost,
+            Gate::Opening { .. } => return Some("its first sync".to_owned()),
+            Gate::Open => {
+                let LogPosition { term, index } = self.floor()?.end;
+                let goal = format!("entry {index} of term {term}, which it may have acknowledged before it restarted");
+                return Some(match self.primary() {
+                    Some(_) => format!("the log up to {goal}"),
+                    None => format!("a primary that holds {goal}; or an operator to vouch for its disk"),
+                });
+            }
+        };
+        let silent = self.silent_peers();
+        let disk = match lost {
+            Some(how) => format!("its disk is {how}"),
+            None if self.term().0 == 0 => "the group is being formed".to_owned(),
+            None => "it has no mark (as after a reboot) to prove its disk current".to_owned(),
+        };
+        Some(if silent.is_empty() {
+            format!(
+                "an operator: {} have lost their disks, so acknowledged writes may be gone; restore one of the disks, \
+                 or vouch for one to go on with what is left",
+                name(&self.lost_members())
+            )
+        } else {
+            format!("an answer from {}, because {disk}; or an operator to vouch for its disk", name(&silent))
+        })
+    }
+}
+
+fn name(members: &[MemberId]) -> String {
+    let numbers: Vec<_> = members.iter().map(MemberId::to_string).collect();
+    format!("member{} {}", if numbers.len() == 1 { "" } else { "s" }, numbers.join(" and "))
+}

@@ -1,0 +1,89 @@
+//! Giving up the lead on purpose: before an exit, or when this member's disk is in trouble and its backups' are not.
+//!
+//! The primary stops proposing, brings one backup level, and tells it to stand at once. The gap is two syncs and
+//! three round trips.
+
+use raft::eraftpb::MessageType;
+use waybill_protocol::{Instant, MemberId, Term};
+use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
+
+use crate::Replica;
+use crate::consensus::raft_message;
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    /// When the attempt under way is given up.
+    attempt_until: Instant,
+    /// The backup that was last asked. If it has not taken over, another is preferred.
+    asked: Option<MemberId>,
+    /// When it stops waiting for a successor and exits anyway.
+    retire_by: Option<Instant>,
+}
+
+// In election timeouts.
+const ATTEMPT: f64 = 0.6;
+const RETIREMENT: f64 = 1.8;
+
+impl Handover {
+    pub(crate) fn is_retiring(&self) -> bool {
+        self.retire_by.is_some()
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// Hands over if elected, and never stands again.
+    pub fn retire(&mut self, now: Instant) {
+        self.now = now;
+        if !self.handover.is_retiring() {
+            let responsive = self.leading.iter().flat_map(|leading| &leading.backups).any(|b| b.is_responsive());
+            self.handover.retire_by = Some(if responsive { now + self.election_timeouts(RETIREMENT) } else { now });
+            self.tend_handover();
+        }
+    }
+
+    /// A primary stays until its successor is elected, in case its vote is needed.
+    pub fn is_retired(&self) -> bool {
+        self.handover.retire_by.is_some_and(|by| by <= self.now || self.leading.is_none() && self.primary().is_some())
+    }
+
+    pub(crate) fn tend_handover(&mut self) {
+        let Some(leading) = &self.leading else { return };
+        if self.raft.lead_transferee.is_some() && self.now < self.handover.attempt_until {
+            return;
+        }
+        self.raft.abort_leader_transfer();
+        // Without its own disk the group needs a majority of the others, so it stays unless they are well.
+        let well = leading.backups.iter().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
+        let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
+        let troubled = rested && self.has_disk_trouble() && well.count() > self.peers_needed();
+        if (self.handover.is_retiring() || troubled)
+            && let Some(successor) = self.choose_successor()
+        {
+            tracing::info!(successor = successor.0, "handing over");
+            self.counters.handovers += 1;
+            self.handover.asked = Some(successor);
+            self.handover.attempt_until = self.now + self.election_timeouts(ATTEMPT);
+            self.send_delayed(self.now + self.config.second_backup_delay);
+            self.step(raft_message(MessageType::MsgTransferLeader, successor, Term(0)));
+        }
+    }
+
+    /// Steps down at once, because it must not serve any more.
+    pub(crate) fn resign(&mut self) {
+        if self.leading.is_some() {
+            self.send_delayed(self.now + self.config.second_backup_delay);
+            if let Some(successor) = self.choose_successor() {
+                self.raft.send_timeout_now(successor.0);
+            }
+            self.become_follower(self.term());
+        }
+    }
+
+    fn choose_successor(&self) -> Option<MemberId> {
+        let able = self.leading.as_ref()?.backups.iter().filter(|b| b.is_responsive() && b.health.electable);
+        let failed =
+            self.handover.asked.filter(|_| self.now < self.handover.attempt_until + self.config.election_timeout);
+        let best = able.max_by_key(|b| (Some(b.member) != failed, !b.health.disk_trouble, self.matched(b.member)));
+        best.map(|backup| backup.member)
+    }
+}

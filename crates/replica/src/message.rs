@@ -1,0 +1,161 @@
+//! What the members of a group say to each other.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{GroupId, LogIndex, MemberId, Term};
+use waybill_storage::{CheckpointFile, LogPosition, TermHistory};
+
+/// Opaque to drivers: carry it with `waybill_protocol::encode`. It may be lost, repeated, delayed or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage {
+    pub from: MemberId,
+    pub to: MemberId,
+    pub(crate) group: GroupId,
+    pub(crate) sender: Incarnation,
+    /// The run that the sender believes it is talking to.
+    pub(crate) addressee: Option<Incarnation>,
+    pub(crate) body: Body,
+}
+
+/// One run of one member, drawn at random when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incarnation(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Probe {
+        nonce: u64,
+    },
+    Report {
+        nonce: u64,
+        report: Report,
+    },
+
+    Append(Append),
+    Appended {
+        term: Term,
+        index: LogIndex,
+    },
+    /// The entry at `rejected` is not the primary's; `hint` is the last that may be.
+    Mismatch {
+        term: Term,
+        rejected: LogIndex,
+        hint: LogPosition,
+    },
+    Heartbeat(Heartbeat),
+    HeartbeatReply {
+        term: Term,
+        health: Health,
+    },
+    Confirm {
+        term: Term,
+        round: u64,
+    },
+    Confirmed {
+        term: Term,
+        round: u64,
+    },
+
+    RequestVote {
+        term: Term,
+        end: LogPosition,
+        campaign: Campaign,
+    },
+    Vote {
+        term: Term,
+        pre_vote: bool,
+        granted: bool,
+    },
+    TakeOver {
+        term: Term,
+    },
+
+    /// Keep the entries after this one, or stop doing so.
+    Pin(Option<LogIndex>),
+    RequestCheckpoint {
+        at_least: LogIndex,
+    },
+    PreparingCheckpoint,
+    Offer(Offer),
+    /// The sender cannot serve that checkpoint any more or, given none, cannot make one.
+    NoCheckpoint {
+        checkpoint: Option<u64>,
+    },
+    /// `staged` is the checksum of what the sender has there already.
+    Fetch {
+        chunk: ChunkId,
+        length: u32,
+        staged: Option<u32>,
+    },
+    /// Has no bytes if the checksum is the one that was staged.
+    Chunk {
+        chunk: ChunkId,
+        checksum: u32,
+        bytes: Option<Bytes>,
+    },
+}
+
+/// A member's word on its own disk. All of it is durable before it is sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub(crate) term: Term,
+    pub(crate) end: LogPosition,
+    pub(crate) floor: Option<LogPosition>,
+    /// It knows that it has lost data, and does not yet know how much.
+    pub(crate) lost: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub(crate) term: Term,
+    pub(crate) previous: LogPosition,
+    pub(crate) entries: Vec<(Term, Bytes)>,
+    pub(crate) commit: LogIndex,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub(crate) term: Term,
+    /// As much of what is majority-committed as the addressee is known to hold.
+    pub(crate) commit: LogIndex,
+    /// A member that has applied this much has caught up.
+    pub(crate) target: LogIndex,
+    /// The primary can send only what comes after this.
+    pub(crate) base: LogPosition,
+    /// Every member holds this much.
+    pub(crate) replicated: LogIndex,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub(crate) electable: bool,
+    pub(crate) disk_trouble: bool,
+    pub(crate) disk_full: bool,
+    /// Its log ends before the primary's begins, so entries are no use to it yet.
+    pub(crate) out_of_reach: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Campaign {
+    PreVote,
+    Election,
+    /// At the primary's request, so its backups need not wait for it to fall silent.
+    Handover,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) checkpoint: u64,
+    /// It holds at least this much.
+    pub(crate) applied: LogIndex,
+    pub(crate) files: Vec<CheckpointFile>,
+    pub(crate) terms: TermHistory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ChunkId {
+    pub(crate) checkpoint: u64,
+    /// Its place in the offer's list.
+    pub(crate) file: usize,
+    pub(crate) offset: u64,
+}

@@ -1,0 +1,166 @@
+//! Who is at the other end, and when a message may leave.
+//!
+//! Invariant: a message is heeded only between the two runs that it names. A restarted member may have lost its log,
+//! so nothing said to or by its last run may count, and a primary starts afresh with it. Incarnations are random and
+//! have no order, so a new one is believed only when it answers a nonce drawn after the last was believed.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+use waybill_protocol::{Instant, LogIndex, MemberId, Rule};
+use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
+
+use crate::Replica;
+use crate::message::{Body, Incarnation, PeerMessage, Report};
+
+pub(crate) struct Peer {
+    pub(crate) member: MemberId,
+    incarnation: Option<Incarnation>,
+    nonce: u64,
+    /// The run whose message has already drawn a probe in this tick.
+    probed: Option<Incarnation>,
+    /// Its latest answer to a probe from this run.
+    pub(crate) report: Option<Report>,
+    /// It is resyncing, and needs the entries after this one until then.
+    pub(crate) pin: Option<(LogIndex, Instant)>,
+}
+
+impl Peer {
+    pub(crate) fn new(member: MemberId, nonce: u64) -> Self {
+        Self { member, incarnation: None, nonce, probed: None, report: None, pin: None }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    ready: VecDeque<PeerMessage>,
+    /// Each waits for the sync with that number.
+    held: VecDeque<(u64, PeerMessage)>,
+}
+
+/// Reached only when the disk hangs. Later messages are dropped, as a network might.
+const HELD_MAX: usize = 1024;
+
+impl Outbox {
+    pub(crate) fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub fn poll_message(&mut self) -> Option<PeerMessage> {
+        self.outbox.ready.pop_front().inspect(|_| self.counters.messages_sent += 1)
+    }
+
+    /// The sender, if the message is to be handled.
+    pub(crate) fn admit(&mut self, message: &PeerMessage) -> Option<MemberId> {
+        if self.has_stopped() || (message.group, message.to) != (self.config.group, self.config.member) {
+            return None;
+        }
+        let peer = self.peers.iter_mut().find(|peer| peer.member == message.from)?;
+        let known = peer.incarnation == Some(message.sender);
+        let addressed = message.addressee == Some(self.incarnation);
+        let (admitted, stranger) = match message.body {
+            Body::Probe { .. } => (true, !known),
+            Body::Report { .. } => (true, false),
+            _ => (known && addressed && self.gate.is_open(), !(known && addressed)),
+        };
+        if stranger && peer.probed.replace(message.sender) != Some(message.sender) {
+            let nonce = peer.nonce;
+            self.send(message.from, Body::Probe { nonce });
+        }
+        admitted.then_some(message.from)
+    }
+
+    pub(crate) fn probe_peers(&mut self) {
+        for place in 0..self.peers.len() {
+            let peer = &mut self.peers[place];
+            peer.probed = None;
+            if peer.incarnation.is_none() || self.gate.is_closed() {
+                let (member, nonce) = (peer.member, peer.nonce);
+                self.send(member, Body::Probe { nonce });
+            }
+        }
+    }
+
+    /// Answered in every state: members that all wait at the gate must be able to let each other through.
+    pub(crate) fn handle_probe(&mut self, from: MemberId, sender: Incarnation, nonce: u64) {
+        let report = Body::Report { nonce, report: self.report() };
+        let message = PeerMessage { addressee: Some(sender), ..self.envelope(from, report) };
+        if self.gate.is_closed() { self.outbox.ready.push_back(message) } else { self.hold(message) }
+    }
+
+    pub(crate) fn handle_report(&mut self, from: MemberId, sender: Incarnation, nonce: u64, report: Report) {
+        let next_nonce = self.random.random();
+        let peer = self.peer_mut(from);
+        if nonce != peer.nonce {
+            return;
+        }
+        (peer.nonce, peer.report) = (next_nonce, Some(report));
+        if peer.incarnation.replace(sender) != Some(sender) {
+            self.forget_progress(from);
+            self.suspect_primary(from);
+        }
+        self.try_proof_by_peers();
+    }
+
+    pub(crate) fn peer_mut(&mut self, member: MemberId) -> &mut Peer {
+        self.peers.iter_mut().find(|peer| peer.member == member).expect("only peers' messages are admitted")
+    }
+
+    pub(crate) fn send(&mut self, to: MemberId, body: Body) {
+        self.outbox.ready.push_back(self.envelope(to, body));
+    }
+
+    pub(crate) fn send_to_all(&mut self, body: &Body) {
+        for place in 0..self.peers.len() {
+            self.send(self.peers[place].member, body.clone());
+        }
+    }
+
+    /// For a message that promises something about the log as it is now.
+    pub(crate) fn send_once_durable(&mut self, to: MemberId, body: Body) {
+        self.hold(self.envelope(to, body));
+    }
+
+    fn hold(&mut self, message: PeerMessage) {
+        let sync = self.log().covering_sync();
+        if sync <= self.log().durable_sync() || !Rule::SyncBeforeAcknowledging.holds() {
+            return self.outbox.ready.push_back(message);
+        }
+        // One acknowledgement does for all the appends that share a sync.
+        if let Body::Appended { term, index } = message.body
+            && let Some((last_sync, last)) = self.outbox.held.back_mut()
+            && (*last_sync, last.to, last.addressee) == (sync, message.to, message.addressee)
+            && let Body::Appended { term: last_term, index: last_index } = &mut last.body
+            && *last_term == term
+        {
+            *last_index = index.max(*last_index);
+        } else if self.outbox.held.len() < HELD_MAX {
+            self.outbox.held.push_back((sync, message));
+        }
+    }
+
+    pub(crate) fn release_held(&mut self) {
+        let durable = self.log().durable_sync();
+        while let Some((_, message)) = self.outbox.held.pop_front_if(|(sync, _)| *sync <= durable) {
+            // However slow the disks, an election gets its full time from when its messages leave.
+            if matches!(message.body, Body::RequestVote { .. } | Body::Vote { granted: true, .. }) {
+                self.restart_election_timer();
+            }
+            self.outbox.ready.push_back(message);
+        }
+    }
+
+    fn envelope(&self, to: MemberId, body: Body) -> PeerMessage {
+        let addressee = self.peers.iter().find(|peer| peer.member == to).and_then(|peer| peer.incarnation);
+        PeerMessage {
+            from: self.config.member,
+            to,
+            group: self.config.group,
+            sender: self.incarnation,
+            addressee,
+            body,
+        }
+    }
+}

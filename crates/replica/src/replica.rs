@@ -1,0 +1,254 @@
+//! The replica's state, and the calls that drive it. Each protocol adds its own methods in its own module.
+
+use std::time::Duration;
+
+use raft::{Raft, StateRole};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_protocol::{Instant, LogIndex, MemberId, Term};
+use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
+
+use crate::apply::Applier;
+use crate::confirm::Confirmations;
+use crate::consensus::{RaftStorage, start_raft};
+use crate::donor::Donation;
+use crate::election::ElectionTimer;
+use crate::gate::Gate;
+use crate::handover::Handover;
+use crate::message::{Body, Incarnation, PeerMessage};
+use crate::peers::{Outbox, Peer};
+use crate::replication::{Following, Leading};
+use crate::resync::Resync;
+use crate::sync::Syncer;
+use crate::{Counters, ReplicaConfig};
+
+/// After each batch of `handle_*` calls: `advance`, then `propose` and `confirm` as needed, then `flush`, and drain
+/// `poll_message` and `poll_job`.
+pub struct Replica<S, F: LogFiles, M> {
+    pub(crate) config: ReplicaConfig,
+    /// The time of the latest input.
+    pub(crate) now: Instant,
+    pub(crate) random: SmallRng,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) store: S,
+    pub(crate) mark: M,
+    /// Owns the log.
+    pub(crate) raft: Raft<RaftStorage<F>>,
+
+    pub(crate) gate: Gate,
+    pub(crate) peers: Vec<Peer>,
+    pub(crate) outbox: Outbox,
+    pub(crate) syncer: Syncer,
+    pub(crate) applier: Applier,
+    pub(crate) election: ElectionTimer,
+    pub(crate) following: Following,
+    pub(crate) leading: Option<Leading>,
+    pub(crate) confirmations: Confirmations,
+    pub(crate) handover: Handover,
+    pub(crate) resync: Resync,
+    pub(crate) donation: Option<Donation>,
+
+    next_tick: Instant,
+    pub(crate) counters: Counters,
+    fatal: Option<Fatal>,
+}
+
+/// The node cannot go on safely. The driver must drop it; a restart recovers from what the disk holds.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Fatal(pub String);
+
+const SEGMENT_BYTES_MIN: u64 = 512;
+const SEGMENT_BYTES_MAX: u64 = 8 << 20;
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub fn open(config: ReplicaConfig, store: S, files: F, mark: M, now: Instant) -> Result<Self, Fatal> {
+        if !config.members.contains(&config.member) || config.members.contains(&MemberId(0)) {
+            return Err(Fatal(format!("member {} is not one of the group's {:?}", config.member, config.members)));
+        }
+        let mut random = SmallRng::seed_from_u64(config.seed);
+        let stored = store.applied();
+        let applied = stored.clone().unwrap_or_default();
+        let log_config = LogConfig {
+            segment_bytes: (config.log_retention_bytes / 4).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX),
+            cache_bytes: config.entry_cache_bytes,
+            salt: random.random(),
+        };
+        let (log, found) = Log::open(files, log_config, applied).map_err(|error| Fatal(error.to_string()))?;
+        let others = config.members.iter().filter(|member| **member != config.member);
+        let mut replica = Self {
+            now,
+            incarnation: Incarnation(random.random()),
+            store,
+            mark,
+            raft: start_raft(&config, log)?,
+            gate: Gate::Closed { lost: None },
+            peers: others.map(|member| Peer::new(*member, random.random())).collect(),
+            outbox: Outbox::default(),
+            syncer: Syncer::default(),
+            applier: Applier::default(),
+            election: ElectionTimer::default(),
+            following: Following::default(),
+            leading: None,
+            confirmations: Confirmations::default(),
+            handover: Handover::default(),
+            resync: Resync::default(),
+            donation: None,
+            next_tick: now,
+            counters: Counters::default(),
+            fatal: None,
+            random,
+            config,
+        };
+        replica.examine_disk(found)?;
+        replica.adopt_store(applied);
+        if let Err(error) = stored {
+            replica.handle_store_error(error);
+        }
+        Ok(replica)
+    }
+
+    pub fn handle_message(&mut self, now: Instant, message: PeerMessage) {
+        self.now = now;
+        let Some(from) = self.admit(&message) else { return };
+        match message.body {
+            Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
+            Body::Report { nonce, report } => self.handle_report(from, message.sender, nonce, report),
+            Body::Append(append) => self.handle_append(from, append),
+            Body::Appended { term, index } => self.handle_appended(from, term, index),
+            Body::Mismatch { term, rejected, hint } => self.handle_mismatch(from, term, rejected, hint),
+            Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
+            Body::HeartbeatReply { term, health } => self.handle_heartbeat_reply(from, term, health),
+            Body::Confirm { term, round } => self.handle_confirm(from, term, round),
+            Body::Confirmed { term, round } => self.handle_confirmed(from, term, round),
+            Body::RequestVote { term, end, campaign } => self.handle_vote_request(from, term, end, campaign),
+            Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
+            Body::TakeOver { term } => self.handle_take_over(from, term),
+            Body::Pin(index) => self.handle_pin(from, index),
+            Body::RequestCheckpoint { at_least } => self.handle_checkpoint_request(from, at_least),
+            Body::PreparingCheckpoint => self.handle_preparing(from),
+            Body::Offer(offer) => self.handle_offer(from, offer),
+            Body::NoCheckpoint { checkpoint } => self.handle_no_checkpoint(from, checkpoint),
+            Body::Fetch { chunk, length, staged } => self.handle_fetch(from, chunk, length, staged),
+            Body::Chunk { chunk, checksum, bytes } => self.handle_chunk(from, chunk, checksum, bytes),
+        }
+    }
+
+    /// Runs the timers that are due, and applies a slice of what is majority-committed.
+    pub fn advance(&mut self, now: Instant) {
+        self.now = now;
+        if self.fatal.is_some() {
+            return;
+        }
+        if now >= self.next_tick {
+            self.excuse_own_stall(now - self.next_tick);
+            self.next_tick = now + self.config.heartbeat;
+            self.tick();
+        }
+        if self.gate.is_open() {
+            self.apply_committed();
+            self.campaign_if_due();
+            self.confirm_again_if_due();
+            self.fetch_chunks();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.probe_peers();
+        self.syncer.retry();
+        if self.gate.is_open() {
+            self.applier.full = false;
+            self.send_heartbeats();
+            self.tend_handover();
+            self.tend_resync();
+            self.tend_donation();
+            self.trim_log();
+        }
+    }
+
+    /// Turns all that has happened into messages and at most one job.
+    pub fn flush(&mut self) -> Result<(), Fatal> {
+        self.send_delayed_if_due();
+        self.start_sync();
+        self.fatal.clone().map_or(Ok(()), Err)
+    }
+
+    /// When `advance` and `flush` are next due.
+    pub fn poll_timeout(&self) -> Instant {
+        if !self.gate.is_open() {
+            return self.next_tick;
+        }
+        let deadlines = [
+            self.can_apply().then_some(self.now),
+            self.leading.is_none().then_some(self.election.deadline),
+            self.leading.as_ref().and_then(Leading::delayed_until),
+            self.confirmations.resend_at,
+            self.resync.next_fetch(),
+        ];
+        deadlines.into_iter().flatten().fold(self.next_tick, Instant::min)
+    }
+
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    /// Elected, and has applied an entry of its own term, so its store holds all that earlier primaries committed.
+    pub fn is_primary(&self) -> bool {
+        self.leading.is_some() && self.applier.applied.term == self.term()
+    }
+
+    /// Another member that leads this term, or this one if `is_primary`.
+    pub fn primary(&self) -> Option<MemberId> {
+        let known = self.raft.leader_id != raft::INVALID_ID && (self.leading.is_none() || self.is_primary());
+        known.then_some(MemberId(self.raft.leader_id))
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.applier.applied.index
+    }
+
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn store_mut(&mut self) -> &mut S {
+        &mut self.store
+    }
+
+    pub(crate) fn log(&self) -> &Log<F> {
+        &self.raft.store().0
+    }
+
+    pub(crate) fn log_mut(&mut self) -> &mut Log<F> {
+        &mut self.raft.mut_store().0
+    }
+
+    pub(crate) fn log_holds(&self, position: LogPosition) -> bool {
+        self.log().term(position.index) == Some(position.term)
+    }
+
+    pub(crate) fn majority_committed(&self) -> LogIndex {
+        LogIndex(self.raft.raft_log.committed)
+    }
+
+    pub(crate) fn role(&self) -> StateRole {
+        self.raft.state
+    }
+
+    /// How many other members make a majority with this one.
+    pub(crate) fn peers_needed(&self) -> usize {
+        self.config.members.len() / 2
+    }
+
+    pub(crate) fn election_timeouts(&self, factor: f64) -> Duration {
+        self.config.election_timeout.mul_f64(factor)
+    }
+
+    pub(crate) fn stop(&mut self, reason: String) {
+        self.fatal.get_or_insert(Fatal(reason));
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.fatal.is_some()
+    }
+}

@@ -1,0 +1,341 @@
+//! Appends, acknowledgements and heartbeats, on both sides; and rollback.
+//!
+//! Only majority-committed entries reach the store, so a rollback touches nothing but the log: the new primary's
+//! entries replace those that differ.
+//!
+//! A message and the wake-up that it causes cost more than applying a write. So the commit index rides on later
+//! traffic, and one backup is sent entries at once while the other gets them in batches. Should the second ever
+//! answer first, they swap.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::ProgressState;
+use raft::eraftpb::{Entry, Message, MessageType};
+use waybill_protocol::{Instant, LogIndex, MemberId, Term};
+use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
+
+use crate::Replica;
+use crate::consensus::raft_message;
+use crate::message::{Append, Body, Health, Heartbeat};
+
+/// What only an elected member knows.
+pub(crate) struct Leading {
+    pub(crate) backups: Vec<Backup>,
+    /// The backup that is sent entries and confirmations at once.
+    pub(crate) first_backup: MemberId,
+    /// Own entries that are not yet both applied and synced here, with their sizes.
+    unsettled: VecDeque<(LogIndex, usize)>,
+    unsettled_bytes: usize,
+}
+
+pub(crate) struct Backup {
+    pub(crate) member: MemberId,
+    pub(crate) health: Health,
+    /// Counted rather than timed, so that a primary that was itself paused does not blame its backups.
+    unanswered_heartbeats: u32,
+    pub(crate) confirmed_round: u64,
+    delayed: Option<(Append, Instant)>,
+}
+
+/// What a member has learnt from its primaries.
+#[derive(Default)]
+pub(crate) struct Following {
+    /// The latest from the latest term.
+    pub(crate) heartbeat: Option<Heartbeat>,
+    pub(crate) caught_up: bool,
+}
+
+/// No more is proposed beyond this, whether backups, the store or the primary's own disk are behind.
+const UNSETTLED_BYTES_MAX: usize = 64 << 20;
+/// In election timeouts: by then the backups have had time to replace it.
+const ISOLATION_MAX: f64 = 1.5;
+
+impl Leading {
+    pub(crate) fn delayed_until(&self) -> Option<Instant> {
+        self.backups.iter().filter_map(|backup| Some(backup.delayed.as_ref()?.1)).min()
+    }
+
+    pub(crate) fn backup_mut(&mut self, member: MemberId) -> &mut Backup {
+        self.backups.iter_mut().find(|backup| backup.member == member).expect("every peer is a backup")
+    }
+}
+
+impl Backup {
+    fn new(member: MemberId) -> Self {
+        Self { member, health: Health::default(), unanswered_heartbeats: 0, confirmed_round: 0, delayed: None }
+    }
+
+    pub(crate) fn is_responsive(&self) -> bool {
+        self.unanswered_heartbeats <= 3
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub fn may_propose(&self) -> bool {
+        let has_room = self.leading.as_ref().is_some_and(|leading| leading.unsettled_bytes < UNSETTLED_BYTES_MAX);
+        has_room && self.is_primary() && self.raft.lead_transferee.is_none()
+    }
+
+    /// Only if `may_propose`. The entry has taken effect if `applied` reaches its index while this term's
+    /// `is_primary` lasts; otherwise its fate is unknown.
+    pub fn propose(&mut self, data: Bytes) -> LogIndex {
+        assert!(self.may_propose(), "only a primary with room proposes");
+        let index = LogIndex(self.log().end().index.0 + 1);
+        if let Some(leading) = &mut self.leading {
+            leading.unsettled.push_back((index, data.len()));
+            leading.unsettled_bytes += data.len();
+        }
+        self.counters.entries_proposed += 1;
+        let entries = vec![Entry { data, ..Entry::default() }].into();
+        self.step(Message { entries, ..raft_message(MessageType::MsgPropose, self.config.member, Term(0)) });
+        index
+    }
+
+    pub(crate) fn settle_proposals(&mut self) {
+        let settled = self.applied().min(self.log().durable_end().index);
+        let Some(leading) = &mut self.leading else { return };
+        while let Some((_, bytes)) = leading.unsettled.pop_front_if(|(index, _)| *index <= settled) {
+            leading.unsettled_bytes -= bytes;
+        }
+    }
+
+    pub(crate) fn begin_leading(&mut self) {
+        tracing::info!(term = self.term().0, "elected");
+        self.counters.elections += 1;
+        self.following = Following { heartbeat: None, caught_up: true };
+        self.leading = Some(Leading {
+            backups: self.peers.iter().map(|peer| Backup::new(peer.member)).collect(),
+            first_backup: self.config.member,
+            unsettled: VecDeque::new(),
+            unsettled_bytes: 0,
+        });
+        // Backups learn of their standing, and the primary of their health, without waiting for the next tick.
+        self.send_heartbeats();
+    }
+
+    pub(crate) fn end_leading(&mut self) {
+        tracing::info!(term = self.term().0, "stepped down");
+        self.counters.step_downs += 1;
+        self.leading = None;
+        self.confirmations.resend_at = None;
+        self.heard_from_primary();
+    }
+
+    pub(crate) fn matched(&self, member: MemberId) -> LogIndex {
+        LogIndex(self.raft.prs().get(member.0).map_or(0, |progress| progress.matched))
+    }
+
+    pub(crate) fn is_replicating_to(&self, member: MemberId) -> bool {
+        self.raft.prs().get(member.0).is_some_and(|progress| progress.state == ProgressState::Replicate)
+    }
+
+    /// raft-rs never lowers what it believes a backup to hold, but a restarted one may hold less.
+    pub(crate) fn forget_progress(&mut self, member: MemberId) {
+        let next = self.log().end().index.0 + 1;
+        let Some(leading) = &mut self.leading else { return };
+        *leading.backup_mut(member) = Backup::new(member);
+        if let Some(progress) = self.raft.mut_prs().get_mut(member.0) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next);
+        }
+    }
+
+    pub(crate) fn send_append(&mut self, to: MemberId, append: Append) {
+        let due = self.now + self.config.second_backup_delay;
+        let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
+        let may_wait = to != first
+            && due > self.now
+            && first != self.config.member
+            && self.is_replicating_to(first)
+            && self.is_replicating_to(to)
+            && self.matched(to) >= self.log().base().index
+            && self.raft.lead_transferee.is_none()
+            // One that is catching up is sent old entries, and must not be slowed.
+            && append.previous.index.0 + append.entries.len() as u64 == self.log().end().index.0;
+        let Some(backup) = self.leading.as_mut().map(|leading| leading.backup_mut(to)) else { return };
+        match &mut backup.delayed {
+            Some((waiting, _))
+                if may_wait && waiting.previous.index.0 + waiting.entries.len() as u64 == append.previous.index.0 =>
+            {
+                waiting.entries.extend(append.entries);
+                waiting.commit = append.commit;
+            }
+            None if may_wait => backup.delayed = Some((append, due)),
+            delayed => {
+                for append in delayed.take().map(|(waiting, _)| waiting).into_iter().chain([append]) {
+                    self.send(to, Body::Append(append));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn send_delayed_if_due(&mut self) {
+        self.send_delayed(self.now);
+    }
+
+    pub(crate) fn send_delayed(&mut self, due: Instant) {
+        for place in 0..self.peers.len() {
+            let Some(leading) = &mut self.leading else { return };
+            let backup = &mut leading.backups[place];
+            let member = backup.member;
+            if let Some((append, _)) = backup.delayed.take_if(|(_, at)| *at <= due || member == leading.first_backup) {
+                self.send(member, Body::Append(append));
+            }
+        }
+    }
+
+    pub(crate) fn handle_append(&mut self, from: MemberId, append: Append) {
+        let Append { term, previous, entries, commit } = append;
+        if term >= self.term() && self.contradicts_committed(previous, &entries) {
+            return self.stop(format!(
+                "member {from} leads term {term} without entries that this member knows to be majority-committed, as \
+                 happens after vouching for an old disk; keep this data directory, and restart on an empty one"
+            ));
+        }
+        let entry =
+            |(index, (term, data)): (u64, (Term, Bytes))| Entry { index, term: term.0, data, ..Entry::default() };
+        self.step(Message {
+            index: previous.index.0,
+            log_term: previous.term.0,
+            commit: commit.0,
+            entries: (previous.index.0 + 1..).zip(entries).map(entry).collect(),
+            ..raft_message(MessageType::MsgAppend, from, term)
+        });
+        if term == self.term() {
+            self.heard_from_primary();
+        }
+    }
+
+    /// raft-rs takes it on trust that a primary agrees with all that is committed here.
+    fn contradicts_committed(&self, previous: LogPosition, entries: &[(Term, Bytes)]) -> bool {
+        let Some(overlap) = self.majority_committed().0.checked_sub(previous.index.0) else { return false };
+        let overlap = entries.len().min(overlap as usize);
+        let theirs = entries[..overlap].last().map_or(previous.term, |(term, _)| *term);
+        match self.log().term(LogIndex(previous.index.0 + overlap as u64)) {
+            Some(own) => own != theirs,
+            None => theirs > self.log().base().term,
+        }
+    }
+
+    /// Counts the loss if the entries from `first` on are about to be replaced.
+    pub(crate) fn count_rollback(&mut self, first: LogIndex) {
+        let last = self.log().end().index;
+        if first <= last {
+            let floor = self.applied();
+            assert!(floor < first, "a rollback from {first} would drop entries that were applied, up to {floor}");
+            let operations = self.log().operations_from(first);
+            tracing::info!(first = first.0, last = last.0, operations, "rolled back");
+            self.counters.rollbacks += 1;
+            self.counters.rolled_back_ops += operations;
+        }
+    }
+
+    pub(crate) fn handle_appended(&mut self, from: MemberId, term: Term, index: LogIndex) {
+        if term == self.term() && index > self.log().end().index {
+            return;
+        }
+        self.step_reply(Message { index: index.0, ..raft_message(MessageType::MsgAppendResponse, from, term) });
+        let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
+        if (first == self.config.member || self.matched(from) > self.matched(first))
+            && let Some(leading) = &mut self.leading
+        {
+            leading.first_backup = from;
+        }
+    }
+
+    pub(crate) fn handle_mismatch(&mut self, from: MemberId, term: Term, rejected: LogIndex, hint: LogPosition) {
+        self.step_reply(Message {
+            index: rejected.0,
+            reject: true,
+            reject_hint: hint.index.0,
+            log_term: hint.term.0,
+            ..raft_message(MessageType::MsgAppendResponse, from, term)
+        });
+    }
+
+    fn step_reply(&mut self, message: Message) {
+        self.heard_from_backup(MemberId(message.from), Term(message.term));
+        self.step(message);
+    }
+
+    pub(crate) fn heard_from_backup(&mut self, member: MemberId, term: Term) -> Option<&mut Backup> {
+        let current = term == self.term();
+        let backup = self.leading.as_mut().filter(|_| current)?.backup_mut(member);
+        backup.unanswered_heartbeats = 0;
+        Some(backup)
+    }
+
+    pub(crate) fn send_heartbeats(&mut self) {
+        let patience = self.election_timeouts(ISOLATION_MAX);
+        let (interval, needed) = (self.config.heartbeat, self.peers_needed());
+        let Some(leading) = &mut self.leading else { return };
+        if leading.backups.iter().filter(|backup| interval * backup.unanswered_heartbeats < patience).count() < needed {
+            tracing::warn!("no backup answers");
+            return self.become_follower(self.term());
+        }
+        for backup in &mut leading.backups {
+            backup.unanswered_heartbeats = backup.unanswered_heartbeats.saturating_add(1);
+        }
+        let committed = self.majority_committed();
+        let target = if self.raft.commit_to_current_term() { committed } else { self.log().end().index };
+        let (term, base, replicated) = (self.term(), self.log().base(), self.replicated());
+        for place in 0..self.peers.len() {
+            let member = self.peers[place].member;
+            let commit = committed.min(self.matched(member));
+            self.send(member, Body::Heartbeat(Heartbeat { term, commit, target, base, replicated }));
+        }
+    }
+
+    /// An index up to which every member is known to hold the log.
+    pub(crate) fn replicated(&self) -> LogIndex {
+        match self.leading {
+            Some(_) => self.peers.iter().map(|peer| self.matched(peer.member)).fold(self.applied(), LogIndex::min),
+            None => self.following.heartbeat.map_or(LogIndex(0), |heartbeat| heartbeat.replicated),
+        }
+    }
+
+    pub(crate) fn handle_heartbeat(&mut self, from: MemberId, heartbeat: Heartbeat) {
+        let Heartbeat { term, commit, target, base, .. } = heartbeat;
+        if term >= self.term() {
+            let previous = self.following.heartbeat;
+            if previous.is_none_or(|previous| (previous.term, previous.base, previous.target) <= (term, base, target)) {
+                self.following.heartbeat = Some(heartbeat);
+            }
+            // Under load a backup is always a little behind the latest heartbeat.
+            self.following.caught_up |= self.applied() >= previous.unwrap_or(heartbeat).target;
+        }
+        self.step(Message { commit: commit.0, ..raft_message(MessageType::MsgHeartbeat, from, term) });
+        if term == self.term() {
+            self.heard_from_primary();
+        }
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        Health {
+            electable: self.is_electable(),
+            disk_trouble: self.has_disk_trouble(),
+            disk_full: self.is_disk_full(),
+            out_of_reach: self.unreachable_base().is_some(),
+        }
+    }
+
+    pub(crate) fn handle_heartbeat_reply(&mut self, from: MemberId, term: Term, health: Health) {
+        let Some(backup) = self.heard_from_backup(from, term) else { return };
+        backup.health = health;
+        let first = self.log().base().index.0 + 1;
+        let Some(progress) = self.raft.mut_prs().get_mut(from.0) else { return };
+        if health.out_of_reach {
+            progress.become_probe();
+            return progress.pause();
+        }
+        // It holds the base, perhaps by a resync, so there is no need for entries that are gone. And a late rejection
+        // can leave raft-rs probing below what it knows to match.
+        let next = first.max(progress.matched + 1);
+        if progress.next_idx < next {
+            progress.become_probe();
+            progress.next_idx = next;
+        }
+        self.step(raft_message(MessageType::MsgHeartbeatResponse, from, term));
+    }
+}

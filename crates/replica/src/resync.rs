@@ -1,0 +1,260 @@
+//! Copying another member's store, when the log cannot bring this one up to date.
+//!
+//! The member in need does the driving: it picks a donor, sets the pace, and asks the others to keep the log from the
+//! checkpoint on. Its own log, term and vote are untouched until the copy is installed, so it keeps its promises
+//! throughout.
+//!
+//! A copy resumes by content. Before it fetches a chunk, the member sums whatever it has staged there, and the donor
+//! sends the bytes only if its own differ. That needs no record of progress, and is right after any crash.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use waybill_protocol::{Instant, LogIndex, MemberId};
+use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
+
+use crate::Replica;
+use crate::message::{Body, ChunkId, Offer};
+
+#[derive(Default)]
+pub(crate) struct Resync {
+    source: Option<Source>,
+    /// The donor that last failed it, so that another is tried.
+    failed: Option<MemberId>,
+    /// It has asked the others to keep their logs, and has not yet caught up.
+    pinning: bool,
+}
+
+struct Source {
+    donor: MemberId,
+    heard_at: Instant,
+    copy: Option<Copy>,
+}
+
+struct Copy {
+    offer: Offer,
+    /// The next chunk to ask for; past the last file once all have been.
+    next: ChunkId,
+    outstanding: BTreeMap<ChunkId, Fetch>,
+    /// The throttle: nothing more is asked for until then.
+    paid_until: Instant,
+    done_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Fetch {
+    length: u32,
+    staged: Option<u32>,
+    sent_at: Instant,
+}
+
+const WINDOW_CHUNKS: usize = 8;
+/// Checking a staged chunk costs both sides a read, and no more.
+const CHECK_DISCOUNT: u32 = 8;
+/// How much of the throttle's allowance can be saved up, to make up for timers that fire late.
+const BURST: Duration = Duration::from_millis(10);
+// In election timeouts.
+const RESEND: f64 = 1.0;
+const DONOR_SILENCE: f64 = 5.0;
+
+impl Resync {
+    pub(crate) fn next_fetch(&self) -> Option<Instant> {
+        let copy = self.source.as_ref()?.copy.as_ref()?;
+        (copy.next.file < copy.offer.files.len() && copy.outstanding.len() < WINDOW_CHUNKS).then_some(copy.paid_until)
+    }
+
+    fn copy_mut(&mut self) -> Option<(MemberId, &mut Copy)> {
+        self.source.as_mut().and_then(|source| Some((source.donor, source.copy.as_mut()?)))
+    }
+
+    fn heard_from(&mut self, member: MemberId, now: Instant) -> Option<&mut Source> {
+        let source = self.source.as_mut().filter(|source| source.donor == member)?;
+        source.heard_at = now;
+        Some(source)
+    }
+
+    fn give_up_donor(&mut self) {
+        self.failed = self.source.take().map(|source| source.donor);
+    }
+
+    pub(crate) fn progress(&self) -> String {
+        match &self.source {
+            Some(Source { donor, copy: Some(copy), .. }) => {
+                let total: u64 = copy.offer.files.iter().map(|file| file.size_bytes).sum();
+                format!("a resync from member {donor} ({} of {} MiB copied)", copy.done_bytes >> 20, total >> 20)
+            }
+            _ => "another member to offer a checkpoint to resync from".to_owned(),
+        }
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// Where the primary's log begins, if this one does not lead there.
+    pub(crate) fn unreachable_base(&self) -> Option<LogPosition> {
+        let base = self.following.heartbeat.filter(|heartbeat| heartbeat.term == self.term())?.base;
+        (self.majority_committed() < base.index && !self.log_holds(base)).then_some(base)
+    }
+
+    /// If a resync is needed, the least that its checkpoint must hold.
+    pub(crate) fn resync_need(&self) -> Option<LogIndex> {
+        self.unreachable_base().map(|base| base.index).max(self.store_need())
+    }
+
+    pub(crate) fn tend_resync(&mut self) {
+        let Some(need) = self.resync_need() else {
+            self.resync.source = None;
+            if self.resync.pinning {
+                self.resync.pinning = !self.following.caught_up;
+                self.send_to_all(&Body::Pin(self.resync.pinning.then_some(self.majority_committed())));
+            }
+            return;
+        };
+        (self.following.caught_up, self.resync.pinning) = (false, true);
+        let (now, resend, silence) = (self.now, self.election_timeouts(RESEND), self.election_timeouts(DONOR_SILENCE));
+        if self.resync.source.as_ref().is_some_and(|source| now - source.heard_at > silence) {
+            self.resync.give_up_donor();
+        }
+        // A backup has more time to spare than the primary.
+        let preference = |member: &MemberId| (Some(*member) == self.resync.failed, member.0 == self.raft.leader_id);
+        let Some(donor) = self.peers.iter().map(|peer| peer.member).min_by_key(preference) else { return };
+        let source = self.resync.source.get_or_insert(Source { donor, heard_at: now, copy: None });
+        source.copy.take_if(|copy| copy.offer.applied < need);
+
+        let (donor, mut requests) = (source.donor, Vec::new());
+        let from = source.copy.as_ref().map_or(need, |copy| copy.offer.applied);
+        match &mut source.copy {
+            None => requests.push(Body::RequestCheckpoint { at_least: need }),
+            Some(copy) => {
+                for (chunk, fetch) in copy.outstanding.iter_mut().filter(|(_, fetch)| now - fetch.sent_at > resend) {
+                    fetch.sent_at = now;
+                    requests.push(Body::Fetch { chunk: *chunk, length: fetch.length, staged: fetch.staged });
+                }
+            }
+        }
+        self.send_to_all(&Body::Pin(Some(from.max(self.majority_committed()))));
+        for request in requests {
+            self.send(donor, request);
+        }
+    }
+
+    pub(crate) fn handle_preparing(&mut self, from: MemberId) {
+        self.resync.heard_from(from, self.now);
+    }
+
+    pub(crate) fn handle_no_checkpoint(&mut self, from: MemberId, checkpoint: Option<u64>) {
+        if let Some(source) = self.resync.heard_from(from, self.now)
+            && source.copy.as_ref().map(|copy| copy.offer.checkpoint) == checkpoint
+            // A donor that has only lost its checkpoint is asked for another, which will share most of its files.
+            && source.copy.take().is_none()
+        {
+            self.resync.give_up_donor();
+        }
+    }
+
+    pub(crate) fn handle_offer(&mut self, from: MemberId, offer: Offer) {
+        let plain = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(['/', '\0']);
+        let fits = self.resync_need().is_some_and(|need| need <= offer.applied);
+        if fits
+            && offer.files.iter().all(|file| plain(&file.name))
+            && let Some(source @ Source { copy: None, .. }) = self.resync.heard_from(from, self.now)
+        {
+            tracing::info!(donor = from.0, applied = offer.applied.0, files = offer.files.len(), "resyncing");
+            let next = ChunkId { checkpoint: offer.checkpoint, file: 0, offset: 0 };
+            source.copy = Some(Copy { offer, next, outstanding: BTreeMap::new(), paid_until: self.now, done_bytes: 0 });
+        }
+    }
+
+    pub(crate) fn fetch_chunks(&mut self) {
+        while self.resync.next_fetch().is_some_and(|due| due <= self.now)
+            && let Some((donor, copy)) = self.resync.copy_mut()
+        {
+            let (chunk, file) = (copy.next, &copy.offer.files[copy.next.file]);
+            let length = (file.size_bytes - chunk.offset).min(self.config.resync_chunk_bytes.max(1) as u64);
+            if length == 0 {
+                copy.next = ChunkId { file: chunk.file + 1, offset: 0, ..chunk };
+                continue;
+            }
+            copy.next.offset += length;
+            let staged = self.store.read_staged(&file.name, chunk.offset, length as usize).ok();
+            let staged = staged.filter(|bytes| bytes.len() as u64 == length).map(|bytes| crc32c::crc32c(&bytes));
+            let cost = transfer_time(length, self.config.resync_bytes_per_second);
+            let earliest = Instant(self.now.0.saturating_sub(BURST));
+            copy.paid_until = copy.paid_until.max(earliest) + staged.map_or(cost, |_| cost / CHECK_DISCOUNT);
+            let length = length as u32;
+            copy.outstanding.insert(chunk, Fetch { length, staged, sent_at: self.now });
+            self.send(donor, Body::Fetch { chunk, length, staged });
+        }
+        if let Some((_, copy)) = self.resync.copy_mut()
+            && copy.next.file == copy.offer.files.len()
+            && copy.outstanding.is_empty()
+        {
+            self.install();
+        }
+    }
+
+    pub(crate) fn handle_chunk(&mut self, from: MemberId, chunk: ChunkId, checksum: u32, bytes: Option<Bytes>) {
+        let Some(Source { copy: Some(copy), .. }) = self.resync.heard_from(from, self.now) else { return };
+        let Some(&Fetch { length, staged, .. }) = copy.outstanding.get(&chunk) else { return };
+        match bytes {
+            None if staged == Some(checksum) => self.counters.resync_bytes_reused += u64::from(length),
+            Some(bytes) if bytes.len() == length as usize && crc32c::crc32c(&bytes) == checksum => {
+                if let Err(error) = self.store.write_staged(&copy.offer.files[chunk.file].name, chunk.offset, &bytes) {
+                    // The write may have spoilt what was staged.
+                    copy.outstanding.entry(chunk).and_modify(|fetch| fetch.staged = None);
+                    return self.handle_store_error(error);
+                }
+                if staged.is_some() {
+                    copy.paid_until =
+                        copy.paid_until + transfer_time(length.into(), self.config.resync_bytes_per_second);
+                }
+                self.counters.resync_bytes_copied += u64::from(length);
+            }
+            _ => return,
+        }
+        copy.outstanding.remove(&chunk);
+        copy.done_bytes += u64::from(length);
+    }
+
+    fn install(&mut self) {
+        let Some(Copy { offer, .. }) = self.resync.source.as_mut().and_then(|source| source.copy.take()) else {
+            return;
+        };
+        if self.resync_need().is_none_or(|need| offer.applied < need) {
+            return;
+        }
+        self.drop_donation();
+        let installed = self.store.install(&offer.files).and_then(|()| self.store.applied());
+        let applied = match installed {
+            Ok(applied) if applied.index >= offer.applied => applied,
+            Ok(_) | Err(StoreError::Damaged(_)) => {
+                tracing::warn!(?installed, "the copied checkpoint is no good");
+                self.resync.give_up_donor();
+                self.applier.damage = Some("the copy that was to replace it was no good".to_owned());
+                let wiped = self.store.wipe();
+                self.check(wiped);
+                return;
+            }
+            Err(error) => return self.handle_store_error(error),
+        };
+        tracing::info!(applied = applied.index.0, "installed a checkpoint");
+        self.counters.resyncs += 1;
+        (self.resync.source, self.resync.failed, self.applier.damage) = (None, None, None);
+        if !self.log_holds(applied) {
+            let differs = |index: &LogIndex| match index.cmp(&offer.applied) {
+                std::cmp::Ordering::Greater => *index == applied.index,
+                _ => offer.terms.term(*index).is_some_and(|term| self.log().term(*index) != Some(term)),
+            };
+            let unsure = self.majority_committed().0 + 1..=self.log().end().index.0;
+            if let Some(first) = unsure.map(LogIndex).find(differs) {
+                self.count_rollback(first);
+            }
+        }
+        self.adopt_store(applied);
+        self.following.caught_up = false;
+    }
+}
+
+fn transfer_time(bytes: u64, bytes_per_second: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
+}

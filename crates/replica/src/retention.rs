@@ -1,0 +1,75 @@
+//! How much log to keep.
+//!
+//! Invariant: no entry is dropped until the store would hold it after a power loss.
+//!
+//! Beyond that, the log is kept for other members: little while all are level, up to the configured retention for one
+//! that is away, and more for one that is resyncing, or a slow copy would never finish.
+
+use std::time::Duration;
+
+use waybill_protocol::{LogIndex, MemberId};
+use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
+
+use crate::Replica;
+
+/// Kept even when every member is level, so that one put back on a recent copy of its disk need not resync.
+const LEVEL_BYTES: u64 = 32 << 20;
+/// Kept beyond the retention for a backup that still answers.
+const GRACE_BYTES: u64 = 256 << 20;
+/// Bounds what a restart has to apply again.
+const UNFLUSHED_BYTES_MAX: u64 = 256 << 20;
+/// Long enough to outlast the installing of a checkpoint, or a restart.
+const PIN_LIFE: Duration = Duration::from_secs(30);
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub(crate) fn handle_pin(&mut self, from: MemberId, index: Option<LogIndex>) {
+        let until = self.now + PIN_LIFE;
+        self.peer_mut(from).pin = index.map(|index| (index, until));
+    }
+
+    pub(crate) fn trim_log(&mut self) {
+        let retention = self.config.log_retention_bytes;
+        let damaged = self.log().damaged_through();
+        if self.store_need().is_some() || self.log().bytes() <= retention.min(LEVEL_BYTES) && damaged.is_none() {
+            return;
+        }
+        let persisted = self.store.persisted();
+        let Some(persisted) = self.check(persisted).map(|persisted| persisted.min(self.applied())) else { return };
+
+        let pins = self.peers.iter().filter_map(|peer| peer.pin).filter(|(_, until)| self.now < *until);
+        let limit =
+            if self.is_disk_full() { persisted } else { pins.map(|(index, _)| index).fold(persisted, Ord::min) };
+        let answering =
+            self.leading.iter().flat_map(|leading| &leading.backups).filter(|backup| backup.is_responsive());
+        let answering = answering.map(|backup| self.matched(backup.member)).fold(limit, Ord::min);
+        let base = self.log().base();
+        for (limit, kept_bytes) in [
+            (limit.min(self.replicated()), retention.min(LEVEL_BYTES)),
+            (answering, retention),
+            (limit, retention.saturating_add(GRACE_BYTES)),
+        ] {
+            while self.log().bytes() > kept_bytes && self.log_mut().drop_segment(limit) {}
+        }
+        if let Some(index) = damaged {
+            self.drop_damage(index, persisted);
+        }
+        self.counters.log_truncations += u64::from(self.log().base() != base);
+
+        let overdue = self.log().bytes_after(persisted) > retention.min(UNFLUSHED_BYTES_MAX);
+        if persisted < self.applied() && (overdue || damaged.is_some()) {
+            let requested = self.store.request_flush();
+            self.check(requested);
+        }
+    }
+
+    /// The store has the entries that cannot be read, so the log does without them. A backup that needs them resyncs.
+    fn drop_damage(&mut self, index: LogIndex, persisted: LogIndex) {
+        while self.log().damaged_through().is_some() && self.log_mut().drop_segment(persisted) {}
+        if self.log().damaged_through().is_some() {
+            self.log_mut().seal_segment_of(index);
+        } else {
+            tracing::warn!(index = index.0, "dropped a damaged part of the log");
+            self.counters.damaged_logs += 1;
+        }
+    }
+}

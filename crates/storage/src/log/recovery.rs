@@ -1,0 +1,206 @@
+//! Reading the log back, and telling a torn tail from damage.
+//!
+//! A frame is written only once the one before it is durable. So a bad frame is a torn tail if no later frame exists
+//! anywhere, and is damage if one does. Damage is never a point to cut at: the log is reported as damaged, unless the
+//! store already holds all that the damage hides.
+//!
+//! Damage to the very last frame looks like a torn tail. The restart gate catches that, as it does any old disk.
+
+use std::collections::VecDeque;
+use std::io;
+
+use super::frame::{FRAME_HEADER_BYTES, FrameHeader, Record, State};
+use super::index::Index;
+use super::segments::{Segment, cut_from};
+use crate::{FileNumber, LogError, LogFiles, LogPosition};
+
+/// What a start found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// Not one frame.
+    Nothing,
+    Intact {
+        /// A write that never finished was dropped.
+        torn_tail: bool,
+        /// Damaged entries were dropped from the front, where the store has no more need of them.
+        damaged_prefix: bool,
+    },
+    /// The log starts again from nothing. Its files stay as they are until the first job.
+    Damaged(String),
+}
+
+pub(super) struct Recovered {
+    pub(super) found: Found,
+    /// Present if intact.
+    pub(super) salt: Option<u64>,
+    pub(super) state: Option<State>,
+    pub(super) last_sync: u64,
+    pub(super) index: Index,
+    pub(super) segments: VecDeque<Segment>,
+}
+
+struct Head {
+    file: FileNumber,
+    file_bytes: u64,
+    header: FrameHeader,
+    state: State,
+}
+
+pub(super) fn recover(
+    files: &impl LogFiles,
+    listing: &[(FileNumber, u64)],
+    applied: LogPosition,
+) -> Result<Recovered, LogError> {
+    let (mut heads, mut headless) = (Vec::new(), Vec::new());
+    for &(file, file_bytes) in listing {
+        match read_head(files, file, file_bytes)? {
+            Some(head) => heads.push(head),
+            None => headless.push((file, file_bytes)),
+        }
+    }
+    heads.sort_by_key(|head| (head.header.sync, head.file));
+    let Some(newest) = heads.last() else { return Ok(Replay::new(0).discard(Found::Nothing)) };
+    let salt = newest.header.salt;
+
+    // The newest segment's last state says where the log begins; its first may name segments since reused.
+    let mut end = Replay::new(salt);
+    let tail = end.segment(files, newest)?;
+    let last_sync = end.last_sync;
+    let mut followed = has_frame_after(&tail, salt, last_sync + 1);
+    let mut torn_tail = is_frame(&tail, salt, last_sync + 1);
+    for (file, file_bytes) in headless {
+        let bytes = read(files, file, 0, file_bytes as usize)?;
+        followed |= has_frame_after(&bytes, salt, last_sync + 1);
+        torn_tail |= is_frame(&bytes, salt, last_sync + 1);
+    }
+    let state = end.state.clone().unwrap_or_else(|| newest.state.clone());
+    if followed {
+        return Ok(end.discard(Found::Damaged(format!("sync {} is unreadable, and is not the last", last_sync + 1))));
+    }
+
+    let mut replay = Replay::new(salt);
+    replay.last_sync = state.oldest_sync - 1;
+    let mut missing_sync = None;
+    for head in heads.iter().filter(|head| head.header.salt == salt && head.header.sync >= state.oldest_sync) {
+        if head.header.sync != replay.last_sync + 1 {
+            missing_sync = Some(replay.last_sync + 1);
+            replay = Replay::new(salt);
+        }
+        replay.segment(files, head)?;
+    }
+    let floor = if missing_sync.is_some() && applied.index > state.base.index { applied } else { state.base };
+    let base = match replay.index.take() {
+        Some(index) if index.base().index <= floor.index => {
+            let agrees =
+                floor.index.0 > index.last() || index.terms().term(floor.index).is_none_or(|t| t == floor.term);
+            agrees.then_some(index)
+        }
+        None if missing_sync.is_none() => Some(Index::after(floor)),
+        _ => None,
+    };
+    let Some(mut index) = base else {
+        let why = match missing_sync {
+            Some(sync) => format!("sync {sync} is unreadable or missing"),
+            None => format!("the entries after {} are missing", floor.index),
+        };
+        return Ok(end.discard(Found::Damaged(why)));
+    };
+    index.drop_through(floor);
+    // Segments with no entries yet begin where the log ends.
+    cut_from(&mut replay.segments, index.last() + 1);
+    Ok(Recovered {
+        found: Found::Intact { torn_tail, damaged_prefix: missing_sync.is_some() },
+        salt: Some(salt),
+        state: Some(state),
+        last_sync,
+        index,
+        segments: replay.segments,
+    })
+}
+
+struct Replay {
+    salt: u64,
+    last_sync: u64,
+    state: Option<State>,
+    index: Option<Index>,
+    segments: VecDeque<Segment>,
+}
+
+impl Replay {
+    fn new(salt: u64) -> Self {
+        Self { salt, last_sync: 0, state: None, index: None, segments: VecDeque::new() }
+    }
+
+    /// Returns the bytes after the segment's last good frame.
+    fn segment(&mut self, files: &impl LogFiles, head: &Head) -> Result<Vec<u8>, LogError> {
+        let Head { file, file_bytes, header, .. } = *head;
+        let mut bytes = read(files, file, 0, file_bytes as usize)?;
+        let mut used = 0;
+        self.last_sync = header.sync - 1;
+        self.segments.push_back(Segment { file, file_bytes, used_bytes: 0, first_sync: header.sync, first_index: !0 });
+        while let Some(header) = FrameHeader::parse(&bytes[used..])
+            && (header.salt, header.sync) == (self.salt, self.last_sync + 1)
+            && let Some(records) = header.verify(&bytes[used..])
+        {
+            for (offset, record) in records {
+                match record {
+                    Record::Entry(position, entry) => self.entry(position, entry, used + offset),
+                    Record::State(state) => self.state = Some(state),
+                    Record::OtherFormat => return Err(other_format(file)),
+                }
+            }
+            self.last_sync += 1;
+            used += header.frame_bytes;
+        }
+        self.segments.back_mut().expect("pushed above").used_bytes = used as u64;
+        Ok(bytes.split_off(used))
+    }
+
+    fn entry(&mut self, position: LogPosition, entry: &[u8], offset: usize) {
+        self.index.take_if(|index| position.index <= index.base().index || position.index.0 > index.last() + 1);
+        self.index.get_or_insert_with(|| Index::before(position.index)).put(position, entry, offset);
+        cut_from(&mut self.segments, position.index.0);
+    }
+
+    /// Keeps only what says whose disk this is, and a sync number that puts the next segment after all of these.
+    fn discard(self, found: Found) -> Recovered {
+        let index = Index::after(LogPosition::default());
+        Recovered { found, salt: None, state: self.state, last_sync: self.last_sync + 1, index, segments: [].into() }
+    }
+}
+
+fn read_head(files: &impl LogFiles, file: FileNumber, file_bytes: u64) -> Result<Option<Head>, LogError> {
+    let header = FrameHeader::parse(&read(files, file, 0, FRAME_HEADER_BYTES.min(file_bytes as usize))?);
+    let Some(header) = header.filter(|header| header.frame_bytes as u64 <= file_bytes) else { return Ok(None) };
+    let bytes = read(files, file, 0, header.frame_bytes)?;
+    match header.verify(&bytes).and_then(|records| records.into_iter().next()) {
+        Some((_, Record::State(state))) => Ok(Some(Head { file, file_bytes, header, state })),
+        Some((_, Record::OtherFormat)) => Err(other_format(file)),
+        _ => Ok(None),
+    }
+}
+
+/// Bytes that the device cannot read are as good as wrong, so they come back as none.
+fn read(files: &impl LogFiles, file: FileNumber, offset: u64, length: usize) -> Result<Vec<u8>, LogError> {
+    match files.read(file, offset, length) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Err(LogError::Failed(format!("reading file {}: {error}", file.0)))
+        }
+        result => Ok(result.unwrap_or_default()),
+    }
+}
+
+fn is_frame(bytes: &[u8], salt: u64, sync: u64) -> bool {
+    FrameHeader::parse(bytes).is_some_and(|header| (header.salt, header.sync) == (salt, sync))
+}
+
+fn has_frame_after(bytes: &[u8], salt: u64, sync: u64) -> bool {
+    memchr::memmem::find_iter(bytes, &salt.to_le_bytes()).any(|start| {
+        let rest = &bytes[start..];
+        FrameHeader::parse(rest).is_some_and(|header| header.sync > sync && header.verify(rest).is_some())
+    })
+}
+
+fn other_format(file: FileNumber) -> LogError {
+    LogError::Failed(format!("file {} was written by an incompatible version of Waybill", file.0))
+}
