@@ -8,24 +8,41 @@
 //! 4. Drain `poll_effect`, and write all that is bound for one socket together.
 //!
 //! Call `flush` once after `open`, too.
-#![allow(unused, clippy::todo)]
+
+mod primary;
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Instant, LinkId, MemberId, NodeMessage, Now, RouterMessage};
+use waybill_protocol::{GroupId, Instant, LinkId, MemberId, NodeMessage, Now, RouterMessage, Term};
+use waybill_replica::Replica;
 pub use waybill_replica::{Counters, Fatal, PeerMessage, ReplicaConfig, ReplicaStatus, State};
-use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore};
+use waybill_shard::{Shard, count_prepared};
+pub use waybill_shard::{ShardConfig, ShardStatus};
+use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
-pub struct Node<S, F, M>(S, F, M);
+use crate::primary::Primary;
+
+pub struct Node<S, F: LogFiles, M> {
+    group: GroupId,
+    shard_config: ShardConfig,
+    replica: Replica<S, F, M>,
+    primary: Option<Primary>,
+    links: BTreeSet<LinkId>,
+    /// What the links were last told, and those that are owed the news or an answer.
+    announced: (Term, Option<MemberId>),
+    to_tell: BTreeSet<LinkId>,
+}
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub replica: ReplicaConfig,
-    // `pub shard: waybill_shard::ShardConfig` joins this; use `NodeConfig::new`.
+    pub shard: ShardConfig,
 }
 
 impl NodeConfig {
     pub fn new(replica: ReplicaConfig) -> Self {
-        Self { replica }
+        Self { replica, shard: ShardConfig::default() }
     }
 }
 
@@ -46,86 +63,163 @@ pub struct NodeStatus {
     pub prepared: usize,
     /// Transactions that are open and not yet sealed; 0 unless primary.
     pub open: usize,
+    /// Present on a primary.
+    pub shard: Option<ShardStatus>,
 }
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Reads the whole log, and syncs its end. An empty, old or damaged disk is no error: the node waits at the
     /// restart gate and repairs itself. Another member's disk is an error.
     pub fn open(config: NodeConfig, store: S, files: F, mark: M, now: Now) -> Result<Self, Fatal> {
-        todo!()
+        let NodeConfig { replica, shard: shard_config } = config;
+        Ok(Self {
+            group: replica.group,
+            shard_config,
+            replica: Replica::open(replica, store, files, mark, now.instant)?,
+            primary: None,
+            links: BTreeSet::new(),
+            announced: Default::default(),
+            to_tell: BTreeSet::new(),
+        })
     }
 
     /// A link is known from its first message.
     pub fn handle_router_message(&mut self, now: Now, link: LinkId, message: RouterMessage) {
-        todo!()
+        self.links.insert(link);
+        self.drop_deposed_primary();
+        let misdirected = self.primary.is_none() && matches!(message, RouterMessage::Request { .. });
+        if misdirected || matches!(message, RouterMessage::Ping { .. }) {
+            self.to_tell.insert(link);
+        }
+        self.with_primary(|primary, replica| primary.shard.handle_message(replica.store(), now, link, message));
     }
 
     pub fn handle_link_closed(&mut self, now: Now, link: LinkId) {
-        todo!()
+        self.links.remove(&link);
+        self.to_tell.remove(&link);
+        self.drop_deposed_primary();
+        self.with_primary(|primary, replica| primary.shard.handle_link_closed(replica.store(), now, link));
     }
 
     pub fn handle_peer_message(&mut self, now: Now, message: PeerMessage) {
-        todo!()
+        self.replica.handle_message(now.instant, message);
     }
 
     /// An established connection with this member was closed or reset. It is only a hint, but when a primary's
     /// process dies it spares the group the election timeout.
     pub fn handle_peer_lost(&mut self, now: Now, member: MemberId) {
-        todo!()
+        self.replica.handle_peer_lost(now.instant, member);
     }
 
     /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.
     pub fn handle_log_done(&mut self, now: Now, result: Result<(), LogError>) {
-        todo!()
+        self.replica.handle_log_done(now.instant, result);
     }
 
     /// Report the free space on the data directory's disk about once a second. Until then it counts as ample.
     pub fn handle_free_space(&mut self, free_bytes: u64) {
-        todo!()
+        self.replica.handle_free_space(free_bytes);
     }
 
     /// An operator declares this disk fit to vote with, although the restart gate cannot prove it. If it is in fact
     /// old, acknowledged writes may be lost. Returns false, and does nothing, if the gate was not holding it back.
     pub fn vouch(&mut self, now: Now) -> bool {
-        todo!()
+        self.replica.vouch(now.instant)
     }
 
     /// Prepares to exit: a primary hands over, and the node never stands for election again. Keep driving it until
     /// `is_retired`, which takes two seconds at most.
     pub fn retire(&mut self, now: Now) {
-        todo!()
+        self.replica.retire(now.instant);
     }
 
     pub fn is_retired(&self) -> bool {
-        todo!()
+        self.replica.is_retired()
     }
 
     /// Runs due timers, applies what is majority-committed, and turns all input so far into effects. After an error
     /// the driver must drop the node, with any effects that it has not polled.
     pub fn flush(&mut self, now: Now) -> Result<(), Fatal> {
-        todo!()
+        self.replica.advance(now.instant);
+        self.drop_deposed_primary();
+        if self.primary.is_none() && self.replica.is_primary() {
+            let term = self.replica.term();
+            match Shard::open(self.replica.store(), self.shard_config.clone(), self.group, term, now) {
+                Ok(shard) => self.primary = Some(Primary::new(term, shard)),
+                Err(error) => self.abandon_shard(error),
+            }
+        }
+        self.with_primary(|primary, replica| primary.exchange(replica, now));
+
+        let leadership = (self.replica.term(), self.replica.primary());
+        if std::mem::replace(&mut self.announced, leadership) != leadership {
+            self.to_tell.clone_from(&self.links);
+        }
+        self.replica.flush()
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        todo!()
+        if let Some(job) = self.replica.poll_job() {
+            return Some(Effect::WriteLog(job));
+        }
+        if let Some(message) = self.replica.poll_message() {
+            return Some(Effect::ToPeer(message));
+        }
+        let (term, primary) = self.announced;
+        let (link, message) = match self.to_tell.pop_first() {
+            Some(link) => (link, NodeMessage::Leadership { term, primary }),
+            None => self.primary.as_mut()?.shard.poll_message()?,
+        };
+        Some(Effect::ToRouter { link, message })
     }
 
     /// When `flush` is next due if no input comes. It may be now, when a long job is being done in slices.
     pub fn poll_timeout(&self) -> Instant {
-        todo!()
+        self.primary.iter().filter_map(Primary::poll_timeout).fold(self.replica.poll_timeout(), Instant::min)
     }
 
     /// On a backup this counts rows in the store, so it is not for the hot path.
     pub fn status(&self) -> NodeStatus {
-        todo!()
+        let shard = self.primary.as_ref().map(|primary| primary.shard.status());
+        let (prepared, open) = match &shard {
+            Some(shard) => (shard.prepared, shard.open),
+            None if self.replica.has_sound_store() => (count_prepared(self.store()).unwrap_or(0), 0),
+            None => (0, 0),
+        };
+        NodeStatus { replica: self.replica.status(), prepared, open, shard }
     }
 
     pub fn store(&self) -> &S {
-        todo!()
+        self.replica.store()
     }
 
     /// For upkeep that leaves every answer the same, such as a compaction.
     pub fn store_mut(&mut self) -> &mut S {
-        todo!()
+        self.replica.store_mut()
+    }
+
+    /// Reports damage or a failure that the driver has learnt of by itself, as from a compaction.
+    pub fn handle_store_error(&mut self, error: StoreError) {
+        self.replica.handle_store_error(error);
+    }
+
+    /// Its unanswered requests go with it. Their entries may yet commit, so it has nothing certain to say of them.
+    fn drop_deposed_primary(&mut self) {
+        self.primary.take_if(|primary| !self.replica.is_primary() || self.replica.term() != primary.term);
+    }
+
+    fn with_primary(&mut self, work: impl FnOnce(&mut Primary, &mut Replica<S, F, M>) -> Result<(), StoreError>) {
+        if let Some(primary) = &mut self.primary
+            && let Err(error) = work(primary, &mut self.replica)
+        {
+            self.abandon_shard(error);
+        }
+    }
+
+    /// A shard that failed part-way cannot be trusted, and a term gets only one.
+    fn abandon_shard(&mut self, error: StoreError) {
+        self.primary = None;
+        self.replica.handle_store_error(error);
+        self.replica.resign();
     }
 }

@@ -69,7 +69,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// Steps down at once, because it must not serve any more.
-    pub(crate) fn resign(&mut self) {
+    pub fn resign(&mut self) {
         if self.leading.is_some() {
             self.send_delayed(self.now + self.config.second_backup_delay);
             if let Some(successor) = self.choose_successor() {

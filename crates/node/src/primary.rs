@@ -1,0 +1,64 @@
+//! One term as primary: carries the shard's entries and leadership checks to the replica, and their results back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use waybill_protocol::{Instant, LogIndex, Now, Term};
+use waybill_replica::Replica;
+use waybill_shard::{EntryNumber, Round, Shard};
+use waybill_storage::{LogFiles, MarkFile, ReplicaStore, StoreError};
+
+pub(crate) struct Primary {
+    pub(crate) term: Term,
+    pub(crate) shard: Shard,
+    /// Proposed and not yet applied, oldest first.
+    in_flight: VecDeque<(LogIndex, EntryNumber)>,
+    /// While an entry is in flight, the next waits until then.
+    paced_until: Option<Instant>,
+    confirming: Option<Round>,
+}
+
+/// Each member syncs one batch at a time, so a second entry in flight would commit little sooner, and waiting for the
+/// first lets entries grow with the load. But a slow network is filled, by not waiting longer than this.
+const PACE: Duration = Duration::from_millis(4);
+
+impl Primary {
+    pub(crate) fn new(term: Term, shard: Shard) -> Self {
+        Self { term, shard, in_flight: VecDeque::new(), paced_until: None, confirming: None }
+    }
+
+    /// Only while the replica is still primary in this term, which makes its entries at these indexes ours.
+    pub(crate) fn exchange<S: ReplicaStore, F: LogFiles, M: MarkFile>(
+        &mut self,
+        replica: &mut Replica<S, F, M>,
+        now: Now,
+    ) -> Result<(), StoreError> {
+        while let Some((_, number)) = self.in_flight.pop_front_if(|(index, _)| *index <= replica.applied()) {
+            self.shard.handle_applied(number);
+        }
+        if let Some(round) = self.confirming.take_if(|_| !replica.is_confirming()) {
+            self.shard.handle_confirmed(round);
+        }
+        self.shard.set_disk_full(replica.is_out_of_space());
+        if self.shard.poll_timeout().is_some_and(|due| due <= now.instant) {
+            self.shard.handle_timeout(replica.store(), now)?;
+        }
+
+        self.paced_until.take_if(|until| *until <= now.instant || self.in_flight.is_empty());
+        if self.paced_until.is_none()
+            && replica.may_propose()
+            && let Some((number, entry)) = self.shard.take_entry(now)
+        {
+            self.in_flight.push_back((replica.propose(entry), number));
+            self.paced_until = Some(now.instant + PACE);
+        }
+        if self.confirming.is_none() {
+            self.confirming = self.shard.take_confirmation().inspect(|_| replica.confirm());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.shard.poll_timeout().into_iter().chain(self.paced_until).min()
+    }
+}

@@ -1,0 +1,119 @@
+//! Faults drawn from a seed. `SEEDS=first..end` runs other seeds.
+
+use rand::Rng;
+use waybill_protocol::{MemberId, Rule};
+use waybill_replica::State;
+use waybill_storage::StoreError;
+
+use crate::disk::Image;
+use crate::harness::{ALL, Group};
+
+#[test]
+fn no_committed_write_is_lost_and_the_group_recovers() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_caught() {
+    Rule::switch_off(Some(Rule::SyncBeforeAcknowledging));
+    assert!((0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err()));
+}
+
+fn run(seed: u64) {
+    let mut group = Group::new(seed, |config| {
+        if seed.is_multiple_of(2) {
+            crate::resync::tiny(config);
+        }
+    });
+    group.noise = [0.0, 0.01, 0.1][seed as usize % 3];
+    group.write_every_ms = Some(group.random.random_range(2..30));
+    let mut copies: [Image; 3] = Default::default();
+    // The member whose disk was last lost, until it has caught up.
+    let mut lost = None;
+    for _ in 0..60 {
+        let running = |group: &Group, member: usize| group.members[member].replica.is_some();
+        lost.take_if(|member| running(&group, *member) && group.status(*member).state != State::Recovering);
+        let any = group.random.random_range(0..3);
+        let member = group.primary().filter(|_| group.random.random_bool(0.4)).unwrap_or(any);
+        let now = group.now();
+        match group.random.random_range(0..16) {
+            0 => group.crash(member),
+            1 => group.lose_power(member),
+            2 => ALL.into_iter().for_each(|member| group.lose_power(member)),
+            3 => group.isolate(member),
+            4 => group.cut[member][any] = true,
+            5 => group.members[member].paused = true,
+            6 => group.members[member].sync_ms = group.random.random_range(0..300),
+            7 => copies[member] = group.members[member].disk.0.borrow().clone(),
+            8 if running(&group, member) => group.replica(member).handle_peer_lost(now, MemberId(any as u64 + 1)),
+            9 => group.members[member].disk.0.borrow_mut().full = true,
+            10 | 11 if lost.is_none_or(|lost| lost == member) && no_floors(&group) => {
+                lost = Some(member);
+                lose_disk(&mut group, member, &copies[member]);
+            }
+            _ => repair(&mut group),
+        }
+        let ms = [3, 30, 300, 3000][group.random.random_range(0..4)];
+        let ms = group.random.random_range(0..ms);
+        group.run(ms);
+    }
+    repair(&mut group);
+    group.noise = 0.0;
+    group.write(20);
+    group.write_every_ms = None;
+    group.settle();
+    assert!(group.confirmed_reads > 0 || group.history.is_empty());
+}
+
+/// A member that has rebooted and not caught up cannot tell that its own disk is sound, so a loss counts as a second.
+fn no_floors(group: &Group) -> bool {
+    ALL.into_iter().all(|member| {
+        group.members[member].replica.is_some()
+            && group
+                .status(member)
+                .waiting_for
+                .is_none_or(|why| !why.contains("may have") && !why.contains("first sync"))
+    })
+}
+
+fn lose_disk(group: &mut Group, member: usize, copy: &Image) {
+    let how = group.random.random_range(0..5);
+    if how == 0 {
+        return group.replica(member).handle_store_error(StoreError::Damaged("a block".into()));
+    }
+    if how > 1 {
+        if group.random.random() { group.crash(member) } else { group.lose_power(member) }
+    }
+    let mut image = group.members[member].disk.0.borrow_mut();
+    match how {
+        2 => *image = Image::default(),
+        3 => *image = Image { store: copy.flushed.clone(), checkpoint: None, ..copy.clone() },
+        _ => {
+            for file in image.log.values_mut().filter(|file| !file.is_empty()) {
+                let place = group.random.random_range(0..file.len());
+                file[place] ^= u8::from(group.random.random_bool(0.5));
+            }
+        }
+    }
+    drop(image);
+    // Damage under a running member lies hidden, so it is brought to light before another disk is touched.
+    if how == 1 {
+        group.run(500);
+        group.crash(member);
+    }
+}
+
+fn repair(group: &mut Group) {
+    group.heal();
+    for index in ALL {
+        let member = &mut group.members[index];
+        (member.paused, member.sync_ms, member.disk.0.borrow_mut().full) = (false, 0, false);
+        if member.replica.is_none() {
+            group.start(index);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! A member's disk in memory. It outlives the replica, and can be copied, emptied and spoilt.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use waybill_protocol::{LogIndex, decode, encode};
+use waybill_storage::{
+    Batch, CheckpointFile, FileNumber, LogFiles, LogPosition, Mark, MarkFile, Mutation, ReplicaStore, Rows, Scan,
+    Store, StoreError, Table,
+};
+
+#[derive(Clone, Default)]
+pub(crate) struct Disk(pub(crate) Rc<RefCell<Image>>);
+
+#[derive(Clone, Default)]
+pub(crate) struct Image {
+    pub(crate) log: BTreeMap<FileNumber, Vec<u8>>,
+    pub(crate) store: Applied,
+    /// What a crash leaves of the store.
+    pub(crate) flushed: Applied,
+    pub(crate) checkpoint: Option<Vec<u8>>,
+    pub(crate) staged: BTreeMap<String, Vec<u8>>,
+    pub(crate) full: bool,
+}
+
+/// The store is the list of the writes applied to it, so two histories are easy to compare.
+pub(crate) type Applied = (LogPosition, Vec<u64>);
+
+pub(crate) fn entry(write: u64) -> Bytes {
+    let mut batch = Batch::default();
+    batch.push(Mutation::Put { table: Table::Records, key: &write.to_le_bytes(), value: &[7; 100] });
+    batch.count_operation();
+    batch.into_entry()
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Tmpfs(pub(crate) Rc<RefCell<Option<Mark>>>);
+
+impl MarkFile for Tmpfs {
+    fn load(&self) -> Option<Mark> {
+        *self.0.borrow()
+    }
+
+    fn store(&mut self, mark: Option<Mark>) -> io::Result<()> {
+        self.0.replace(mark);
+        Ok(())
+    }
+}
+
+impl LogFiles for Disk {
+    fn list(&self) -> io::Result<Vec<(FileNumber, u64)>> {
+        Ok(self.0.borrow().log.iter().map(|(file, bytes)| (*file, bytes.len() as u64)).collect())
+    }
+
+    fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let image = self.0.borrow();
+        let bytes = image.log.get(&file).and_then(|bytes| bytes.get(offset as usize..offset as usize + length));
+        bytes.map(<[u8]>::to_vec).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut image = self.0.borrow_mut();
+        if image.full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        write_at(image.log.entry(file).or_default(), offset, bytes);
+        Ok(())
+    }
+
+    fn sync(&mut self, _: FileNumber) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&mut self, file: FileNumber) -> io::Result<()> {
+        self.0.borrow_mut().log.remove(&file);
+        Ok(())
+    }
+}
+
+fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
+    let end = offset as usize + bytes.len();
+    file.resize(file.len().max(end), 0);
+    file[offset as usize..end].copy_from_slice(bytes);
+}
+
+impl Store for Disk {
+    fn get(&self, _: Table, _: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        unreachable!("a replica reads no rows")
+    }
+
+    fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {
+        unreachable!("a replica reads no rows")
+    }
+}
+
+const CHECKPOINT_FILE: &str = "writes";
+
+impl ReplicaStore for Disk {
+    fn applied(&self) -> Result<LogPosition, StoreError> {
+        Ok(self.0.borrow().store.0)
+    }
+
+    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
+        let mut image = self.0.borrow_mut();
+        if image.full {
+            return Err(StoreError::Full);
+        }
+        assert_eq!(image.store.0.index.0 + entries.len() as u64, through.index.0, "entries are applied in order");
+        for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
+            let Mutation::Put { key, .. } = mutation? else { unreachable!() };
+            image.store.1.push(u64::from_le_bytes(key.try_into().unwrap()));
+        }
+        image.store.0 = through;
+        Ok(())
+    }
+
+    fn persisted(&self) -> Result<LogIndex, StoreError> {
+        Ok(self.0.borrow().flushed.0.index)
+    }
+
+    fn request_flush(&mut self) -> Result<(), StoreError> {
+        let mut image = self.0.borrow_mut();
+        image.flushed = image.store.clone();
+        Ok(())
+    }
+
+    fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError> {
+        let mut image = self.0.borrow_mut();
+        let Some(bytes) = &image.checkpoint else {
+            image.checkpoint = Some(encode(&image.store));
+            return Ok(None);
+        };
+        let file = |name: &str, size_bytes| CheckpointFile { name: name.to_owned(), size_bytes };
+        Ok(Some(vec![file("empty", 0), file(CHECKPOINT_FILE, bytes.len() as u64)]))
+    }
+
+    fn read_checkpoint(&mut self, _: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        Ok(self.0.borrow().checkpoint.as_ref().unwrap()[offset as usize..][..length].to_vec())
+    }
+
+    fn drop_checkpoint(&mut self) -> Result<(), StoreError> {
+        self.0.borrow_mut().checkpoint = None;
+        Ok(())
+    }
+
+    fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        let image = self.0.borrow();
+        Ok(image.staged.get(name).into_iter().flatten().skip(offset as usize).take(length).copied().collect())
+    }
+
+    fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
+        write_at(self.0.borrow_mut().staged.entry(name.to_owned()).or_default(), offset, bytes);
+        Ok(())
+    }
+
+    fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
+        let mut image = self.0.borrow_mut();
+        let staged = std::mem::take(&mut image.staged);
+        image.store = decode(&staged[CHECKPOINT_FILE][..files[1].size_bytes as usize]).unwrap();
+        image.flushed = image.store.clone();
+        Ok(())
+    }
+
+    fn wipe(&mut self) -> Result<(), StoreError> {
+        unreachable!("every copy here is good")
+    }
+}

@@ -1,0 +1,96 @@
+//! Damaged, full and failing disks.
+
+use waybill_replica::State;
+use waybill_storage::{LogError, StoreError};
+
+use crate::harness::{ALL, Group};
+
+fn spoil_log(group: &Group, member: usize) {
+    group.members[member].disk.0.borrow_mut().log.values_mut().for_each(|file| file[1500] ^= 1);
+}
+
+#[test]
+fn a_log_found_damaged_at_the_start_is_repaired_from_peers() {
+    let mut group = Group::new(1, |_| {});
+    group.write(100);
+    let [primary, ..] = group.roles();
+    group.crash(primary);
+    spoil_log(&group, primary);
+    group.start(primary);
+    assert!(group.status(primary).waiting_for.unwrap().contains("damaged"));
+    group.settle();
+}
+
+#[test]
+fn damage_met_while_serving_a_laggard_is_not_passed_on() {
+    let mut group = Group::new(2, |config| config.entry_cache_bytes = 0);
+    let [primary, away, _] = group.roles();
+    group.crash(away);
+    group.write(100);
+    spoil_log(&group, primary);
+    group.start(away);
+    group.settle();
+    assert_eq!((group.status(primary).counters.damaged_logs, group.status(away).counters.resyncs), (1, 1));
+    group.crash(primary);
+    group.start(primary);
+    assert_eq!(group.status(primary).counters.lost_disks, 0);
+}
+
+#[test]
+fn a_primary_with_a_damaged_store_stops_serving_and_resyncs() {
+    let mut group = Group::new(3, |_| {});
+    group.write(100);
+    let [primary, ..] = group.roles();
+    group.replica(primary).handle_store_error(StoreError::Damaged("a block".into()));
+    assert_eq!(group.status(primary).state, State::Recovering);
+    assert!(group.run_until("there is a primary", |group| group.primary().is_some()) < 50);
+    group.write(10);
+    group.settle();
+    assert_eq!(group.status(primary).counters.resyncs, 1);
+}
+
+#[test]
+fn stores_that_all_look_damaged_are_left_as_they_are() {
+    let mut group = Group::new(4, |_| {});
+    group.write(10);
+    group.settle();
+    ALL.into_iter().for_each(|member| group.replica(member).handle_store_error(StoreError::Damaged("a bug".into())));
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+    assert!(group.members.iter().all(|member| member.disk.0.borrow().store.1 == group.history));
+}
+
+#[test]
+fn full_disks_refuse_writes_until_space_returns() {
+    let mut group = Group::new(5, |_| {});
+    let [primary, ..] = group.roles();
+    group.members.iter().for_each(|member| member.disk.0.borrow_mut().full = true);
+    let write = group.propose(primary);
+    group.run(5000);
+    assert!(group.replica(primary).is_out_of_space() && group.history.is_empty());
+    group.members.iter().for_each(|member| member.disk.0.borrow_mut().full = false);
+    group.run(1000);
+    assert!(!group.replica(primary).is_out_of_space() && group.history == [write]);
+}
+
+#[test]
+fn a_primary_low_on_space_hands_over_if_both_backups_have_room() {
+    let mut group = Group::new(6, |_| {});
+    let [primary, ..] = group.roles();
+    group.replica(primary).handle_free_space(0);
+    group.run(3000);
+    let [successor, first, second] = group.roles();
+    assert!(successor != primary && !group.replica(successor).is_out_of_space());
+    group.replica(first).handle_free_space(0);
+    group.replica(second).handle_free_space(0);
+    group.run(1000);
+    assert!(group.replica(successor).is_out_of_space());
+}
+
+#[test]
+fn a_failed_sync_stops_the_member() {
+    let mut group = Group::new(7, |_| {});
+    let now = group.now();
+    group.replica(0).handle_log_done(now, Err(LogError::Failed("syncing".into())));
+    assert!(group.replica(0).flush().is_err());
+}

@@ -1,0 +1,167 @@
+//! Members that return on empty, old and unmarked disks.
+
+use waybill_protocol::{GroupId, MemberId, Rule};
+use waybill_replica::{Replica, ReplicaConfig, State};
+
+use crate::disk::Image;
+use crate::harness::{ALL, Group};
+
+fn waits_for(group: &Group, member: usize, words: &str) {
+    let status = group.status(member);
+    assert_eq!(status.state, State::Recovering);
+    assert!(status.waiting_for.as_ref().is_some_and(|why| why.contains(words)), "{status:?}");
+}
+
+#[test]
+fn a_marked_member_needs_only_a_majority() {
+    let mut group = Group::new(1, |_| {});
+    group.write(10);
+    ALL.into_iter().for_each(|member| group.crash(member));
+    group.start(0);
+    group.start(1);
+    group.write(10);
+    assert_eq!(group.status(0).counters.proven_by_mark, 1);
+}
+
+#[test]
+fn a_group_comes_back_from_losing_power_once_all_are_up() {
+    let mut group = Group::new(2, |_| {});
+    group.write_every_ms = Some(1);
+    group.run(100);
+    ALL.into_iter().for_each(|member| group.lose_power(member));
+    group.start(0);
+    group.start(1);
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+    waits_for(&group, 0, "an answer from member 3");
+    group.start(2);
+    group.write(10);
+}
+
+/// One backup lags, the others commit, and one of those goes back to an old disk while the primary is down.
+/// Returns the group with the old disk started, and its roles: the primary, the one turned back, and the laggard.
+fn old_disk_beside_a_laggard(keep_mark: bool) -> (Group, [usize; 3]) {
+    let mut group = Group::new(3, |_| {});
+    group.write(10);
+    let [primary, old, laggard] = group.roles();
+    let image = group.members[old].disk.0.borrow().clone();
+    group.isolate(laggard);
+    group.write(10);
+    group.crash(primary);
+    if keep_mark {
+        group.crash(old)
+    } else {
+        group.lose_power(old)
+    }
+    group.members[old].disk.0.replace(image);
+    group.heal();
+    group.start(old);
+    (group, [primary, old, laggard])
+}
+
+#[test]
+fn an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_writes() {
+    for (keep_mark, why) in [(true, "older than its last sync"), (false, "no mark")] {
+        let (mut group, [primary, old, _]) = old_disk_beside_a_laggard(keep_mark);
+        group.run(10_000);
+        assert_eq!(group.primary(), None);
+        waits_for(&group, old, why);
+        group.start(primary);
+        group.write(10);
+        group.settle();
+    }
+}
+
+#[test]
+#[should_panic(expected = "lost writes")]
+fn without_the_gate_they_lose_them() {
+    Rule::switch_off(Some(Rule::RestartGate));
+    old_disk_beside_a_laggard(true).0.write(10);
+}
+
+/// The primary is back just long enough to answer a probe.
+fn floor_outlives_the_primary() {
+    let (mut group, [primary, old, laggard]) = old_disk_beside_a_laggard(false);
+    (group.cut[primary][laggard], group.cut[laggard][primary]) = (true, true);
+    group.start(primary);
+    group.run_until("it passes the gate", |group| group.status(old).counters.proven_by_peers == 1);
+    group.crash(primary);
+    group.run(20);
+    group.crash(old);
+    group.start(old);
+    group.write_every_ms = Some(10);
+    group.run(10_000);
+    waits_for(&group, old, "a primary that holds entry");
+    group.heal();
+    group.start(primary);
+    group.write(10);
+}
+
+#[test]
+fn a_floor_holds_across_restarts() {
+    floor_outlives_the_primary();
+}
+
+#[test]
+#[should_panic(expected = "lost writes")]
+fn without_the_floor_writes_are_lost() {
+    Rule::switch_off(Some(Rule::VoteFloor));
+    floor_outlives_the_primary();
+}
+
+#[test]
+fn an_emptied_backup_catches_up_under_the_same_primary() {
+    let mut group = Group::new(4, |_| {});
+    group.write(50);
+    let [primary, backup, _] = group.roles();
+    let term = group.status(primary).term;
+    group.crash(backup);
+    group.members[backup].disk.0.take();
+    group.start(backup);
+    waits_for(&group, backup, "its disk is empty");
+    group.settle();
+    assert_eq!((group.primary(), group.status(backup).term), (Some(primary), term));
+}
+
+#[test]
+fn a_group_that_lost_two_disks_stops_until_an_operator_vouches() {
+    let mut group = Group::new(5, |_| {});
+    group.write(20);
+    let [primary, first, second] = group.roles();
+    group.crash(primary);
+    for member in [first, second] {
+        group.lose_power(member);
+        group.members[member].disk.0.replace(Image::default());
+        group.start(member);
+    }
+    group.start(primary);
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+    waits_for(&group, first, "have lost their disks");
+    let now = group.now();
+    assert!(!group.replica(primary).vouch(now));
+    assert!(group.replica(first).vouch(now));
+    group.write(10);
+    group.settle();
+}
+
+#[test]
+fn empty_disks_form_no_group_by_themselves() {
+    let mut group = Group::new(6, |_| {});
+    for member in ALL {
+        group.lose_power(member);
+        group.members[member].disk.0.take();
+    }
+    ALL.into_iter().for_each(|member| group.start(member));
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+}
+
+#[test]
+fn another_members_disk_is_refused() {
+    let mut group = Group::new(7, |_| {});
+    group.crash(0);
+    let (disk, mark) = (group.members[0].disk.clone(), group.members[0].mark.clone());
+    let opened = Replica::open(ReplicaConfig::new(GroupId(0), MemberId(2), 1), disk.clone(), disk, mark, group.now());
+    assert!(opened.err().unwrap().0.contains("belongs to member 1"));
+}

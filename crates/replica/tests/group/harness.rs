@@ -1,0 +1,259 @@
+//! Three replicas on a seeded network, a millisecond at a time. Every step checks that all stores are prefixes of one
+//! history, and that a confirmed primary has seen all of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_protocol::{GroupId, Instant, MemberId, Term, decode, encode};
+use waybill_replica::{PeerMessage, Replica, ReplicaConfig, ReplicaStatus, State};
+use waybill_storage::{LogJob, LogStep};
+
+use crate::disk::{Disk, Tmpfs, entry};
+
+pub(crate) const ALL: [usize; 3] = [0, 1, 2];
+
+pub(crate) struct Group {
+    pub(crate) random: SmallRng,
+    pub(crate) now_ms: u64,
+    pub(crate) members: [Member; 3],
+    pub(crate) config: ReplicaConfig,
+    /// `cut[from][to]`.
+    pub(crate) cut: [[bool; 3]; 3],
+    /// The chance that a message is lost, that it is repeated, and that it is held up.
+    pub(crate) noise: f64,
+    /// Whoever is primary proposes a write this often.
+    pub(crate) write_every_ms: Option<u64>,
+    /// Every write that any store has applied, in order.
+    pub(crate) history: Vec<u64>,
+    pub(crate) confirmed_reads: u64,
+    writes: u64,
+    network: BTreeMap<(u64, u64), Vec<u8>>,
+    sent: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Member {
+    pub(crate) replica: Option<Replica<Disk, Disk, Tmpfs>>,
+    pub(crate) disk: Disk,
+    pub(crate) mark: Tmpfs,
+    pub(crate) paused: bool,
+    pub(crate) sync_ms: u64,
+    job: Option<(u64, LogJob)>,
+    inbox: Vec<PeerMessage>,
+    /// A confirmation under way: its term, and the length of the history when it began.
+    read: Option<(Term, usize)>,
+    checked: usize,
+    /// A test has called it, so it is owed a flush.
+    called: bool,
+}
+
+impl Group {
+    /// Formed, with a primary and two backups.
+    pub(crate) fn new(seed: u64, tune: impl FnOnce(&mut ReplicaConfig)) -> Self {
+        let mut config = ReplicaConfig { bootstrap: true, ..ReplicaConfig::new(GroupId(0), MemberId(1), 0) };
+        tune(&mut config);
+        let mut group = Self {
+            random: SmallRng::seed_from_u64(seed),
+            now_ms: 0,
+            members: Default::default(),
+            config,
+            cut: Default::default(),
+            noise: 0.0,
+            write_every_ms: None,
+            history: Vec::new(),
+            confirmed_reads: 0,
+            writes: 0,
+            network: BTreeMap::new(),
+            sent: 0,
+        };
+        ALL.into_iter().for_each(|member| group.start(member));
+        group.config.bootstrap = false;
+        group.settle();
+        group
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        Instant(Duration::from_millis(self.now_ms))
+    }
+
+    pub(crate) fn start(&mut self, member: usize) {
+        let (id, now) = (MemberId(member as u64 + 1), self.now());
+        let config = ReplicaConfig { member: id, seed: self.random.random(), ..self.config.clone() };
+        let Member { replica, disk, mark, .. } = &mut self.members[member];
+        *replica = Some(Replica::open(config, disk.clone(), disk.clone(), mark.clone(), now).unwrap());
+    }
+
+    /// Stops it part-way through whatever it was writing.
+    pub(crate) fn crash(&mut self, member: usize) {
+        let Member { mut disk, mark, job, .. } = std::mem::take(&mut self.members[member]);
+        let mut steps = job.map(|(_, job)| job.steps).unwrap_or_default();
+        steps.truncate(self.random.random_range(0..=steps.len()));
+        if let Some(LogStep::Write { bytes, .. }) = steps.last_mut() {
+            bytes.truncate(self.random.random_range(0..=bytes.len()));
+        }
+        LogJob { steps }.run(&mut disk).ok();
+        {
+            let mut image = disk.0.borrow_mut();
+            if self.random.random_bool(0.2) {
+                image.flushed = image.store.clone();
+            }
+            (image.store, image.checkpoint) = (image.flushed.clone(), None);
+        }
+        self.members[member] = Member { disk, mark, ..Member::default() };
+    }
+
+    pub(crate) fn lose_power(&mut self, member: usize) {
+        self.crash(member);
+        self.members[member].mark.0.take();
+    }
+
+    pub(crate) fn isolate(&mut self, member: usize) {
+        for other in ALL {
+            (self.cut[member][other], self.cut[other][member]) = (true, true);
+        }
+    }
+
+    pub(crate) fn heal(&mut self) {
+        self.cut = Default::default();
+    }
+
+    pub(crate) fn replica(&mut self, member: usize) -> &mut Replica<Disk, Disk, Tmpfs> {
+        self.members[member].called = true;
+        self.members[member].replica.as_mut().expect("it is running")
+    }
+
+    pub(crate) fn status(&self, member: usize) -> ReplicaStatus {
+        self.members[member].replica.as_ref().expect("it is running").status()
+    }
+
+    /// The one with the highest term, if there are two.
+    pub(crate) fn primary(&self) -> Option<usize> {
+        let term = |member: usize| self.members[member].replica.as_ref().filter(|r| r.is_primary()).map(|r| r.term());
+        ALL.into_iter().filter(|member| term(*member).is_some()).max_by_key(|member| term(*member))
+    }
+
+    /// The primary, then the backups.
+    pub(crate) fn roles(&self) -> [usize; 3] {
+        let primary = self.primary().expect("there is a primary");
+        ALL.map(|offset| (primary + offset) % 3)
+    }
+
+    pub(crate) fn propose(&mut self, member: usize) -> u64 {
+        self.writes += 1;
+        let entry = entry(self.writes);
+        self.replica(member).propose(entry);
+        self.writes
+    }
+
+    /// Commits this many more writes.
+    pub(crate) fn write(&mut self, count: usize) {
+        let goal = self.history.len() + count;
+        let before = self.write_every_ms.replace(1);
+        self.run_until("writes commit", |group| group.history.len() >= goal);
+        self.write_every_ms = before;
+        self.run(50);
+    }
+
+    /// Waits for all three to be well and to hold the whole history.
+    pub(crate) fn settle(&mut self) {
+        self.run_until("the group settles", |group| {
+            let level = |member: usize| group.members[member].disk.0.borrow().store.1.len() == group.history.len();
+            group.primary().is_some() && ALL.into_iter().all(|m| level(m) && group.status(m).state != State::Recovering)
+        });
+        self.run(2 * self.config.heartbeat.as_millis() as u64);
+    }
+
+    /// Returns the milliseconds that it took.
+    pub(crate) fn run_until(&mut self, goal: &str, done: impl Fn(&Self) -> bool) -> u64 {
+        let start = self.now_ms;
+        while !done(self) {
+            let statuses = self.members.iter().map(|member| member.replica.as_ref().map(Replica::status));
+            assert!(self.now_ms - start < 60_000, "waiting until {goal}: {:#?}", statuses.collect::<Vec<_>>());
+            self.run(1);
+        }
+        self.now_ms - start
+    }
+
+    pub(crate) fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now_ms += 1;
+            while let Some(due) = self.network.first_entry().filter(|first| first.key().0 <= self.now_ms) {
+                let message: PeerMessage = decode(&due.remove()).unwrap();
+                let (from, to) = (message.from.0 as usize - 1, message.to.0 as usize - 1);
+                if !self.cut[from][to] && self.members[to].replica.is_some() {
+                    self.members[to].inbox.push(message);
+                }
+            }
+            for member in ALL {
+                if self.members[member].replica.is_some() && !self.members[member].paused {
+                    self.drive(member);
+                }
+            }
+        }
+    }
+
+    fn drive(&mut self, index: usize) {
+        let now = self.now();
+        let writing = self.write_every_ms.is_some_and(|every| self.now_ms.is_multiple_of(every));
+        let member = &mut self.members[index];
+        let replica = member.replica.as_mut().unwrap();
+        let job = member.job.take_if(|(due, _)| *due <= self.now_ms);
+        let called = std::mem::take(&mut member.called);
+        if !called && job.is_none() && member.inbox.is_empty() && !writing && replica.poll_timeout() > now {
+            return;
+        }
+        if let Some((_, job)) = job {
+            replica.handle_log_done(now, job.run(&mut member.disk));
+        }
+        // A paused primary may wake to a client before it hears of its successor.
+        if writing && member.read.is_none() && replica.is_primary() {
+            replica.advance(now);
+            replica.confirm();
+            member.read = Some((replica.term(), self.history.len()));
+        }
+        member.inbox.drain(..).for_each(|message| replica.handle_message(now, message));
+        replica.advance(now);
+
+        let image = member.disk.0.borrow();
+        let applied = &image.store.1;
+        if replica.status().counters.resyncs > 0 && self.now_ms.is_multiple_of(100) || member.checked > applied.len() {
+            member.checked = 0;
+        }
+        self.history.extend(applied.get(self.history.len()..).unwrap_or_default());
+        assert!(
+            applied[member.checked..] == self.history[member.checked..applied.len()],
+            "lost writes: the stores diverge"
+        );
+        member.checked = applied.len();
+        member.read.take_if(|(term, _)| !replica.is_primary() || replica.term() != *term);
+        if let Some((_, committed)) = member.read.take_if(|_| !replica.is_confirming()) {
+            // Backups apply only what the primary has already counted, so it is level unless its store is held up.
+            let behind = replica.status().majority_committed > replica.applied();
+            assert!(applied.len() >= committed || behind, "lost writes: a confirmed primary lacks some");
+            self.confirmed_reads += 1;
+        }
+        drop(image);
+
+        if writing && replica.may_propose() {
+            self.propose(index);
+        }
+        let member = &mut self.members[index];
+        let replica = member.replica.as_mut().unwrap();
+        replica.flush().unwrap();
+        if let Some(job) = replica.poll_job() {
+            let due = self.now_ms + member.sync_ms + self.random.random_range(1..4);
+            assert!(member.job.replace((due, job)).is_none(), "one job at a time");
+        }
+        while let Some(message) = replica.poll_message() {
+            let copies =
+                1 + u8::from(self.random.random_bool(self.noise)) - u8::from(self.random.random_bool(self.noise));
+            for _ in 0..copies {
+                let delay = if self.random.random_bool(self.noise) { self.random.random_range(1..2000) } else { 1 };
+                self.sent += 1;
+                self.network.insert((self.now_ms + delay, self.sent), encode(&message));
+            }
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! A group of three replicas, in memory and on simulated time.
+
+mod chaos;
+mod disk;
+mod disk_trouble;
+mod elections;
+mod gate;
+mod harness;
+mod resync;

@@ -1,0 +1,66 @@
+//! Members that the log no longer reaches.
+
+use waybill_replica::ReplicaConfig;
+
+use crate::harness::{ALL, Group};
+
+pub(crate) fn tiny(config: &mut ReplicaConfig) {
+    config.log_retention_bytes = 8 << 10;
+    config.entry_cache_bytes = 1 << 10;
+    config.resync_chunk_bytes = 64;
+}
+
+#[test]
+fn a_level_group_keeps_its_log_small_and_never_resyncs() {
+    let mut group = Group::new(1, tiny);
+    group.write(3000);
+    group.settle();
+    for member in ALL {
+        let status = group.status(member);
+        assert!(status.log_bytes <= 12 << 10 && status.counters.resyncs == 0, "{status:?}");
+        let image = group.members[member].disk.0.borrow();
+        assert!(status.log_base <= image.flushed.0.index);
+        assert!(image.log.len() < 16, "segments are reused or removed");
+    }
+}
+
+#[test]
+fn a_primary_whose_rollback_point_is_gone_resyncs_from_a_backup() {
+    let mut group = Group::new(2, tiny);
+    group.write(20);
+    let [old, ..] = group.roles();
+    group.isolate(old);
+    (0..30).for_each(|_| _ = group.propose(old));
+    group.run(3000);
+    group.write(1000);
+    group.heal();
+    group.settle();
+    let counters = group.status(old).counters;
+    assert_eq!((counters.resyncs, counters.rolled_back_ops), (1, 30));
+    assert_eq!(group.status(group.roles()[0]).counters.checkpoints_served, 0);
+}
+
+#[test]
+fn a_slow_copy_keeps_the_log_it_needs_and_resumes_after_a_crash() {
+    let mut group = Group::new(3, |config| {
+        tiny(config);
+        config.resync_bytes_per_second = 1000;
+    });
+    let [_, away, _] = group.roles();
+    group.crash(away);
+    group.write(3000);
+    group.write_every_ms = Some(10);
+    group.start(away);
+    let took = group.run_until("half is copied", |group| group.status(away).counters.resync_bytes_copied > 3000);
+    assert!(took > 2900, "the copy is throttled");
+    group.lose_power(away);
+    group.members[away].disk.0.borrow_mut().staged.values_mut().for_each(|file| file[100] ^= 1);
+    group.start(away);
+    group.run_until("it is installed", |group| group.status(away).counters.resyncs == 1);
+    group.write_every_ms = None;
+    group.settle();
+    let counters = group.status(away).counters;
+    assert!(counters.resyncs == 1 && counters.resync_bytes_reused > 2800, "{counters:?}");
+    assert_eq!(ALL.map(|member| group.status(member).counters.checkpoints_served).iter().sum::<u64>(), 1);
+    assert!(group.status(group.roles()[0]).log_bytes <= 12 << 10, "the pin is released");
+}
