@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use waybill_document::Error as Cause;
+use waybill_document::Code;
+pub(crate) use waybill_document::Error as Cause;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -43,3 +44,49 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
+
+/// Why work that was planned by a route stopped.
+pub(crate) enum Fault {
+    /// The collection was dropped, or its ranges changed groups. The cache has the new route: plan again.
+    Moved,
+    Failed(Cause),
+}
+
+impl From<Cause> for Fault {
+    fn from(cause: Cause) -> Self {
+        Fault::Failed(cause)
+    }
+}
+
+impl Fault {
+    /// Turns `Moved` into `None`.
+    pub(crate) fn unless_moved<T>(result: Result<T, Fault>) -> Result<Option<T>, Cause> {
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(Fault::Moved) => Ok(None),
+            Err(Fault::Failed(cause)) => Err(cause),
+        }
+    }
+}
+
+/// A group could not be made to answer, so the request may or may not have taken effect.
+pub(crate) fn is_outage(code: Code) -> bool {
+    matches!(code, Code::HostUnreachable | Code::IngressRequestRateLimitExceeded)
+}
+
+/// The failure came of timing, not of what was asked.
+pub(crate) fn is_transient(code: Code) -> bool {
+    is_outage(code)
+        || matches!(
+            code,
+            Code::WriteConflict
+                | Code::LockTimeout
+                | Code::NoSuchTransaction
+                | Code::SnapshotTooOld
+                | Code::SnapshotUnavailable
+        )
+}
+
+pub(crate) fn unexpected_reply() -> Cause {
+    Cause::new(Code::InternalError, "a group's reply does not fit the request")
+}

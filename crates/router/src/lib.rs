@@ -1,7 +1,29 @@
 //! A router's core: ordinary `async` code on a small executor of its own, with no I/O.
+//!
+//! A process has one [`Router`], and a [`Worker`] on each thread. A worker has its own links to every node and is never
+//! woken by another. What a client may continue on any connection (transactions and cursors) lives in the `Router`, and
+//! is checked out by the command that uses it.
+//!
+//! Nothing here is durable, and nothing needs to be: groups hold the votes, and the catalog holds unfinished changes.
 
-mod api;
+mod ddl;
 mod error;
+mod operation;
+mod read;
+mod router;
+mod routing;
+mod runtime;
+mod transaction;
+mod worker;
+mod write;
 
-pub use api::*;
+pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo};
 pub use error::{Advice, Error, Result};
+pub use operation::{Context, Mode, Operation};
+pub use read::{Batch, Batching, CursorId, Find, GroupPlan};
+pub use router::{Config, Router, Stats};
+pub use runtime::{Effect, NodeId, TaskId};
+pub use transaction::{HoldPoint, RecoveryToken, Status};
+pub use waybill_catalog::{IndexChoice, RangeChoice};
+pub use worker::Worker;
+pub use write::{Applied, WriteOp, WriteOutcome};

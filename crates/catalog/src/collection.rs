@@ -1,0 +1,214 @@
+//! The catalog's record of a collection, and the stages of the changes that take more than one step.
+//!
+//! Invariant: no group holds a version of a collection that its entry does not either have or intend. So whoever finds
+//! a group ahead of the entry also finds the intent, and can finish the change for a router that died.
+
+use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, Error, KeyPattern, Result, field};
+use waybill_protocol::{Collection, CollectionId, GroupId, Index, IndexId, Install, Timestamp};
+
+use crate::fields::{array_of, list, malformed, number};
+use crate::{IndexEntry, Layout, RangeChoice};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CollectionEntry {
+    pub namespace: String,
+    pub id: CollectionId,
+    /// Rises with every change to the entry, and carries on when the namespace is used again.
+    pub revision: u64,
+    /// Rises only with the changes that groups must know of.
+    pub version: u64,
+    /// Reads at earlier times cannot be answered: the data of that time has moved, or was dropped.
+    pub placed_at: Timestamp,
+    pub layout: Layout,
+    pub indexes: Vec<IndexEntry>,
+    pub last_index: IndexId,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Ready,
+    /// The entry's own layout holds until the donor has agreed to give ranges up.
+    Relocating(Relocation),
+    /// Some groups may still serve it.
+    Dropping,
+    /// The entry stays, so that a read of an earlier time fails rather than finds nothing.
+    Dropped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Relocation {
+    pub donor: GroupId,
+    pub layout: Layout,
+    /// The index that comes with a new shard key.
+    pub index: Option<IndexEntry>,
+}
+
+impl CollectionEntry {
+    /// `dropped` is what the namespace held before.
+    pub fn new(namespace: &str, id: CollectionId, group: GroupId, dropped: Option<&CollectionEntry>) -> Self {
+        Self {
+            namespace: namespace.to_owned(),
+            id,
+            revision: dropped.map_or(1, |entry| entry.revision + 1),
+            version: 1,
+            placed_at: dropped.map_or(Timestamp::ZERO, |entry| entry.placed_at),
+            layout: Layout::unsharded(group),
+            indexes: Vec::new(),
+            last_index: IndexId::PRIMARY,
+            stage: Stage::Ready,
+        }
+    }
+
+    /// What groups are told.
+    pub fn definition(&self) -> Collection {
+        Collection {
+            id: self.id,
+            version: self.version,
+            namespace: self.namespace.clone(),
+            shard_key: self.layout.shard_key.clone(),
+            indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
+            placed_at: self.placed_at,
+            dropped: matches!(self.stage, Stage::Dropping | Stage::Dropped),
+        }
+    }
+
+    pub fn install(&self) -> Install {
+        Install { collection: self.definition(), unless_empty: None }
+    }
+
+    pub(crate) fn revised(&self) -> Self {
+        Self { revision: self.revision + 1, ..self.clone() }
+    }
+
+    pub(crate) fn redefined(&self) -> Self {
+        Self { version: self.version + 1, ..self.revised() }
+    }
+
+    pub fn begin_drop(&self) -> Self {
+        Self { stage: Stage::Dropping, ..self.redefined() }
+    }
+
+    /// `time` is later than every write to the collection.
+    pub fn finish_drop(&self, time: Timestamp) -> Self {
+        let layout = Layout::unsharded(self.layout.ranges[0].group);
+        Self { stage: Stage::Dropped, placed_at: time, layout, indexes: Vec::new(), ..self.revised() }
+    }
+
+    /// `None` if it is sharded in this way already.
+    pub fn begin_sharding(&self, key: &RawDocument, unique: bool, groups: &[GroupId]) -> Result<Option<Self>> {
+        let pattern = Layout::parse_shard_key(key)?;
+        if let Some(present) = self.layout.pattern()? {
+            if !same_pattern(&present, &pattern) || self.index_for_shard_key(&pattern, unique)?.is_some() && unique {
+                let message = format!("{} is already sharded with different options", self.namespace);
+                return Err(Error::new(Code::AlreadyInitialized, message));
+            }
+            return Ok(None);
+        }
+        let donor = self.layout.ranges[0].group;
+        let index = self.index_for_shard_key(&pattern, unique)?;
+        let layout = Layout::sharded(&pattern, donor, groups)?;
+        Ok(Some(Self { stage: Stage::Relocating(Relocation { donor, layout, index }), ..self.revised() }))
+    }
+
+    /// A split changes no key's owner, so groups need not hear of it.
+    pub fn split(&self, middle: &RawDocument) -> Result<Self> {
+        Ok(Self { layout: self.layout.split(middle)?, ..self.revised() })
+    }
+
+    /// `None` if the range is there already.
+    pub fn begin_move(&self, range: &RangeChoice, to: GroupId) -> Result<Option<Self>> {
+        let (donor, layout) = self.layout.reassign(range, to)?;
+        let stage = Stage::Relocating(Relocation { donor, layout, index: None });
+        Ok((donor != to).then(|| Self { stage, ..self.revised() }))
+    }
+
+    /// Leaves the choice between the two outcomes to the donor, which makes it once.
+    pub fn offer(&self, relocation: &Relocation) -> Install {
+        let collection = self.relocated(relocation, Timestamp::ZERO).definition();
+        Install { collection, unless_empty: Some(self.redefined().definition()) }
+    }
+
+    /// `chosen` is what the donor holds after `offer`. Only giving the ranges up changes its `placed_at`.
+    pub fn finish_relocation(&self, relocation: &Relocation, chosen: &Collection) -> Self {
+        if chosen.placed_at == self.placed_at {
+            Self { stage: Stage::Ready, ..self.redefined() }
+        } else {
+            self.relocated(relocation, chosen.placed_at)
+        }
+    }
+
+    fn relocated(&self, relocation: &Relocation, time: Timestamp) -> Self {
+        let mut next = self.redefined();
+        next.stage = Stage::Ready;
+        next.layout = relocation.layout.clone();
+        next.placed_at = time.max(Timestamp(self.placed_at.0 + 1));
+        if let Some(index) = &relocation.index {
+            next.last_index = index.id;
+            next.indexes.push(index.clone());
+        }
+        next
+    }
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let stage = match self.stage {
+            Stage::Ready => "ready",
+            Stage::Relocating(_) => "relocating",
+            Stage::Dropping => "dropping",
+            Stage::Dropped => "dropped",
+        };
+        let mut document = rawdoc! {
+            "_id": self.namespace.as_str(),
+            "id": i64::from(self.id.0),
+            "revision": self.revision as i64,
+            "version": self.version as i64,
+            "placedAt": bson::Timestamp { time: self.placed_at.seconds(), increment: self.placed_at.increment() },
+            "layout": self.layout.to_document(),
+            "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
+            "lastIndex": i64::from(self.last_index.0),
+            "stage": stage,
+        };
+        if let Stage::Relocating(relocation) = &self.stage {
+            document.append(cstr!("donor"), i64::from(relocation.donor.0));
+            document.append(cstr!("nextLayout"), relocation.layout.to_document());
+            if let Some(index) = &relocation.index {
+                document.append(cstr!("nextIndex"), index.to_document());
+            }
+        }
+        document
+    }
+
+    pub fn from_document(document: &RawDocument) -> Result<Self> {
+        let stage = match document.get_str("stage")? {
+            "ready" => Stage::Ready,
+            "relocating" => Stage::Relocating(Relocation {
+                donor: GroupId(number(document, "donor")?),
+                layout: Layout::from_document(document.get_document("nextLayout")?)?,
+                index: field(document, "nextIndex")
+                    .map(|index| IndexEntry::from_value(index).ok_or_else(|| malformed("nextIndex")))
+                    .transpose()?,
+            }),
+            "dropping" => Stage::Dropping,
+            "dropped" => Stage::Dropped,
+            _ => return Err(malformed("stage")),
+        };
+        let placed_at = document.get_timestamp("placedAt")?;
+        Ok(Self {
+            namespace: document.get_str("_id")?.to_owned(),
+            id: CollectionId(number(document, "id")?),
+            revision: number(document, "revision")?,
+            version: number(document, "version")?,
+            placed_at: Timestamp::new(placed_at.time, placed_at.increment),
+            layout: Layout::from_document(document.get_document("layout")?)?,
+            indexes: list(document, "indexes", IndexEntry::from_value)?,
+            last_index: IndexId(number(document, "lastIndex")?),
+            stage,
+        })
+    }
+}
+
+/// `{a: 1}` and `{a: 1.0}` are the same pattern.
+pub(crate) fn same_pattern(a: &KeyPattern, b: &KeyPattern) -> bool {
+    waybill_document::compare(a.as_document().into(), b.as_document().into()).is_eq()
+}

@@ -1,0 +1,49 @@
+//! The catalog's record of a replica group.
+
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Error, Result};
+use waybill_protocol::GroupId;
+
+use crate::fields::{list, number};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupEntry {
+    pub id: GroupId,
+    /// In the order of the members' ids.
+    pub addresses: Vec<String>,
+    /// It is still being told of the transactions that were fenced before it came, and must not hold data yet.
+    pub joining: bool,
+}
+
+impl GroupEntry {
+    pub fn name_of(id: GroupId) -> String {
+        if id == GroupId::CATALOG { "catalog".to_owned() } else { format!("g{id}") }
+    }
+
+    /// A group's name carries its id, so that its nodes know theirs without asking the catalog.
+    pub fn id_of(name: &str) -> Result<GroupId> {
+        let id = name.strip_prefix('g').and_then(|number| number.parse().ok()).map(GroupId);
+        id.filter(|&id| Self::name_of(id) == name).ok_or_else(|| {
+            Error::new(Code::ShardNotFound, format!("`{name}` is not a group's name: groups are called g0, g1, ..."))
+        })
+    }
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let mut addresses = RawArrayBuf::new();
+        self.addresses.iter().for_each(|address| addresses.push(address.as_str()));
+        rawdoc! {
+            "_id": i64::from(self.id.0),
+            "name": Self::name_of(self.id),
+            "addresses": addresses,
+            "joining": self.joining,
+        }
+    }
+
+    pub fn from_document(document: &RawDocument) -> Result<Self> {
+        Ok(Self {
+            id: GroupId(number(document, "_id")?),
+            addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
+            joining: document.get_bool("joining")?,
+        })
+    }
+}

@@ -1,0 +1,222 @@
+//! Changes to a collection's indexes.
+//!
+//! Invariant: a sharded collection's unique indexes all begin with its shard key, since a group can keep unique only
+//! what it alone may hold.
+
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, Error, IndexSpec, KeyPattern, Result, compare, field, trusted};
+use waybill_protocol::{Document, IndexId};
+
+use crate::CollectionEntry;
+use crate::collection::same_pattern;
+use crate::fields::{number, owned, shared};
+
+const INDEXES_MAX: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexEntry {
+    pub id: IndexId,
+    pub spec: Document,
+    /// Some group may not have built it yet, or may fail to.
+    pub building: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum IndexChoice {
+    /// `"*"`: all but `_id_` and the one that supports the shard key.
+    All,
+    Names(Vec<String>),
+    Key(Document),
+}
+
+impl IndexEntry {
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        rawdoc! { "id": i64::from(self.id.0), "spec": owned(&self.spec), "building": self.building }
+    }
+
+    pub(crate) fn from_value(value: RawBsonRef) -> Option<Self> {
+        let document = value.as_document()?;
+        Some(Self {
+            id: IndexId(number(document, "id").ok()?),
+            spec: shared(document.get_document("spec").ok()?),
+            building: document.get_bool("building").ok()?,
+        })
+    }
+}
+
+impl CollectionEntry {
+    /// The next entry, if any of the indexes is new, and the ids of all that were asked for.
+    pub fn begin_indexes(&self, wanted: &[IndexSpec]) -> Result<(Option<Self>, Vec<IndexId>)> {
+        let shard_key = self.layout.pattern()?;
+        let mut present = self.specs()?;
+        let mut next = self.redefined();
+        let mut ids = Vec::new();
+        for spec in wanted {
+            if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {
+                continue;
+            }
+            if let Some(id) = find_equivalent(spec, &present)? {
+                ids.push(id);
+                continue;
+            }
+            if let Some(key) = shard_key.as_ref().filter(|key| !may_be_sharded_by(spec, key)) {
+                return Err(Error::new(Code::CannotCreateIndex, unique_needs_prefix(spec, key)));
+            }
+            if present.len() >= INDEXES_MAX {
+                return Err(Error::new(
+                    Code::CannotCreateIndex,
+                    format!("a collection may have {INDEXES_MAX} indexes"),
+                ));
+            }
+            let id = IndexId(next.last_index.0 + 1);
+            next.last_index = id;
+            next.indexes.push(IndexEntry { id, spec: shared(&spec.to_document()), building: true });
+            present.push((id, spec.clone()));
+            ids.push(id);
+        }
+        Ok(((next.last_index != self.last_index).then_some(next), ids))
+    }
+
+    pub fn spec_of(&self, id: IndexId) -> Option<Document> {
+        match id {
+            IndexId::PRIMARY => Some(shared(&IndexSpec::primary().to_document())),
+            _ => self.indexes.iter().find(|index| index.id == id).map(|index| index.spec.clone()),
+        }
+    }
+
+    pub fn building(&self) -> Vec<IndexId> {
+        self.indexes.iter().filter(|index| index.building).map(|index| index.id).collect()
+    }
+
+    pub fn finish_indexes(&self, built: &[IndexId]) -> Self {
+        let mut next = self.revised();
+        next.indexes.iter_mut().for_each(|index| index.building &= !built.contains(&index.id));
+        next
+    }
+
+    pub fn without_indexes(&self, ids: &[IndexId]) -> Self {
+        let mut next = self.redefined();
+        next.indexes.retain(|index| !ids.contains(&index.id));
+        next
+    }
+
+    /// Those that `dropIndexes` means.
+    pub fn choose_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
+        let specs = self.specs()?;
+        let ids = match choice {
+            IndexChoice::All => {
+                let key = self.layout.pattern()?;
+                let kept = key.and_then(|key| specs.iter().find(|(_, spec)| supports(spec, &key))).map(|(id, _)| *id);
+                return Ok(self.indexes.iter().map(|index| index.id).filter(|&id| Some(id) != kept).collect());
+            }
+            IndexChoice::Names(names) => {
+                let named = |name: &String| {
+                    let found = specs.iter().find(|(_, spec)| spec.name() == name).map(|(id, _)| *id);
+                    found.ok_or_else(|| Error::new(Code::IndexNotFound, format!("index not found with name [{name}]")))
+                };
+                names.iter().map(named).collect::<Result<Vec<_>>>()?
+            }
+            IndexChoice::Key(key) => {
+                let key = KeyPattern::parse(trusted(key))?;
+                let keyed = specs.iter().filter(|(_, spec)| same_pattern(spec.pattern(), &key));
+                let ids: Vec<_> = keyed.map(|(id, _)| *id).collect();
+                match ids.len() {
+                    0 => return Err(Error::new(Code::IndexNotFound, "can't find an index with that key")),
+                    1 => ids,
+                    _ => return Err(Error::new(Code(181), "several indexes have that key: drop one by its name")),
+                }
+            }
+        };
+        if ids.contains(&IndexId::PRIMARY) {
+            return Err(Error::new(Code::InvalidOptions, "cannot drop _id index"));
+        }
+        Ok(ids)
+    }
+
+    /// The index that must be made in order to shard by `key`, if one must.
+    pub(crate) fn index_for_shard_key(&self, key: &KeyPattern, unique: bool) -> Result<Option<IndexEntry>> {
+        let specs = self.specs()?;
+        if let Some((_, spec)) = specs[1..].iter().find(|(_, spec)| !may_be_sharded_by(spec, key)) {
+            return Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, key)));
+        }
+        if unique && key.is_hashed() {
+            return Err(Error::new(Code::InvalidOptions, "a hashed shard key cannot be unique"));
+        }
+        let enforces = |id: IndexId, spec: &IndexSpec| {
+            (spec.is_unique() || id == IndexId::PRIMARY) && spec.pattern().paths().eq(key.paths())
+        };
+        if specs.iter().any(|(id, spec)| supports(spec, key) && (!unique || enforces(*id, spec))) {
+            return Ok(None);
+        }
+        let mut name = Vec::new();
+        for element in key.as_document() {
+            let (path, kind) = element?;
+            name.push(format!("{path}_{}", kind.as_str().unwrap_or("1")));
+        }
+        let mut spec = rawdoc! { "key": key.as_document().to_owned(), "name": name.join("_") };
+        if unique {
+            spec.append(cstr!("unique"), true);
+        }
+        let spec = IndexSpec::parse(&spec)?;
+        find_equivalent(&spec, &specs)?;
+        Ok(Some(IndexEntry { id: IndexId(self.last_index.0 + 1), spec: shared(&spec.to_document()), building: false }))
+    }
+
+    /// The index on `_id` first.
+    fn specs(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
+        let others = self.indexes.iter().map(|index| Ok((index.id, IndexSpec::parse(trusted(&index.spec))?)));
+        std::iter::once(Ok((IndexId::PRIMARY, IndexSpec::primary().clone()))).chain(others).collect()
+    }
+}
+
+/// Fails if `spec` has the name of a different index, or differs from one only in its name.
+fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)]) -> Result<Option<IndexId>> {
+    let document = spec.to_document();
+    for (id, other) in present {
+        let same = same_pattern(spec.pattern(), other.pattern()) && same_options(&document, &other.to_document());
+        match (same, spec.name() == other.name()) {
+            (true, true) => return Ok(Some(*id)),
+            (true, false) => {
+                let message = format!("Index already exists with a different name: {}", other.name());
+                return Err(Error::new(Code::IndexOptionsConflict, message));
+            }
+            (false, true) => {
+                let message = format!("An existing index has the same name as the requested index: {}", spec.name());
+                return Err(Error::new(Code::IndexKeySpecsConflict, message));
+            }
+            (false, false) => {}
+        }
+    }
+    Ok(None)
+}
+
+fn same_options(a: &RawDocument, b: &RawDocument) -> bool {
+    ["unique", "sparse", "partialFilterExpression"].iter().all(|name| match (option(a, name), option(b, name)) {
+        (Some(a), Some(b)) => compare(a, b).is_eq(),
+        (a, b) => a.is_none() && b.is_none(),
+    })
+}
+
+fn option<'a>(spec: &'a RawDocument, name: &str) -> Option<RawBsonRef<'a>> {
+    field(spec, name).filter(|value| value.as_bool() != Some(false))
+}
+
+fn begins_with(spec: &IndexSpec, key: &KeyPattern) -> bool {
+    let mut paths = spec.pattern().paths();
+    key.paths().all(|path| paths.next() == Some(path))
+}
+
+/// Whether the index finds every document by its shard key.
+fn supports(spec: &IndexSpec, key: &KeyPattern) -> bool {
+    let document = spec.to_document();
+    begins_with(spec, key) && ["sparse", "partialFilterExpression"].iter().all(|name| option(&document, name).is_none())
+}
+
+fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {
+    !spec.is_unique() || begins_with(spec, key)
+}
+
+fn unique_needs_prefix(spec: &IndexSpec, key: &KeyPattern) -> String {
+    let paths: Vec<_> = key.paths().collect();
+    format!("the unique index {} must begin with the shard key's fields ({})", spec.name(), paths.join(", "))
+}

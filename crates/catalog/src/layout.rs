@@ -1,0 +1,188 @@
+//! How a collection's keys are divided among groups.
+//!
+//! Invariant: the ranges are in order, and the first starts at the least key, so each key has exactly one owner.
+
+use bson::raw::CStr;
+use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, Error, KeyPattern, Result, compare, field, trusted};
+use waybill_protocol::{Document, GroupId};
+
+use crate::fields::{array_of, group_id, list, malformed, owned, shared};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub shard_key: Option<Document>,
+    pub ranges: Vec<Range>,
+    /// Where a retryable write that could be in several groups leaves its receipt. Moving a range never changes
+    /// these, so that a retry looks where the original wrote.
+    pub receipt_groups: Vec<GroupId>,
+}
+
+/// The keys from `min` up to the next range's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Range {
+    /// A value for each of the shard key's fields; for a hashed field, a hash.
+    pub min: Document,
+    pub group: GroupId,
+}
+
+#[derive(Clone, Debug)]
+pub enum RangeChoice {
+    /// `find`: the range that holds this shard key.
+    Holding(Document),
+    /// `bounds`, or `min` and `max`. They must lie within one range, which is split as needed. Without `max`, up to
+    /// the end of that range.
+    Bounds { min: Document, max: Option<Document> },
+}
+
+impl Layout {
+    pub fn unsharded(group: GroupId) -> Self {
+        let ranges = vec![Range { min: shared(&RawDocumentBuf::new()), group }];
+        Self { shard_key: None, ranges, receipt_groups: vec![group] }
+    }
+
+    pub fn parse_shard_key(key: &RawDocument) -> Result<KeyPattern> {
+        let pattern = KeyPattern::parse(key)?;
+        for element in key {
+            let (path, kind) = element?;
+            if kind.as_str() != Some("hashed") && compare(kind, RawBsonRef::Int32(1)).is_ne() {
+                return Err(Error::new(Code::BadValue, format!("shard key field `{path}` must be 1 or \"hashed\"")));
+            }
+        }
+        Ok(pattern)
+    }
+
+    /// A key that begins with a hash is spread over `groups` at once. Any other starts as one range, at `home`.
+    pub(crate) fn sharded(key: &KeyPattern, home: GroupId, groups: &[GroupId]) -> Result<Self> {
+        let hashed_first =
+            key.as_document().iter().next().transpose()?.is_some_and(|(_, kind)| kind.as_str().is_some());
+        let owners = if hashed_first { groups } else { &[home] };
+        let mut ranges = Vec::new();
+        for (place, &group) in owners.iter().enumerate() {
+            let hash = i128::from(i64::MIN) + ((place as i128) << 64) / owners.len() as i128;
+            let first = if place == 0 { RawBsonRef::MinKey } else { RawBsonRef::Int64(hash as i64) };
+            ranges.push(Range { min: bound(key, first, RawBsonRef::MinKey)?, group });
+        }
+        Ok(Self { shard_key: Some(shared(key.as_document())), ranges, receipt_groups: owners.to_vec() })
+    }
+
+    pub fn pattern(&self) -> Result<Option<KeyPattern>> {
+        self.shard_key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose()
+    }
+
+    /// Those that own a range, each once.
+    pub fn groups(&self) -> Vec<GroupId> {
+        let mut groups: Vec<_> = self.ranges.iter().map(|range| range.group).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        groups
+    }
+
+    /// Where the range at `place` ends.
+    pub fn max_of(&self, place: usize) -> Result<Document> {
+        match (self.ranges.get(place + 1), self.pattern()?) {
+            (Some(next), _) => Ok(next.min.clone()),
+            (None, Some(key)) => bound(&key, RawBsonRef::MaxKey, RawBsonRef::MaxKey),
+            (None, None) => Ok(shared(&RawDocumentBuf::new())),
+        }
+    }
+
+    /// The encoded key at which each range starts.
+    pub(crate) fn starts(&self, key: &KeyPattern) -> Result<Vec<Vec<u8>>> {
+        self.ranges.iter().map(|range| key.encode_bound(trusted(&range.min))).collect()
+    }
+
+    pub(crate) fn split(&self, middle: &RawDocument) -> Result<Self> {
+        let mut next = self.clone();
+        next.start_range_at(middle)?;
+        Ok(next)
+    }
+
+    /// The group that owns the chosen keys now, and the layout in which `to` does.
+    pub(crate) fn reassign(&self, choice: &RangeChoice, to: GroupId) -> Result<(GroupId, Self)> {
+        let key = self.required_pattern()?;
+        let mut next = self.clone();
+        let place = match choice {
+            RangeChoice::Holding(document) => place_of(&self.starts(&key)?, &key.shard_key(trusted(document))?),
+            RangeChoice::Bounds { min, max } => {
+                let place = next.start_range_at(trusted(min))?;
+                if let Some(max) = max
+                    && next.start_range_at(trusted(max)).ok().or_else(|| next.end_at(&key, max)) != Some(place + 1)
+                {
+                    return Err(Error::new(Code::BadValue, "the bounds must be in order, and lie within one range"));
+                }
+                place
+            }
+        };
+        let donor = std::mem::replace(&mut next.ranges[place].group, to);
+        Ok((donor, next))
+    }
+
+    /// The place of the range that then starts at `min`.
+    fn start_range_at(&mut self, min: &RawDocument) -> Result<usize> {
+        let key = self.required_pattern()?;
+        let names: Vec<_> = min.iter().map(|element| Ok(element?.0.as_str())).collect::<Result<_>>()?;
+        if !key.paths().eq(names) {
+            return Err(Error::new(Code::BadValue, "a bound must have exactly the shard key's fields, in order"));
+        }
+        if self.end_at(&key, min.as_bytes()).is_some() {
+            return Err(Error::new(Code::BadValue, "no range can start at the greatest key"));
+        }
+        let (starts, start) = (self.starts(&key)?, key.encode_bound(min)?);
+        let place = place_of(&starts, &start);
+        if starts[place] == start {
+            return Ok(place);
+        }
+        self.ranges.insert(place + 1, Range { min: shared(min), group: self.ranges[place].group });
+        Ok(place + 1)
+    }
+
+    /// The place after the last range, if `max` is the greatest key.
+    fn end_at(&self, key: &KeyPattern, max: &[u8]) -> Option<usize> {
+        (bound(key, RawBsonRef::MaxKey, RawBsonRef::MaxKey).ok()? == max).then_some(self.ranges.len())
+    }
+
+    fn required_pattern(&self) -> Result<KeyPattern> {
+        self.pattern()?.ok_or_else(|| Error::new(Code::NamespaceNotSharded, "the collection is not sharded"))
+    }
+
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        let range = |range: &Range| rawdoc! { "min": owned(&range.min), "group": i64::from(range.group.0) };
+        let mut receipt_groups = RawArrayBuf::new();
+        self.receipt_groups.iter().for_each(|group| receipt_groups.push(i64::from(group.0)));
+        let mut document = rawdoc! { "ranges": array_of(self.ranges.iter().map(range)), "receipts": receipt_groups };
+        if let Some(key) = &self.shard_key {
+            document.append(cstr!("key"), trusted(key));
+        }
+        document
+    }
+
+    pub(crate) fn from_document(document: &RawDocument) -> Result<Self> {
+        let range = |value: RawBsonRef| {
+            let range = value.as_document()?;
+            Some(Range { min: shared(range.get_document("min").ok()?), group: group_id(field(range, "group")?)? })
+        };
+        let layout = Self {
+            shard_key: field(document, "key").and_then(|key| key.as_document().map(shared)),
+            ranges: list(document, "ranges", range)?,
+            receipt_groups: list(document, "receipts", group_id)?,
+        };
+        if layout.ranges.is_empty() || layout.receipt_groups.is_empty() {
+            return Err(malformed("ranges"));
+        }
+        Ok(layout)
+    }
+}
+
+/// The range that holds `key`, given where each starts.
+pub(crate) fn place_of(starts: &[Vec<u8>], key: &[u8]) -> usize {
+    starts.partition_point(|start| start.as_slice() <= key).saturating_sub(1)
+}
+
+fn bound(key: &KeyPattern, first: RawBsonRef, others: RawBsonRef) -> Result<Document> {
+    let mut bound = RawDocumentBuf::new();
+    for (place, path) in key.paths().enumerate() {
+        bound.append(<&CStr>::try_from(path)?, if place == 0 { first } else { others });
+    }
+    Ok(shared(&bound))
+}

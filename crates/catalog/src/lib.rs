@@ -1,0 +1,20 @@
+//! What the catalog says, and how it may change. The catalog is an ordinary group holding ordinary documents; this
+//! crate gives them meaning, and routers read and write them.
+//!
+//! Each change to a collection is a function from one entry to the next, which a router stores by compare-and-set on
+//! `CollectionEntry::revision`.
+
+mod collection;
+mod fields;
+mod group;
+mod indexes;
+mod layout;
+mod route;
+mod system;
+
+pub use collection::{CollectionEntry, Relocation, Stage};
+pub use group::GroupEntry;
+pub use indexes::{IndexChoice, IndexEntry};
+pub use layout::{Layout, Range, RangeChoice};
+pub use route::{Groups, Route};
+pub use system::SystemCollection;

@@ -1,0 +1,87 @@
+//! A collection's entry, parsed once, for finding the groups that a document or a filter belongs to.
+
+use bson::RawDocument;
+use smallvec::{SmallVec, smallvec};
+use waybill_document::{Filter, KeyPattern, Result};
+use waybill_protocol::{CollectionRef, GroupId, SessionId};
+
+use crate::CollectionEntry;
+use crate::layout::place_of;
+
+pub type Groups = SmallVec<[GroupId; 6]>;
+
+#[derive(Debug)]
+pub struct Route {
+    entry: CollectionEntry,
+    shard_key: Option<KeyPattern>,
+    starts: Vec<Vec<u8>>,
+    groups: Vec<GroupId>,
+}
+
+impl Route {
+    pub fn new(entry: CollectionEntry) -> Result<Self> {
+        let shard_key = entry.layout.pattern()?;
+        let starts = shard_key.as_ref().map(|key| entry.layout.starts(key)).transpose()?.unwrap_or_default();
+        Ok(Self { groups: entry.layout.groups(), entry, shard_key, starts })
+    }
+
+    pub fn entry(&self) -> &CollectionEntry {
+        &self.entry
+    }
+
+    pub fn reference(&self) -> CollectionRef {
+        CollectionRef { id: self.entry.id, version: self.entry.version }
+    }
+
+    pub fn shard_key(&self) -> Option<&KeyPattern> {
+        self.shard_key.as_ref()
+    }
+
+    pub fn groups(&self) -> &[GroupId] {
+        &self.groups
+    }
+
+    /// Whether every key has the same owner in both, so that a request planned by one is right for the other.
+    pub fn places_like(&self, other: &Route) -> bool {
+        self.entry.id == other.entry.id && self.entry.placed_at == other.entry.placed_at
+    }
+
+    pub fn owner(&self, document: &RawDocument) -> Result<GroupId> {
+        let place = match &self.shard_key {
+            Some(key) => place_of(&self.starts, &key.shard_key(document)?),
+            None => 0,
+        };
+        Ok(self.entry.layout.ranges[place].group)
+    }
+
+    /// The groups that may hold a match, in order; at least one.
+    pub fn targets(&self, filter: &RawDocument) -> Result<Groups> {
+        match self.groups[..] {
+            [group] => Ok(smallvec![group]),
+            _ => Ok(self.targets_of(&Filter::parse(filter)?)),
+        }
+    }
+
+    pub fn targets_of(&self, filter: &Filter) -> Groups {
+        let mut targets = Groups::new();
+        for keys in self.shard_key.iter().flat_map(|key| key.ranges(filter)) {
+            let first = place_of(&self.starts, &keys.start);
+            let more = self.starts[first + 1..].iter().take_while(|start| **start < keys.end).count();
+            for range in &self.entry.layout.ranges[first..=first + more] {
+                if let Err(place) = targets.binary_search(&range.group) {
+                    targets.insert(place, range.group);
+                }
+            }
+        }
+        if targets.is_empty() {
+            targets.push(self.groups[0]);
+        }
+        targets
+    }
+
+    /// Where a session's retryable writes leave their receipts, when they could be in more than one group.
+    pub fn receipt_group(&self, session: SessionId) -> GroupId {
+        let groups = &self.entry.layout.receipt_groups;
+        groups[(u128::from_be_bytes(session.0) % groups.len() as u128) as usize]
+    }
+}

@@ -1,0 +1,35 @@
+//! The collections that make up the catalog. Their definitions are fixed, so a router needs no catalog to find them.
+
+use waybill_protocol::{CollectionId, GroupId};
+
+use crate::{CollectionEntry, Route};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SystemCollection {
+    /// A `GroupEntry` for each group.
+    Groups,
+    /// A `CollectionEntry` for each namespace that has ever been used.
+    Collections,
+    /// The source of collections' ids.
+    Counters,
+    /// The transactions that every group was asked to refuse, so that a group added later refuses them too.
+    Fences,
+}
+
+impl SystemCollection {
+    pub const ALL: [Self; 4] = [Self::Groups, Self::Collections, Self::Counters, Self::Fences];
+
+    /// Users' collections have ids above this.
+    pub const ID_MAX: u32 = 15;
+
+    pub fn route(self) -> Route {
+        let namespace = match self {
+            Self::Groups => "catalog.groups",
+            Self::Collections => "catalog.collections",
+            Self::Counters => "catalog.counters",
+            Self::Fences => "catalog.fences",
+        };
+        let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
+        Route::new(entry).expect("an unsharded entry has nothing to parse")
+    }
+}

@@ -1,0 +1,113 @@
+//! Creating and dropping collections, and finishing whatever change is found half done.
+
+use std::sync::Arc;
+
+use waybill_catalog::{CollectionEntry, Route, Stage};
+use waybill_document::Code;
+use waybill_protocol::{Reply, Request};
+
+use crate::error::{Cause, unexpected_reply};
+use crate::{CollectionInfo, Operation, Result, Worker};
+
+const NAMESPACE_BYTES_MAX: usize = 255;
+
+impl Operation {
+    /// Whether it was created, rather than there already. Allowed in a transaction, but not undone if that aborts.
+    pub async fn create_collection(&mut self, namespace: &str) -> Result<bool> {
+        self.change(namespace, async |worker, namespace| Ok(worker.create_collection(namespace).await?.1)).await
+    }
+
+    /// What was dropped, if anything.
+    pub async fn drop_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
+        self.change(namespace, async |worker, namespace| worker.drop_collection(namespace).await).await
+    }
+
+    pub async fn drop_database(&mut self, database: &str) -> Result<()> {
+        self.change(database, async |worker, database| {
+            for entry in worker.list_entries(Some(database)).await? {
+                worker.drop_collection(&entry.namespace).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+impl Worker {
+    /// The collection's route, fresh from the catalog, and whether this call created it.
+    pub(crate) async fn create_collection(&self, namespace: &str) -> Result<(Arc<Route>, bool), Cause> {
+        check_namespace(namespace)?;
+        let mut created = false;
+        loop {
+            let dropped = match self.load_finished(namespace).await? {
+                Some(route) if route.entry().stage == Stage::Ready => return Ok((route, created)),
+                dropped => dropped,
+            };
+            let groups = self.active_groups().await?;
+            let id = self.new_collection_id().await?;
+            let group = groups[id.0 as usize % groups.len()];
+            let entry = CollectionEntry::new(namespace, id, group, dropped.as_deref().map(Route::entry));
+            created = self.store_entry(&entry).await?;
+        }
+    }
+
+    async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
+        while let Some(route) = self.load_ready(namespace).await? {
+            if self.store_entry(&route.entry().begin_drop()).await? {
+                self.load_finished(namespace).await?;
+                return CollectionInfo::of(route.entry()).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The collection's route, fresh from the catalog, if it exists.
+    pub(super) async fn load_ready(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
+        Ok(self.load_finished(namespace).await?.filter(|route| route.entry().stage == Stage::Ready))
+    }
+
+    pub(super) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
+        let route = self.load_ready(namespace).await?;
+        route.ok_or_else(|| Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")))
+    }
+
+    /// The namespace's entry once it is ready or dropped.
+    pub(crate) async fn load_finished(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
+        loop {
+            let Some(route) = self.load_route(namespace).await? else { return Ok(None) };
+            let entry = route.entry();
+            let next = match &entry.stage {
+                Stage::Ready | Stage::Dropped => return Ok(Some(route)),
+                Stage::Dropping => {
+                    self.install_everywhere(entry).await?;
+                    entry.finish_drop(self.tick())
+                }
+                Stage::Relocating(relocation) => {
+                    let offer = Request::Install(entry.offer(relocation));
+                    match self.call(relocation.donor, offer, None).await.reply()? {
+                        Reply::Placement(chosen) => entry.finish_relocation(relocation, &chosen.collection),
+                        _ => return Err(unexpected_reply()),
+                    }
+                }
+            };
+            self.store_entry(&next).await?;
+        }
+    }
+
+    pub(super) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        self.call_each(&entry.layout.groups(), |_| Request::Install(entry.install())).all().await
+    }
+}
+
+fn check_namespace(namespace: &str) -> Result<(), Cause> {
+    let valid = namespace.split_once('.').is_some_and(|(database, collection)| {
+        !database.is_empty()
+            && !database.contains(['/', '\\', ' ', '"'])
+            && !collection.is_empty()
+            && !collection.starts_with('.')
+    });
+    if valid && namespace.len() <= NAMESPACE_BYTES_MAX && !namespace.contains(['\0', '$']) {
+        return Ok(());
+    }
+    Err(Cause::new(Code::InvalidNamespace, format!("Invalid namespace specified '{namespace}'")))
+}

@@ -1,0 +1,93 @@
+//! What the catalog holds, as clients are shown it.
+
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
+use waybill_document::trusted;
+use waybill_protocol::{CollectionId, Document, IndexId};
+
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::{Operation, Result, Worker};
+
+#[derive(Clone, Debug)]
+pub struct CollectionInfo {
+    pub namespace: String,
+    pub id: CollectionId,
+    pub shard_key: Option<Document>,
+    /// As `listIndexes` shows them, `_id_` first.
+    pub indexes: Vec<Document>,
+    /// One range with empty bounds, if it is not sharded.
+    pub ranges: Vec<RangeInfo>,
+}
+
+#[derive(Clone, Debug)]
+pub struct RangeInfo {
+    pub min: Document,
+    pub max: Document,
+    pub group: String,
+}
+
+impl CollectionInfo {
+    pub(super) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
+        let built = entry.indexes.iter().filter(|index| !index.building).map(|index| index.spec.clone());
+        let ranges = entry.layout.ranges.iter().enumerate().map(|(place, range)| {
+            let max = entry.layout.max_of(place)?;
+            Ok(RangeInfo { min: range.min.clone(), max, group: GroupEntry::name_of(range.group) })
+        });
+        Ok(Self {
+            namespace: entry.namespace.clone(),
+            id: entry.id,
+            shard_key: entry.layout.shard_key.clone(),
+            indexes: entry.spec_of(IndexId::PRIMARY).into_iter().chain(built).collect(),
+            ranges: ranges.collect::<Result<_, Cause>>()?,
+        })
+    }
+}
+
+impl Operation {
+    /// Fresh from the catalog, as are the lists.
+    pub async fn describe_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
+        perform!(self, async {
+            let Some(route) = self.worker.load_ready(namespace).await? else { return Ok(None) };
+            self.worker.resume_index_builds(route.entry());
+            CollectionInfo::of(route.entry()).map(Some)
+        })
+    }
+
+    /// Of one database, or of all, ordered by namespace.
+    pub async fn list_collections(&mut self, database: Option<&str>) -> Result<Vec<CollectionInfo>> {
+        perform!(self, async { self.worker.list_entries(database).await?.iter().map(CollectionInfo::of).collect() })
+    }
+
+    pub async fn list_databases(&mut self) -> Result<Vec<String>> {
+        perform!(self, async {
+            let entries = self.worker.list_entries(None).await?;
+            let names = entries.iter().filter_map(|entry| entry.namespace.split('.').next());
+            let mut names: Vec<_> = names.map(str::to_owned).collect();
+            names.sort();
+            names.dedup();
+            Ok(names)
+        })
+    }
+}
+
+impl Worker {
+    pub(super) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        // A slash is the character after a dot.
+        let (after, before) = (database.map(|name| format!("{name}.")), database.map(|name| format!("{name}/")));
+        let mut filter = rawdoc! { "stage": { "$ne": "dropped" } };
+        if let (Some(after), Some(before)) = (after, before) {
+            filter.append(bson::cstr!("_id"), rawdoc! { "$gt": after, "$lt": before });
+        }
+        let mut entries = Vec::new();
+        for document in self.read_catalog(SystemCollection::Collections, filter).await? {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            match entry.stage {
+                Stage::Dropping => entries.extend(self.load_ready(&entry.namespace).await?.map(|r| r.entry().clone())),
+                _ => entries.push(entry),
+            }
+        }
+        entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
+        Ok(entries)
+    }
+}

@@ -1,0 +1,92 @@
+//! Listing and adding groups.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_catalog::{GroupEntry, SystemCollection};
+use waybill_document::Code;
+use waybill_protocol::GroupId;
+
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::{Operation, Result, Worker};
+
+const MEMBERS_MAX: usize = 7;
+const PRIMARY_PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupInfo {
+    pub id: GroupId,
+    pub name: String,
+    pub addresses: Vec<String>,
+}
+
+impl Operation {
+    /// All but the catalog's.
+    pub async fn list_groups(&mut self) -> Result<Vec<GroupInfo>> {
+        perform!(self, async {
+            let active = self.worker.load_groups().await?.into_iter().filter(|group| !group.joining);
+            let info = |GroupEntry { id, addresses, .. }| GroupInfo { id, name: GroupEntry::name_of(id), addresses };
+            Ok(active.map(info).collect())
+        })
+    }
+
+    /// `addShard`. The name is `g` and the group's number. May be repeated.
+    pub async fn add_group(&mut self, name: &str, addresses: Vec<String>) -> Result<()> {
+        self.change(name, async |worker, name| worker.add_group(GroupEntry::id_of(name)?, addresses).await).await
+    }
+}
+
+impl Worker {
+    /// Those that may be given data; at least one.
+    pub(super) async fn active_groups(&self) -> Result<Vec<GroupId>, Cause> {
+        let active = self.load_groups().await?.into_iter().filter(|group| !group.joining);
+        Some(active.map(|group| group.id).collect::<Vec<_>>())
+            .filter(|groups| !groups.is_empty())
+            .ok_or_else(|| Cause::new(Code::ShardNotFound, "the cluster has no groups yet: add one with addShard"))
+    }
+
+    async fn add_group(&self, id: GroupId, addresses: Vec<String>) -> Result<(), Cause> {
+        let (groups, name) = (SystemCollection::Groups, GroupEntry::name_of(id));
+        let refuse = |message: String| Err(Cause::new(Code::IllegalOperation, message));
+        if !(1..=MEMBERS_MAX).contains(&addresses.len()) {
+            return refuse(format!("a group has from 1 to {MEMBERS_MAX} members"));
+        }
+        let mut entry = GroupEntry { id, addresses, joining: true };
+        loop {
+            let listed = self.load_groups().await?;
+            let others = listed.iter().filter(|other| other.id != id).flat_map(|other| &other.addresses);
+            if let Some(taken) = others.chain(&self.process().config.catalog).find(|a| entry.addresses.contains(a)) {
+                return refuse(format!("{taken} is a member of another group"));
+            }
+            match listed.iter().find(|other| other.id == id) {
+                Some(other) if other.addresses != entry.addresses => {
+                    return refuse(format!("group {name} already has the members {}", other.addresses.join(",")));
+                }
+                Some(other) if other.joining => break,
+                Some(_) => return Ok(()),
+                None => {
+                    self.reach(&entry).await?;
+                    self.insert_in_catalog(groups, entry.to_document()).await?;
+                }
+            }
+        }
+        self.pass_on_fences(id).await?;
+        entry.joining = false;
+        self.replace_in_catalog(groups, rawdoc! { "_id": i64::from(id.0) }, entry.to_document()).await.map(drop)
+    }
+
+    /// A listed group is needed for ever after, so a mistyped address must be caught before it is listed.
+    async fn reach(&self, group: &GroupEntry) -> Result<(), Cause> {
+        let deadline = self.now().instant + self.process().config.election_wait;
+        self.0.links.borrow_mut().add_group(self.now().instant, group.id, &group.addresses);
+        while self.0.links.borrow().serving_term(group.id).is_none() {
+            if self.now().instant >= deadline {
+                let message = format!("no primary answered at {}", group.addresses.join(","));
+                return Err(Cause::new(Code::HostUnreachable, message));
+            }
+            self.sleep(PRIMARY_PAUSE).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,30 @@
+//! Changes to the catalog.
+//!
+//! Invariant: a router may die at any step. A change that involves groups is first written to the collection's entry as
+//! an intent, every later step is safe to repeat, and whoever meets the intent finishes it.
+
+mod collections;
+mod describe;
+mod groups;
+mod indexes;
+mod ranges;
+
+pub use describe::{CollectionInfo, RangeInfo};
+pub use groups::GroupInfo;
+pub use indexes::IndexesCreated;
+
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::{Operation, Result, Worker};
+
+impl Operation {
+    /// The change carries on if the client leaves, so that others seldom have to finish it.
+    async fn change<T: 'static>(
+        &mut self,
+        name: &str,
+        change: impl AsyncFnOnce(&Worker, &str) -> Result<T, Cause> + 'static,
+    ) -> Result<T> {
+        let (worker, name) = (self.worker.clone(), name.to_owned());
+        perform!(self, self.worker.uninterrupted(async move { change(&worker, &name).await }))
+    }
+}

@@ -1,0 +1,177 @@
+//! One client command in progress: whose it is, how long it may take, and what its failure means.
+
+use std::time::Duration;
+
+use waybill_document::Code;
+use waybill_protocol::{SessionId, Timestamp, TransactionId};
+
+use crate::error::{Cause, is_outage, is_transient};
+use crate::runtime::TimeLimit;
+use crate::transaction::Transaction;
+use crate::{Advice, Error, RecoveryToken, Result, Worker};
+
+/// One command in progress. A `namespace` is `database.collection`.
+///
+/// Inside a transaction, any error aborts the transaction, and so does dropping this without calling `succeed`.
+pub struct Operation {
+    pub(crate) worker: Worker,
+    pub(crate) session: Option<SessionId>,
+    pub(crate) scope: Scope,
+    pub(crate) limit: TimeLimit,
+    pub(crate) read_time: Timestamp,
+    /// How many of the command's writes have been given their statement numbers.
+    pub(crate) statements: u32,
+}
+
+/// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Context {
+    pub session: Option<SessionId>,
+    pub mode: Mode,
+    /// `maxTimeMS`.
+    pub time_limit: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mode {
+    #[default]
+    Plain,
+    /// Read concern `snapshot` outside a transaction, with its `atClusterTime`. Writes are refused.
+    Snapshot { at: Option<Timestamp> },
+    /// `txnNumber` without `autocommit`. Needs a session.
+    Retryable { number: u64 },
+    /// `txnNumber` with `autocommit: false`. Needs a session. `at` counts only with `start`.
+    Transaction { number: u64, start: bool, at: Option<Timestamp> },
+}
+
+pub(crate) enum Scope {
+    Plain,
+    Snapshot(Option<Timestamp>),
+    Retryable(TransactionId),
+    Transaction(Box<Transaction>),
+    /// The command's transaction has been aborted, and nothing more may run.
+    Aborted,
+}
+
+/// Runs the body of a public method within the command's time limit, and draws the consequences of its failure.
+macro_rules! perform {
+    ($operation:ident, $body:expr) => {{
+        let result = match $operation.check_open() {
+            Ok(()) => $operation.limit.clone().apply(std::pin::pin!($body)).await,
+            Err(cause) => Err(cause),
+        };
+        result.map_err(|cause| $operation.fail(cause))
+    }};
+}
+pub(crate) use perform;
+
+impl Worker {
+    /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
+    pub async fn begin(&self, context: Context) -> Result<Operation> {
+        let limit = self.time_limit(context.time_limit);
+        let id = |number| match context.session {
+            Some(session) => Ok(TransactionId { session, number }),
+            None => Err(Cause::new(Code::InvalidOptions, "a transaction number requires a session")),
+        };
+        if let Mode::Snapshot { at: Some(at) } | Mode::Transaction { at: Some(at), .. } = context.mode {
+            self.observe(at)?;
+        }
+        let scope = match context.mode {
+            Mode::Plain => Scope::Plain,
+            Mode::Snapshot { at } => Scope::Snapshot(at),
+            Mode::Retryable { number } => Scope::Retryable(self.begin_retryable(id(number)?)?),
+            Mode::Transaction { number, start, at } => {
+                let id = id(number)?;
+                match limit.clone().apply(std::pin::pin!(self.check_out(id, start, at))).await {
+                    Ok(transaction) => Scope::Transaction(transaction),
+                    Err(cause) => {
+                        self.abort_open(id, "one of its statements could not start");
+                        return Err(in_transaction(cause));
+                    }
+                }
+            }
+        };
+        let worker = self.clone();
+        Ok(Operation { worker, session: context.session, scope, limit, read_time: Timestamp::ZERO, statements: 0 })
+    }
+
+    /// For the router's own reads and writes.
+    pub(crate) fn internal(&self, scope: Scope) -> Operation {
+        let (worker, limit) = (self.clone(), self.time_limit(None));
+        Operation { worker, session: None, scope, limit, read_time: Timestamp::ZERO, statements: 0 }
+    }
+}
+
+impl Operation {
+    /// Ends a command that will be answered `ok: 1`. Inside a transaction, gives the reply's `recoveryToken`.
+    pub fn succeed(mut self) -> Option<RecoveryToken> {
+        let transaction = self.take_transaction()?;
+        let token = transaction.token();
+        self.worker.check_in(transaction);
+        Some(token)
+    }
+
+    /// The time that the last read was at, for a snapshot read's `atClusterTime`.
+    pub fn read_time(&self) -> Timestamp {
+        self.read_time
+    }
+
+    pub(crate) fn transaction(&self) -> Option<&Transaction> {
+        match &self.scope {
+            Scope::Transaction(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn transaction_mut(&mut self) -> Option<&mut Transaction> {
+        match &mut self.scope {
+            Scope::Transaction(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn take_transaction(&mut self) -> Option<Box<Transaction>> {
+        self.transaction()?;
+        match std::mem::replace(&mut self.scope, Scope::Aborted) {
+            Scope::Transaction(transaction) => Some(transaction),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn abort(&mut self, cause: &Cause) {
+        if let Some(transaction) = self.take_transaction() {
+            self.worker.abort_checked_out(transaction, cause);
+        }
+    }
+
+    pub(crate) fn check_open(&self) -> Result<(), Cause> {
+        match self.scope {
+            Scope::Aborted => Err(Cause::new(Code::NoSuchTransaction, "an earlier write aborted the transaction")),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn fail(&mut self, cause: Cause) -> Error {
+        self.abort(&cause);
+        let advice = match self.scope {
+            Scope::Aborted => return in_transaction(cause),
+            Scope::Retryable(_) if is_outage(cause.code) => Advice::RepeatWrite,
+            _ => Advice::None,
+        };
+        Error { cause, advice }
+    }
+}
+
+impl Drop for Operation {
+    fn drop(&mut self) {
+        if self.transaction().is_some() {
+            self.abort(&Cause::new(Code::Interrupted, "one of its commands failed, or lost its connection"));
+        }
+    }
+}
+
+/// The transaction has been aborted before any group was asked to prepare it.
+fn in_transaction(cause: Cause) -> Error {
+    let advice = if is_transient(cause.code) { Advice::RerunTransaction } else { Advice::None };
+    Error { cause, advice }
+}

@@ -1,0 +1,194 @@
+//! The commands that read.
+
+use std::collections::BTreeMap;
+
+use bson::raw::CStr;
+use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
+use waybill_catalog::GroupEntry;
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Filter, Pipeline, Projection, Sort, field, key, trusted};
+use waybill_protocol::{Document, Query, Yield};
+
+use super::results::{Results, shared};
+use super::{Scan, ScanPlan};
+use crate::error::{Cause, Fault};
+use crate::operation::{Scope, perform};
+use crate::{Batch, Batching, Operation, Result};
+
+#[derive(Clone, Debug)]
+pub struct Find {
+    pub query: Query,
+    pub projection: Option<Document>,
+    pub skip: u64,
+    /// Never zero: MongoDB's `limit: 0` is `None`.
+    pub limit: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct GroupPlan {
+    pub group: String,
+    /// The specification of the index used; none for a scan of the collection.
+    pub index: Option<Document>,
+    pub examined: u64,
+    pub matched: u64,
+}
+
+impl Operation {
+    pub async fn find(&mut self, namespace: &str, find: Find, batching: Batching) -> Result<Batch> {
+        perform!(self, async {
+            let results = self.results(namespace, find, batching.first_size()).await?;
+            self.first_batch(namespace, results, batching).await
+        })
+    }
+
+    /// `stages` are the pipeline's documents. `hint` is as in `Query`.
+    pub async fn aggregate(
+        &mut self,
+        namespace: &str,
+        stages: &[Document],
+        hint: Option<Document>,
+        batching: Batching,
+    ) -> Result<Batch> {
+        perform!(self, async {
+            let mut array = RawArrayBuf::new();
+            stages.iter().for_each(|stage| array.push(trusted(stage)));
+            let pipeline = Pipeline::parse(&array, self.worker.date())?;
+            let source = pipeline.source().clone();
+            let query = Query { filter: shared(source.filter), sort: source.sort.map(shared), hint };
+            let find =
+                Find { query, projection: source.projection.map(shared), skip: source.skip, limit: source.limit };
+            let mut results = self.results(namespace, find, Batching::default().first_size()).await?;
+            results.pipeline = Some(Box::new(pipeline));
+            self.first_batch(namespace, results, batching).await
+        })
+    }
+
+    pub async fn count(&mut self, namespace: &str, query: Query, skip: u64, limit: Option<u64>) -> Result<u64> {
+        perform!(self, async {
+            let needed = limit.map(|limit| limit.saturating_add(skip));
+            let plan = ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query }, Yield::Count) };
+            let Some(mut scan) = self.scan(namespace, plan).await? else { return Ok(0) };
+            scan.next(self).await?;
+            let matched: u64 = scan.streams.iter().map(|stream| stream.matched).sum();
+            Ok(matched.min(needed.unwrap_or(u64::MAX)).saturating_sub(skip))
+        })
+    }
+
+    pub async fn distinct(&mut self, namespace: &str, path: &str, query: Query) -> Result<RawArrayBuf> {
+        perform!(self, async {
+            let path: Vec<_> = path.split('.').collect();
+            let plan = ScanPlan::whole(Query { sort: None, ..query }, only_field(path[0])?);
+            let mut values = Distinct::default();
+            if let Some(mut scan) = self.scan(namespace, plan).await? {
+                while let Some((_, document)) = scan.next(self).await? {
+                    values.gather(trusted(&document).into(), &path)?;
+                }
+            }
+            Ok(values.by_key.into_values().collect())
+        })
+    }
+
+    /// Runs the query in each group that it would go to.
+    pub async fn explain(&mut self, namespace: &str, query: Query) -> Result<Vec<GroupPlan>> {
+        perform!(self, async {
+            let Some(mut scan) = self.scan(namespace, ScanPlan::whole(query, Yield::Count)).await? else {
+                return Ok(Vec::new());
+            };
+            scan.next(self).await?;
+            let plans = scan.streams.iter().map(|stream| GroupPlan {
+                group: GroupEntry::name_of(stream.group),
+                index: stream.index.and_then(|id| scan.route().entry().spec_of(id)),
+                examined: stream.examined,
+                matched: stream.matched,
+            });
+            Ok(plans.collect())
+        })
+    }
+
+    async fn results(&mut self, namespace: &str, find: Find, first_batch: u32) -> Result<Results, Cause> {
+        let Find { query, projection, skip, limit } = find;
+        let (yields, projection) = match projection {
+            Some(projection) if query.sort.is_some() => {
+                let parsed = (Projection::parse(trusted(&projection))?, Filter::parse(trusted(&query.filter))?);
+                (Yield::Documents, Some(Box::new(parsed)))
+            }
+            projection => (projection.map_or(Yield::Documents, Yield::Projected), None),
+        };
+        let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
+        let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
+        let scan = self.scan(namespace, plan).await?.filter(|_| limit != Some(0));
+        Ok(Results { scan, skip, limit, projection, ..Results::default() })
+    }
+
+    /// `None` if there is no such collection.
+    async fn scan(&mut self, namespace: &str, plan: ScanPlan) -> Result<Option<Scan>, Cause> {
+        while let Some(route) = self.route(namespace, false).await? {
+            if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan.clone()).await)? {
+                return Ok(Some(scan));
+            }
+        }
+        // No group will look at the query, and a bad one is an error all the same.
+        Filter::parse(trusted(&plan.query.filter))?;
+        plan.query.sort.map(|sort| Sort::parse(trusted(&sort))).transpose()?;
+        if let Yield::Projected(projection) = &plan.yields {
+            Projection::parse(trusted(projection))?;
+        }
+        self.read_time = match &self.scope {
+            Scope::Snapshot(Some(at)) => *at,
+            Scope::Transaction(transaction) => transaction.snapshot,
+            _ => self.worker.tick(),
+        };
+        Ok(None)
+    }
+}
+
+fn only_field(name: &str) -> Result<Yield, Cause> {
+    if name.is_empty() || name.starts_with('$') {
+        return Ok(Yield::Documents);
+    }
+    let mut projection = RawDocumentBuf::new();
+    projection.append(<&CStr>::try_from(name)?, 1);
+    if name != "_id" {
+        projection.append(cstr!("_id"), 0);
+    }
+    Ok(Yield::Projected(shared(projection)))
+}
+
+#[derive(Default)]
+struct Distinct {
+    by_key: BTreeMap<Vec<u8>, RawBson>,
+    bytes: usize,
+}
+
+impl Distinct {
+    /// An array stands for its elements, at the end of the path and along it, unless the path picks one by number.
+    fn gather(&mut self, value: RawBsonRef, path: &[&str]) -> Result<(), Cause> {
+        match (value, path) {
+            (RawBsonRef::Array(array), []) => array.into_iter().try_for_each(|element| self.add(element?)),
+            (_, []) => self.add(value),
+            (RawBsonRef::Document(document), [name, rest @ ..]) => {
+                field(document, name).map_or(Ok(()), |value| self.gather(value, rest))
+            }
+            (RawBsonRef::Array(array), [name, rest @ ..]) => match name.parse() {
+                Ok(place) => array.get(place)?.map_or(Ok(()), |element| self.gather(element, rest)),
+                Err(_) => array.into_iter().try_for_each(|element| match element? {
+                    element @ RawBsonRef::Document(_) => self.gather(element, path),
+                    _ => Ok(()),
+                }),
+            },
+            _ => Ok(()),
+        }
+    }
+
+    fn add(&mut self, value: RawBsonRef) -> Result<(), Cause> {
+        let mut encoded = Vec::new();
+        key::encode(value, &mut encoded);
+        if !self.by_key.contains_key(&encoded) {
+            self.bytes += encoded.len() + 10;
+            self.by_key.insert(encoded, value.into());
+        }
+        if self.bytes > DOCUMENT_BYTES_MAX {
+            return Err(Cause::new(Code(17217), "distinct too big, 16mb cap"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! Results that outlast their command. A cursor belongs to the session and the transaction that opened it, and
+//! `getMore` checks it out on whichever thread it arrives.
+
+use waybill_document::Code;
+use waybill_protocol::{Attempt, Document, Instant, SessionId};
+
+use super::results::Results;
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::runtime::Sharded;
+use crate::{Config, Operation, Result, Worker};
+
+const FIRST_BATCH_DOCUMENTS: u32 = 101;
+
+/// Always positive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CursorId(pub i64);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Batching {
+    /// Of the first batch; 101 if absent. It may be zero. No batch exceeds 16 MiB.
+    pub size: Option<u32>,
+    pub single_batch: bool,
+    /// `noCursorTimeout`.
+    pub keep_when_idle: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub documents: Vec<Document>,
+    /// Absent when there is no more.
+    pub cursor: Option<CursorId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Cursors(Sharded<CursorId, Cursor>);
+
+struct Cursor {
+    namespace: String,
+    session: Option<SessionId>,
+    attempt: Option<Attempt>,
+    keep_when_idle: bool,
+    used: Instant,
+    /// Absent while a `getMore` has them.
+    results: Option<Box<Results>>,
+}
+
+/// Closes a cursor whose `getMore` ends in any way but putting it back, since some of its results are then lost.
+struct CheckedOut<'w>(&'w Worker, Option<CursorId>);
+
+impl Batching {
+    pub(super) fn first_size(&self) -> u32 {
+        self.size.unwrap_or(FIRST_BATCH_DOCUMENTS)
+    }
+}
+
+impl Cursors {
+    pub(crate) fn count(&self) -> u64 {
+        self.0.shards().map(|shard| shard.len() as u64).sum()
+    }
+
+    pub(crate) fn expire(&self, now: Instant, config: &Config) {
+        for mut shard in self.0.shards() {
+            shard.retain(|_, cursor| {
+                let limit = if cursor.keep_when_idle { config.session_idle_limit } else { config.cursor_idle_limit };
+                cursor.results.is_none() || now - cursor.used < limit
+            });
+        }
+    }
+
+    pub(crate) fn kill_by_session(&self, ended: impl Fn(SessionId) -> bool) {
+        for mut shard in self.0.shards() {
+            shard.retain(|_, cursor| !cursor.session.is_some_and(&ended));
+        }
+    }
+
+    fn contains(&self, id: CursorId) -> bool {
+        self.0.shard(&id).contains_key(&id)
+    }
+}
+
+impl Worker {
+    /// Whether there was such a cursor.
+    pub fn kill_cursor(&self, cursor: CursorId) -> bool {
+        self.process().cursors.0.shard(&cursor).remove(&cursor).is_some()
+    }
+}
+
+impl Operation {
+    /// A cursor over documents that the caller made, as for `listCollections` or `bulkWrite`'s results.
+    pub async fn cursor_over(
+        &mut self,
+        namespace: &str,
+        documents: Vec<Document>,
+        batching: Batching,
+    ) -> Result<Batch> {
+        // These may be the results of the write that aborted the transaction, and then no `getMore` could follow.
+        if self.check_open().is_err() {
+            return Ok(Batch { documents, cursor: None });
+        }
+        let results = Results { ready: documents.into(), ..Results::default() };
+        perform!(self, self.first_batch(namespace, results, batching))
+    }
+
+    pub async fn get_more(&mut self, namespace: &str, cursor: CursorId, size: Option<u32>) -> Result<Batch> {
+        perform!(self, self.next_batch(namespace, cursor, size))
+    }
+
+    pub(super) async fn first_batch(
+        &mut self,
+        namespace: &str,
+        mut results: Results,
+        batching: Batching,
+    ) -> Result<Batch, Cause> {
+        let documents = results.batch(self, batching.first_size() as usize).await?;
+        if batching.single_batch || results.is_exhausted() {
+            return Ok(Batch { documents, cursor: None });
+        }
+        let cursor = Cursor {
+            namespace: namespace.to_owned(),
+            session: self.session,
+            attempt: self.transaction().map(|transaction| transaction.attempt()),
+            keep_when_idle: batching.keep_when_idle,
+            used: self.worker.now().instant,
+            results: Some(Box::new(results)),
+        };
+        let id = CursorId((self.worker.random() >> 1) as i64 | 1);
+        self.worker.process().cursors.0.shard(&id).insert(id, cursor);
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.cursors.push(id);
+        }
+        Ok(Batch { documents, cursor: Some(id) })
+    }
+
+    async fn next_batch(&mut self, namespace: &str, id: CursorId, size: Option<u32>) -> Result<Batch, Cause> {
+        let worker = self.worker.clone();
+        let cursors = &worker.process().cursors;
+        let mut results = self.check_out_cursor(namespace, id)?;
+        let mut checked_out = CheckedOut(&worker, Some(id));
+        let size = size.filter(|&size| size > 0).map_or(usize::MAX, |size| size as usize);
+        let documents = results.batch(self, size).await?;
+        if results.is_exhausted() {
+            drop(checked_out);
+            if let Some(transaction) = self.transaction_mut() {
+                transaction.cursors.retain(|&cursor| cursors.contains(cursor));
+            }
+            return Ok(Batch { documents, cursor: None });
+        }
+        checked_out.1 = None;
+        let mut shard = cursors.0.shard(&id);
+        let cursor = shard.get_mut(&id).ok_or_else(|| Cause::new(Code::CursorKilled, "the cursor was killed"))?;
+        (cursor.results, cursor.used) = (Some(results), worker.now().instant);
+        Ok(Batch { documents, cursor: Some(id) })
+    }
+
+    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<Box<Results>, Cause> {
+        let refuse = |code, problem: &str| Cause::new(code, format!("cursor id {} {problem}", id.0));
+        let mut shard = self.worker.process().cursors.0.shard(&id);
+        let cursor = shard.get_mut(&id).ok_or_else(|| refuse(Code::CursorNotFound, "not found"))?;
+        if cursor.namespace != namespace {
+            return Err(refuse(Code::Unauthorized, "belongs to a different namespace"));
+        }
+        if cursor.session != self.session {
+            return Err(refuse(Code(50738), "belongs to a different session"));
+        }
+        if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
+            return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
+        }
+        cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))
+    }
+}
+
+impl Drop for CheckedOut<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.1 {
+            self.0.kill_cursor(id);
+        }
+    }
+}

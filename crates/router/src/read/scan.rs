@@ -1,0 +1,259 @@
+//! One query's pages from every group that may hold a match, merged into one sequence at one time.
+//!
+//! A fresh read lets each group pick its own time, and each says since when its page has been the same. The latest of
+//! those is the scan's time. A page read at or after it is good as it is; only a group that read earlier is asked
+//! again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use smallvec::{SmallVec, smallvec};
+use waybill_catalog::Route;
+use waybill_document::{Code, Sort, trusted};
+use waybill_protocol::{Document, GroupId, IndexId, Page, Query, Read, ReadTime, Timestamp, Yield};
+
+use super::pins::Pin;
+use crate::Operation;
+use crate::error::{Cause, Fault};
+use crate::operation::Scope;
+
+const PAGE_DOCUMENTS: u32 = 1000;
+/// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
+const READ_AHEAD_GROUPS: usize = 8;
+
+pub(crate) struct Scan {
+    route: Arc<Route>,
+    plan: ScanPlan,
+    sort: Option<Sort>,
+    time: Timestamp,
+    pub(super) streams: SmallVec<[Stream; 1]>,
+    _pin: Option<Pin>,
+}
+
+#[derive(Clone)]
+pub(crate) struct ScanPlan {
+    pub(crate) query: Query,
+    /// With a sort, this must be whole documents.
+    pub(crate) yields: Yield,
+    /// The most that any one group need give. The scan as a whole may give more.
+    pub(crate) limit: Option<u64>,
+    pub(crate) first_page: u32,
+}
+
+/// One group's part.
+pub(super) struct Stream {
+    pub(super) group: GroupId,
+    documents: VecDeque<Document>,
+    /// The sort key of the first of them, once it has been needed.
+    head: Option<Vec<u8>>,
+    resume: Option<Bytes>,
+    limit: Option<u64>,
+    ordered: bool,
+    pub(super) matched: u64,
+    pub(super) examined: u64,
+    pub(super) index: Option<IndexId>,
+}
+
+pub(super) enum Next {
+    Document(GroupId, Document),
+    NeedsPages,
+    End,
+}
+
+type Pages = SmallVec<[Page; 1]>;
+
+impl ScanPlan {
+    pub(crate) fn whole(query: Query, yields: Yield) -> Self {
+        Self { query, yields, limit: None, first_page: PAGE_DOCUMENTS }
+    }
+}
+
+impl Scan {
+    pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
+        let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
+        let targets = route.targets(trusted(&plan.query.filter))?;
+        let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
+        let mut scan = Self { route, plan, sort, time: Timestamp::ZERO, streams, _pin: None };
+        let pages = scan.first_pages(operation).await?;
+        scan.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
+
+        operation.read_time = scan.time;
+        if let Some(transaction) = operation.transaction_mut() {
+            for &group in &targets {
+                transaction.note_read(&scan.route, group, &scan.plan.query, scan.plan.limit);
+            }
+        }
+        if scan.streams.iter().any(|stream| stream.resume.is_some()) {
+            scan._pin = Some(operation.worker.process().pins.pin(scan.time));
+        }
+        if scan.streams.iter().any(|stream| !stream.ordered) {
+            Box::pin(scan.sort_unordered(operation)).await?;
+        }
+        Ok(scan)
+    }
+
+    pub(super) fn route(&self) -> &Route {
+        &self.route
+    }
+
+    pub(crate) async fn next(&mut self, operation: &Operation) -> Result<Option<(GroupId, Document)>, Cause> {
+        loop {
+            match self.pop()? {
+                Next::Document(group, document) => return Ok(Some((group, document))),
+                Next::End => return Ok(None),
+                Next::NeedsPages => Box::pin(self.fetch(operation)).await?,
+            }
+        }
+    }
+
+    /// For a change of route that comes too late to start again.
+    pub(crate) fn interrupted(&self, operation: &Operation) -> Cause {
+        let code = if operation.transaction().is_some() { Code::SnapshotUnavailable } else { Code::QueryPlanKilled };
+        Cause::new(code, format!("{} was dropped, sharded or moved during the query", self.route.entry().namespace))
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.streams.iter().all(|stream| stream.documents.is_empty() && stream.resume.is_none())
+    }
+
+    pub(super) fn pop(&mut self) -> Result<Next, Cause> {
+        let place = match &self.sort {
+            Some(_) if self.streams.iter().any(Stream::needs_page) => None,
+            Some(sort) if self.streams.len() > 1 => {
+                for stream in self.streams.iter_mut().filter(|stream| stream.head.is_none()) {
+                    stream.head = stream.documents.front().map(|document| sort.key(trusted(document))).transpose()?;
+                }
+                let heads = self.streams.iter().enumerate();
+                heads.filter_map(|(place, stream)| Some((stream.head.as_ref()?, place))).min().map(|(_, place)| place)
+            }
+            _ => self.streams.iter().position(|stream| !stream.documents.is_empty()),
+        };
+        let popped = place.and_then(|place| {
+            let stream = &mut self.streams[place];
+            stream.head = None;
+            Some(Next::Document(stream.group, stream.documents.pop_front()?))
+        });
+        Ok(popped.unwrap_or_else(|| if self.is_exhausted() { Next::End } else { Next::NeedsPages }))
+    }
+
+    pub(super) async fn fetch(&mut self, operation: &Operation) -> Result<(), Cause> {
+        let counting = matches!(self.plan.yields, Yield::Count);
+        let at_once = if self.sort.is_some() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
+        let places = (0..self.streams.len()).filter(|&place| self.streams[place].needs_page());
+        self.fetch_for(operation, &places.take(at_once).collect::<Vec<_>>()).await
+    }
+
+    async fn first_pages(&mut self, operation: &Operation) -> Result<Pages, Fault> {
+        let time = match &operation.scope {
+            Scope::Transaction(transaction) => ReadTime::At(transaction.snapshot),
+            Scope::Snapshot(Some(at)) => ReadTime::At(*at),
+            _ => ReadTime::Fresh { floor: operation.worker.floor() },
+        };
+        let mut pages: Pages = match self.streams.len() {
+            1 => smallvec![self.read(operation, 0, time).await?],
+            count => self.read_each(operation, &Vec::from_iter(0..count), time).await?.into(),
+        };
+        self.time = match time {
+            ReadTime::At(time) => time,
+            ReadTime::Fresh { floor } => pages.iter().map(|page| page.unchanged_since).fold(floor, Timestamp::max),
+        };
+        let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].time < self.time).collect();
+        if !early.is_empty() {
+            let again = self.read_each(operation, &early, ReadTime::At(self.time)).await?;
+            early.into_iter().zip(again).for_each(|(place, page)| pages[place] = page);
+        }
+        Ok(pages)
+    }
+
+    async fn fetch_for(&mut self, operation: &Operation, places: &[usize]) -> Result<(), Cause> {
+        let pages = Fault::unless_moved(self.read_each(operation, places, ReadTime::At(self.time)).await)?;
+        let pages = pages.ok_or_else(|| self.interrupted(operation))?;
+        places.iter().zip(pages).for_each(|(&place, page)| self.streams[place].take(page));
+        Ok(())
+    }
+
+    async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Page>, Fault> {
+        try_join_all(places.iter().map(|&place| self.read(operation, place, time))).await
+    }
+
+    fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
+        let stream = &self.streams[place];
+        let page_documents_max = match (&self.plan.yields, &stream.resume) {
+            (Yield::Count, _) => u32::MAX,
+            (_, None) => self.plan.first_page.max(1),
+            (_, Some(_)) => self.plan.first_page.max(PAGE_DOCUMENTS),
+        };
+        let read = Read {
+            collection: self.route.reference(),
+            query: self.plan.query.clone(),
+            time,
+            transaction: operation.transaction().and_then(|transaction| transaction.writes_at(stream.group)),
+            yields: self.plan.yields.clone(),
+            limit: stream.limit,
+            page_documents_max,
+            resume: stream.resume.clone(),
+        };
+        operation.ask_read(&self.route, stream.group, read)
+    }
+
+    /// Reads to the end of each stream that has no index to order it, keeping only as many as the limit needs.
+    async fn sort_unordered(&mut self, operation: &Operation) -> Result<(), Cause> {
+        let Some(sort) = self.sort.clone() else { return Ok(()) };
+        let keep = self.plan.limit.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(usize::MAX));
+        let bytes_max = operation.worker.process().config.sort_bytes_max;
+        let size = |(key, _, document): &(Vec<u8>, usize, Document)| key.len() + document.len();
+        let (mut keyed, mut bytes) = (Vec::new(), 0);
+        let mut places: Vec<_> = (0..self.streams.len()).filter(|&place| !self.streams[place].ordered).collect();
+        while !places.is_empty() {
+            for &place in &places {
+                for document in self.streams[place].documents.drain(..) {
+                    let entry = (sort.key(trusted(&document))?, place, document);
+                    bytes += size(&entry);
+                    keyed.push(entry);
+                }
+            }
+            if keyed.len() > keep && (keyed.len() / 2 > keep || bytes > bytes_max) {
+                keyed.sort_by(|a, b| a.0.cmp(&b.0));
+                keyed.truncate(keep);
+                bytes = keyed.iter().map(size).sum();
+            }
+            if bytes > bytes_max {
+                let message = format!("sorting needs more than {bytes_max} bytes: add an index for it, or a limit");
+                return Err(Cause::new(Code::QueryExceededMemoryLimitNoDiskUseAllowed, message));
+            }
+            places.retain(|&place| self.streams[place].resume.is_some());
+            self.fetch_for(operation, &places).await?;
+        }
+        keyed.sort_by(|a, b| a.0.cmp(&b.0));
+        for (_, place, document) in keyed.into_iter().take(keep) {
+            self.streams[place].documents.push_back(document);
+        }
+        Ok(())
+    }
+}
+
+impl Stream {
+    fn new(group: GroupId, limit: Option<u64>) -> Self {
+        let documents = VecDeque::new();
+        Self { group, documents, head: None, resume: None, limit, ordered: true, matched: 0, examined: 0, index: None }
+    }
+
+    fn needs_page(&self) -> bool {
+        self.documents.is_empty() && self.resume.is_some()
+    }
+
+    /// Only when the last page has been used up.
+    fn take(&mut self, page: Page) {
+        if page.ordered {
+            self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
+        }
+        self.resume = page.resume.filter(|_| self.limit != Some(0));
+        self.documents = page.documents.into();
+        self.ordered = page.ordered;
+        self.matched += page.matched;
+        self.examined += u64::from(page.examined);
+        self.index = page.index;
+    }
+}

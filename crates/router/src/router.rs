@@ -1,0 +1,151 @@
+//! What the threads of one router process share.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use waybill_protocol::{Attempt, Instant, Now, RouterId};
+
+use crate::Worker;
+use crate::read::{Cursors, Pins};
+use crate::routing::{Directory, Routes};
+use crate::runtime::{SharedClock, lock};
+use crate::transaction::{Holds, Sessions};
+
+/// Cheap to clone, `Send` and `Sync`.
+#[derive(Clone)]
+pub struct Router(pub(crate) Arc<Process>);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The addresses of the catalog group's members, in the order of their `MemberId`s from 1.
+    pub catalog: Vec<String>,
+    /// Allows `Router::hold`.
+    pub test_commands: bool,
+    /// How long a request waits for a group that has no primary.
+    pub election_wait: Duration,
+    pub transaction_lifetime: Duration,
+    pub cursor_idle_limit: Duration,
+    pub session_idle_limit: Duration,
+    /// What one query may hold in order to sort without an index.
+    pub sort_bytes_max: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub sessions: u64,
+    pub open_transactions: u64,
+    pub open_cursors: u64,
+    pub transactions_committed: u64,
+    pub transactions_aborted: u64,
+    pub snapshots_advanced: u64,
+    /// Transactions that a primary reported in doubt, and this router settled.
+    pub doubts_settled: u64,
+}
+
+pub(crate) struct Process {
+    pub(crate) id: RouterId,
+    pub(crate) config: Config,
+    pub(crate) clock: SharedClock,
+    pub(crate) directory: Directory,
+    pub(crate) routes: Routes,
+    pub(crate) sessions: Sessions,
+    pub(crate) cursors: Cursors,
+    pub(crate) pins: Pins,
+    pub(crate) holds: Holds,
+    pub(crate) committed: Counter,
+    pub(crate) aborted: Counter,
+    pub(crate) advanced: Counter,
+    pub(crate) settled: Counter,
+    /// When some worker should next tidy up for the whole process.
+    pub(crate) housekeeping_due: Mutex<Instant>,
+    attempts: Counter,
+    seeds: Mutex<SmallRng>,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Config {
+    pub fn new(catalog: Vec<String>) -> Self {
+        Self {
+            catalog,
+            test_commands: false,
+            election_wait: Duration::from_secs(30),
+            transaction_lifetime: Duration::from_secs(60),
+            cursor_idle_limit: Duration::from_secs(10 * 60),
+            session_idle_limit: Duration::from_secs(30 * 60),
+            sort_bytes_max: 100 << 20,
+        }
+    }
+}
+
+impl Router {
+    /// The seed must differ for every run of every router: the `RouterId` and the router's own sessions come from it.
+    pub fn new(config: Config, seed: u64) -> Self {
+        let mut seeds = SmallRng::seed_from_u64(seed);
+        Self(Arc::new(Process {
+            id: RouterId(seeds.next_u64()),
+            config,
+            clock: SharedClock::default(),
+            directory: Directory::default(),
+            routes: Routes::new(),
+            sessions: Sessions::default(),
+            cursors: Cursors::default(),
+            pins: Pins::default(),
+            holds: Holds::default(),
+            committed: Counter::default(),
+            aborted: Counter::default(),
+            advanced: Counter::default(),
+            settled: Counter::default(),
+            housekeeping_due: Mutex::default(),
+            attempts: Counter::default(),
+            seeds: Mutex::new(seeds),
+        }))
+    }
+
+    /// Makes the core of one more thread. Call it on that thread.
+    pub fn worker(&self, now: Now) -> Worker {
+        let random = SmallRng::from_rng(&mut *lock(&self.0.seeds));
+        Worker::new(self.clone(), random, now)
+    }
+
+    pub fn id(&self) -> RouterId {
+        self.0.id
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    pub fn stats(&self) -> Stats {
+        let (sessions, open_transactions) = self.0.sessions.count();
+        Stats {
+            sessions,
+            open_transactions,
+            open_cursors: self.0.cursors.count(),
+            transactions_committed: self.0.committed.get(),
+            transactions_aborted: self.0.aborted.get(),
+            snapshots_advanced: self.0.advanced.get(),
+            doubts_settled: self.0.settled.get(),
+        }
+    }
+}
+
+impl Process {
+    pub(crate) fn new_attempt(&self) -> Attempt {
+        Attempt { router: self.id, serial: self.attempts.increment() }
+    }
+}
+
+impl Counter {
+    pub(crate) fn increment(&self) -> u64 {
+        self.0.fetch_add(1, Relaxed)
+    }
+
+    fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}

@@ -1,0 +1,114 @@
+//! Reading and writing the catalog's documents, by the same paths as anyone's.
+//!
+//! These futures are boxed: they call the code that calls them, and the hot path should not carry their size.
+
+use bson::{RawDocumentBuf, rawdoc};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use waybill_catalog::{CollectionEntry, SystemCollection};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{
+    Change, CollectionId, Document, GroupId, Image, Query, Statement, StatementResult, Target, Yield,
+};
+
+use crate::error::{Cause, Fault, unexpected_reply};
+use crate::operation::Scope;
+use crate::read::{Scan, ScanPlan};
+use crate::{Applied, Worker};
+
+impl Worker {
+    pub(crate) fn read_catalog(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+    ) -> LocalBoxFuture<'_, Result<Vec<Document>, Cause>> {
+        async move {
+            let mut operation = self.internal(Scope::Plain);
+            let plan = ScanPlan::whole(query(filter), Yield::Documents);
+            let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
+            let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
+            let mut documents = Vec::new();
+            while let Some((_, document)) = scan.next(&operation).await? {
+                documents.push(document);
+            }
+            Ok(documents)
+        }
+        .boxed_local()
+    }
+
+    /// Whether it was inserted, rather than there already.
+    pub(crate) async fn insert_in_catalog(
+        &self,
+        collection: SystemCollection,
+        document: RawDocumentBuf,
+    ) -> Result<bool, Cause> {
+        match self.write_catalog(collection, Change::Insert(document.into_bytes().into())).await {
+            Err(cause) if cause.code == Code::DuplicateKey => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Whether the filter matched.
+    pub(crate) async fn replace_in_catalog(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        replacement: RawDocumentBuf,
+    ) -> Result<bool, Cause> {
+        Ok(self.write_catalog(collection, update(filter, replacement, false)).await?.matched > 0)
+    }
+
+    /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
+    pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
+        let collections = SystemCollection::Collections;
+        let stored = if next.revision == 1 {
+            self.insert_in_catalog(collections, next.to_document()).await?
+        } else {
+            let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
+            self.replace_in_catalog(collections, filter, next.to_document()).await?
+        };
+        if stored {
+            self.cache_entry(next.clone()).await?;
+        }
+        Ok(stored)
+    }
+
+    pub(crate) async fn new_collection_id(&self) -> Result<CollectionId, Cause> {
+        let change = update(rawdoc! { "_id": "collections" }, rawdoc! { "$inc": { "used": 1_i64 } }, true);
+        let counter =
+            self.write_catalog(SystemCollection::Counters, change).await?.image.ok_or_else(unexpected_reply)?;
+        let id = trusted(&counter).get_i64("used")? + i64::from(SystemCollection::ID_MAX);
+        id.try_into().map(CollectionId).map_err(|_| Cause::new(Code::Overflow, "every collection id has been used"))
+    }
+
+    fn write_catalog(
+        &self,
+        collection: SystemCollection,
+        change: Change,
+    ) -> LocalBoxFuture<'_, Result<Applied, Cause>> {
+        async move {
+            let route = self.process().routes.system(collection);
+            let statement = Statement { number: 0, change };
+            let result = self.internal(Scope::Plain).write_one(&route, GroupId::CATALOG, statement).await;
+            match Fault::unless_moved(result)? {
+                Some(StatementResult::SearchTooLong) | None => Err(unexpected_reply()),
+                Some(result) => Applied::from_result(result),
+            }
+        }
+        .boxed_local()
+    }
+}
+
+fn query(filter: RawDocumentBuf) -> Query {
+    Query { filter: filter.into_bytes().into(), sort: None, hint: None }
+}
+
+/// An upsert also returns the document that it leaves.
+fn update(filter: RawDocumentBuf, update: RawDocumentBuf, upsert: bool) -> Change {
+    Change::Update {
+        target: Target { query: query(filter), only: None },
+        update: rawdoc! { "u": update }.into_bytes().into(),
+        upsert: upsert.then_some([0; 12]),
+        image: upsert.then_some(Image::After),
+    }
+}

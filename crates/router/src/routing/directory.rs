@@ -1,0 +1,57 @@
+//! The groups that the cluster has. Groups are only ever added, so what is cached is never wrong, only short.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use bson::rawdoc;
+use waybill_catalog::{GroupEntry, SystemCollection};
+use waybill_document::trusted;
+use waybill_protocol::GroupId;
+
+use crate::Worker;
+use crate::error::Cause;
+use crate::runtime::lock;
+
+/// Each group's addresses.
+#[derive(Default)]
+pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>);
+
+impl Directory {
+    pub(crate) fn groups(&self) -> Vec<GroupId> {
+        lock(&self.0).keys().copied().collect()
+    }
+
+    fn has_all(&self, groups: &[GroupId]) -> bool {
+        let known = lock(&self.0);
+        groups.iter().all(|group| known.contains_key(group))
+    }
+}
+
+impl Worker {
+    /// Fresh from the catalog, in order.
+    pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
+        let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
+        let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
+        let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+        entries.sort_by_key(|entry| entry.id);
+        lock(&self.process().directory.0).extend(entries.iter().map(|entry| (entry.id, entry.addresses.clone())));
+        self.dial_new_groups();
+        Ok(entries)
+    }
+
+    /// Whether all these groups exist. Afterwards, those that do can be called.
+    pub(crate) async fn find_groups(&self, groups: &[GroupId]) -> Result<bool, Cause> {
+        let directory = &self.process().directory;
+        if !directory.has_all(groups) {
+            self.load_groups().await?;
+        }
+        Ok(directory.has_all(groups))
+    }
+
+    pub(crate) fn dial_new_groups(&self) {
+        let mut links = self.0.links.borrow_mut();
+        for (&group, addresses) in lock(&self.process().directory.0).iter() {
+            links.add_group(self.now().instant, group, addresses);
+        }
+    }
+}

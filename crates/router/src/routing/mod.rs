@@ -1,0 +1,12 @@
+//! Finding the groups that hold a collection.
+//!
+//! Invariant: a cached route may be stale, but a group serves only the version that it holds, so a stale route never
+//! gives a wrong answer. The catalog is asked only when a group objects or nothing is cached.
+
+mod ask;
+mod catalog;
+mod directory;
+mod routes;
+
+pub(crate) use directory::Directory;
+pub(crate) use routes::{Loads, Routes};

@@ -1,0 +1,166 @@
+//! The cache of routes. "No such collection" is never taken from it: another router may have just made one.
+
+use std::sync::{Arc, RwLock};
+
+use bson::rawdoc;
+use futures::channel::oneshot;
+use rustc_hash::FxHashMap;
+use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
+use waybill_document::{Code, trusted};
+use waybill_protocol::Timestamp;
+
+use crate::error::Cause;
+use crate::operation::Scope;
+use crate::{Operation, Worker};
+
+pub(crate) struct Routes {
+    by_namespace: RwLock<FxHashMap<String, Arc<Route>>>,
+    system: [Arc<Route>; SystemCollection::ALL.len()],
+}
+
+/// For each namespace that this worker is loading, the others that would rather use that load than start their own.
+pub(crate) type Loads = FxHashMap<String, Vec<oneshot::Sender<()>>>;
+
+/// Wakes those others when it is dropped, however the load ended.
+struct Loading<'a>(&'a Worker, &'a str);
+
+impl Routes {
+    pub(crate) fn new() -> Self {
+        Self { by_namespace: RwLock::default(), system: SystemCollection::ALL.map(|system| Arc::new(system.route())) }
+    }
+
+    pub(crate) fn system(&self, collection: SystemCollection) -> Arc<Route> {
+        self.system[collection as usize].clone()
+    }
+
+    fn get(&self, namespace: &str) -> Option<Arc<Route>> {
+        let routes = self.by_namespace.read().expect("another thread of this router has panicked");
+        routes.get(namespace).filter(|route| is_served(route)).cloned()
+    }
+
+    fn put(&self, route: Arc<Route>) {
+        let mut routes = self.by_namespace.write().expect("another thread of this router has panicked");
+        let entry = route.entry();
+        if routes.get(&entry.namespace).is_none_or(|cached| cached.entry().revision < entry.revision) {
+            routes.insert(entry.namespace.clone(), route);
+        }
+    }
+}
+
+impl Operation {
+    /// The route to plan by, if the collection exists; with `create`, it always does.
+    pub(crate) async fn route(&mut self, namespace: &str, create: bool) -> Result<Option<Arc<Route>>, Cause> {
+        let route = match self.worker.process().routes.get(namespace) {
+            Some(route) => Some(route),
+            None => Box::pin(self.worker.fetch_route(namespace, create, |_| true)).await?,
+        };
+        if let Some(route) = &route {
+            self.check_history(namespace, route.entry().placed_at)?;
+        }
+        let route = route.filter(|route| is_served(route));
+        if route.is_none()
+            && let Some(transaction) = self.transaction_mut()
+        {
+            transaction.note_uncheckable_read();
+        }
+        Ok(route)
+    }
+
+    fn check_history(&mut self, namespace: &str, placed_at: Timestamp) -> Result<(), Cause> {
+        let reachable = match &mut self.scope {
+            Scope::Snapshot(Some(at)) => *at >= placed_at,
+            Scope::Transaction(transaction) => transaction.start_no_earlier_than(placed_at),
+            _ => true,
+        };
+        if reachable {
+            return Ok(());
+        }
+        let message = format!("{namespace} was dropped, sharded or moved after this snapshot was taken");
+        Err(Cause::new(Code::SnapshotUnavailable, message))
+    }
+}
+
+impl Worker {
+    /// A route that is later than one which a group has called stale, unless the collection is gone.
+    pub(super) async fn route_after(&self, stale: &Route) -> Result<Option<Arc<Route>>, Cause> {
+        let stale = stale.entry();
+        let is_later = |route: &Route| {
+            route.entry().revision > stale.revision
+                && (route.entry().id != stale.id || route.entry().version > stale.version)
+        };
+        let route = match self.process().routes.get(&stale.namespace).filter(|route| is_later(route)) {
+            Some(route) => Some(route),
+            None => self.fetch_route(&stale.namespace, false, is_later).await?,
+        };
+        match route {
+            Some(route) if is_later(&route) => Ok(is_served(&route).then_some(route)),
+            _ => {
+                let message = format!("a group holds a later definition of {} than the catalog", stale.namespace);
+                Err(Cause::new(Code::InternalError, message))
+            }
+        }
+    }
+
+    /// Gives a dropped collection's last entry too. A relocation is finished only if the entry is not `good_enough`
+    /// as it stands, so that its donor's outage does not stop the other groups' requests.
+    async fn fetch_route(
+        &self,
+        namespace: &str,
+        create: bool,
+        good_enough: impl Fn(&Route) -> bool,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        let _loading = self.await_other_load(namespace).await;
+        if let Some(route) = self.process().routes.get(namespace).filter(|route| good_enough(route)) {
+            return Ok(Some(route));
+        }
+        let route = match self.load_route(namespace).await? {
+            Some(route) if is_served(&route) && good_enough(&route) => Some(route),
+            _ if create => Some(self.create_collection(namespace).await?.0),
+            Some(route) if route.entry().stage != Stage::Dropped => self.load_finished(namespace).await?,
+            absent => absent,
+        };
+        if let Some(route) = &route {
+            self.resume_index_builds(route.entry());
+        }
+        Ok(route)
+    }
+
+    async fn await_other_load<'a>(&'a self, namespace: &'a str) -> Option<Loading<'a>> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut loads = self.0.loads.borrow_mut();
+            let Some(waiters) = loads.get_mut(namespace) else {
+                loads.insert(namespace.to_owned(), Vec::new());
+                return Some(Loading(self, namespace));
+            };
+            waiters.push(sender);
+        }
+        receiver.await.ok();
+        None
+    }
+
+    /// The entry as the catalog has it now, at whatever stage.
+    pub(crate) async fn load_route(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
+        match self.read_catalog(SystemCollection::Collections, rawdoc! { "_id": namespace }).await?.first() {
+            Some(document) => self.cache_entry(CollectionEntry::from_document(trusted(document))?).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    pub(super) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
+        let route = Arc::new(Route::new(entry)?);
+        self.find_groups(&[route.groups(), &route.entry().layout.receipt_groups].concat()).await?;
+        self.process().routes.put(route.clone());
+        Ok(route)
+    }
+}
+
+impl Drop for Loading<'_> {
+    fn drop(&mut self) {
+        self.0.0.loads.borrow_mut().remove(self.1);
+    }
+}
+
+fn is_served(route: &Route) -> bool {
+    matches!(route.entry().stage, Stage::Ready | Stage::Relocating(_))
+}

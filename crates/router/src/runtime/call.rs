@@ -1,0 +1,104 @@
+//! Requests as futures. A request is sent when it is made, not when it is first awaited, and dropping it cancels it.
+
+use std::future::{Future, poll_fn};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use smallvec::SmallVec;
+use waybill_protocol::{Failure, GroupId, Reply, Request, RequestId};
+
+use super::{Answer, Watch};
+use crate::Worker;
+use crate::error::{Cause, unexpected_reply};
+
+pub(crate) struct Call<'w> {
+    worker: &'w Worker,
+    /// Absent once it has ended.
+    id: Option<RequestId>,
+}
+
+/// Requests to several groups, whose answers are taken as they come.
+pub(crate) struct Calls<'w>(SmallVec<[(GroupId, Call<'w>); 5]>);
+
+impl Worker {
+    pub(crate) fn call(&self, group: GroupId, request: Request, watch: Option<Watch>) -> Call<'_> {
+        if !self.0.links.borrow().knows(group) {
+            self.dial_new_groups();
+        }
+        let id = self.0.links.borrow_mut().send(self.now().instant, group, request, watch);
+        Call { worker: self, id: Some(id) }
+    }
+
+    pub(crate) fn call_each(&self, groups: &[GroupId], request: impl Fn(GroupId) -> Request) -> Calls<'_> {
+        Calls(groups.iter().map(|&group| (group, self.call(group, request(group), None))).collect())
+    }
+}
+
+impl Call<'_> {
+    /// Lets the request carry on unattended.
+    pub(crate) fn detach(mut self) {
+        if let Some(id) = self.id.take() {
+            self.worker.0.links.borrow_mut().detach(id);
+        }
+    }
+}
+
+impl Future for Call<'_> {
+    type Output = Answer;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Answer> {
+        let id = self.id.expect("a call is not polled after it has ended");
+        let answer = std::task::ready!(self.worker.0.links.borrow_mut().poll(id, context.waker()));
+        self.id = None;
+        Poll::Ready(answer)
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.worker.0.links.borrow_mut().cancel(id);
+        }
+    }
+}
+
+impl Answer {
+    /// For a request that names no version of a collection, and so cannot be misrouted.
+    pub(crate) fn reply(self) -> Result<Reply, Cause> {
+        self.result.map_err(|failure| match failure {
+            Failure::Error(cause) => cause,
+            _ => unexpected_reply(),
+        })
+    }
+}
+
+impl<'w> Calls<'w> {
+    pub(crate) async fn next(&mut self) -> Option<(GroupId, Answer)> {
+        poll_fn(|context| {
+            for place in 0..self.0.len() {
+                if let Poll::Ready(answer) = Pin::new(&mut self.0[place].1).poll(context) {
+                    return Poll::Ready(Some((self.0.swap_remove(place).0, answer)));
+                }
+            }
+            if self.0.is_empty() { Poll::Ready(None) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Waits for every answer, so that one group's failure does not cancel the others' requests.
+    pub(crate) async fn all(self) -> Result<(), Cause> {
+        let mut result = Ok(());
+        for (_, call) in self.0 {
+            result = result.and(call.await.reply().map(drop));
+        }
+        result
+    }
+
+    pub(crate) fn push(&mut self, group: GroupId, call: Call<'w>) {
+        self.0.push((group, call));
+    }
+
+    pub(crate) fn detach(self) {
+        self.0.into_iter().for_each(|(_, call)| call.detach());
+    }
+}

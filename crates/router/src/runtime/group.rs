@@ -1,0 +1,100 @@
+//! What one worker believes about one group's primary. A wrong belief costs time, never a right answer.
+//!
+//! Only a member's claim about itself is acted on. A higher term alone proves nothing: a member that is cut off may
+//! raise its own while the primary serves on.
+
+use waybill_protocol::{Instant, MemberId, Term};
+
+/// Counted in pings rather than in time, so that a router which was itself paused does not blame every group.
+const UNANSWERED_PINGS_MAX: u32 = 3;
+
+pub(super) struct Group {
+    pub(super) addresses: Vec<String>,
+    up: Vec<bool>,
+    /// The latest in which some member is known to have led.
+    pub(super) term: Term,
+    /// Kept while it is merely silent, since it may still hear us.
+    pub(super) primary: Option<MemberId>,
+    unanswered_pings: u32,
+    /// Since when no primary has been answering.
+    pub(super) troubled_since: Option<Instant>,
+}
+
+impl Group {
+    pub(super) fn new(now: Instant, addresses: &[String]) -> Self {
+        Self {
+            addresses: addresses.to_vec(),
+            up: vec![false; addresses.len()],
+            term: Term(0),
+            primary: None,
+            unanswered_pings: 0,
+            troubled_since: Some(now),
+        }
+    }
+
+    pub(super) fn is_up(&self, member: MemberId) -> bool {
+        self.up.get(place_of(member)).is_some_and(|&up| up)
+    }
+
+    pub(super) fn handle_link(&mut self, now: Instant, member: MemberId, up: bool) {
+        if let Some(link) = self.up.get_mut(place_of(member)) {
+            *link = up;
+        }
+        // Whatever was sent on the old link may be lost, and is resent when the primary is next heard from.
+        if self.primary == Some(member) {
+            self.lose_primary(now);
+        }
+    }
+
+    /// Whether requests must now be sent again.
+    pub(super) fn handle_leadership(
+        &mut self,
+        now: Instant,
+        from: MemberId,
+        term: Term,
+        led: Option<MemberId>,
+    ) -> bool {
+        if term < self.term || !self.is_up(from) {
+            return false;
+        }
+        if led == Some(from) {
+            let changed = self.primary != led || self.term != term || self.troubled_since.is_some();
+            (self.term, self.primary, self.unanswered_pings, self.troubled_since) = (term, led, 0, None);
+            return changed;
+        }
+        let deposed = led.is_some() && term > self.term;
+        if deposed {
+            self.term = term;
+        }
+        if deposed || self.primary == Some(from) {
+            self.lose_primary(now);
+        }
+        false
+    }
+
+    /// A primary with a long queue of requests is late with its pings, but it is not gone.
+    pub(super) fn handle_reply(&mut self, from: MemberId) {
+        if self.primary == Some(from) {
+            self.unanswered_pings = 0;
+        }
+    }
+
+    /// Whom to ping now: the primary, or everyone if it is unknown or silent.
+    pub(super) fn ping(&mut self, now: Instant) -> impl Iterator<Item = MemberId> {
+        if self.unanswered_pings >= UNANSWERED_PINGS_MAX {
+            self.troubled_since.get_or_insert(now);
+        }
+        self.unanswered_pings = self.unanswered_pings.saturating_add(1);
+        let members = (1..=self.up.len() as u64).map(MemberId);
+        members.filter(|&member| self.troubled_since.is_some() || self.primary == Some(member))
+    }
+
+    fn lose_primary(&mut self, now: Instant) {
+        self.primary = None;
+        self.troubled_since.get_or_insert(now);
+    }
+}
+
+fn place_of(member: MemberId) -> usize {
+    member.0.wrapping_sub(1) as usize
+}

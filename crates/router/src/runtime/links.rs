@@ -1,0 +1,320 @@
+//! Delivers each request to its group's primary, again and again, until it is answered or nobody waits for it.
+//!
+//! A request has no timer of its own. One sweep over all that are in flight runs when the earliest needs attention,
+//! and at most once in `SWEEP_GAP`. A request waits as long as its primary answers pings, since it may be queued for a
+//! lock, and for `election_wait` when none does.
+
+use std::collections::BTreeMap;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use waybill_catalog::{GroupEntry, Groups};
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, Failure, GroupId, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Stall, Term,
+    Timestamp,
+};
+
+use super::group::Group;
+use crate::error::Cause;
+
+const SWEEP_GAP: Duration = Duration::from_millis(5);
+/// Links lose messages only when they break, which is noticed. So this is a last resort, and doubles each time.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
+const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
+const STALLED_AFTER: Duration = Duration::from_millis(5);
+const STALL_REPEAT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct NodeId {
+    pub group: GroupId,
+    pub member: MemberId,
+}
+
+#[derive(Debug)]
+pub enum Effect<'a> {
+    /// Keep a link open to each of these from now on, dialling again whenever one fails, and report each with
+    /// `handle_link_up` and `handle_link_down`. `addresses[0]` is `MemberId(1)`. It comes again for a group only if an
+    /// operator first gave wrong addresses for it; the new ones replace them.
+    Dial { group: GroupId, addresses: &'a [String] },
+    /// Only ever for a link that is up. It may be lost.
+    Send { to: NodeId, message: &'a RouterMessage },
+}
+
+/// The request comes back with its result, so that one which must be changed and sent again was never copied.
+pub(crate) struct Answer {
+    pub(crate) request: Request,
+    pub(crate) result: Result<Reply, Failure>,
+}
+
+/// The groups to tell if a request is slow, because its transaction holds locks in them.
+pub(crate) struct Watch {
+    pub(crate) attempt: Attempt,
+    pub(crate) groups: Groups,
+}
+
+pub(crate) struct Links {
+    router: RouterId,
+    election_wait: Duration,
+    oldest_snapshot: Option<Timestamp>,
+    groups: FxHashMap<GroupId, Group>,
+    flights: FxHashMap<RequestId, Flight>,
+    last_id: RequestId,
+    sweep_due: Option<Instant>,
+    outbox: Vec<Outgoing>,
+}
+
+struct Flight {
+    group: GroupId,
+    message: RouterMessage,
+    waiter: Waiter,
+    started: Instant,
+    resend_due: Instant,
+    resend_after: Duration,
+    watch: Option<Watch>,
+    stall_due: Instant,
+    stalled: bool,
+}
+
+enum Waiter {
+    Waiting(Option<Waker>),
+    Answered(Result<Reply, Failure>),
+    /// The request matters, but its answer does not.
+    Nobody,
+}
+
+enum Outgoing {
+    Dial(GroupId),
+    /// To whoever is primary when the outbox is drained.
+    Request(RequestId),
+    ToPrimary(GroupId, RouterMessage),
+    Ping(NodeId),
+}
+
+impl Links {
+    pub(crate) fn new(router: RouterId, election_wait: Duration) -> Self {
+        Self {
+            router,
+            election_wait,
+            oldest_snapshot: None,
+            groups: FxHashMap::default(),
+            flights: FxHashMap::default(),
+            last_id: RequestId(0),
+            sweep_due: None,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub(crate) fn add_group(&mut self, now: Instant, id: GroupId, addresses: &[String]) {
+        if self.groups.get(&id).is_none_or(|group| group.addresses != addresses) {
+            self.groups.insert(id, Group::new(now, addresses));
+            self.outbox.push(Outgoing::Dial(id));
+        }
+    }
+
+    pub(crate) fn knows(&self, group: GroupId) -> bool {
+        self.groups.contains_key(&group)
+    }
+
+    /// The term of the group's primary, if one is answering.
+    pub(crate) fn serving_term(&self, group: GroupId) -> Option<Term> {
+        self.groups.get(&group).filter(|group| group.troubled_since.is_none()).map(|group| group.term)
+    }
+
+    pub(crate) fn any_troubled(&self) -> bool {
+        self.groups.values().any(|group| group.troubled_since.is_some())
+    }
+
+    pub(crate) fn tell(&mut self, group: GroupId, message: RouterMessage) {
+        self.outbox.push(Outgoing::ToPrimary(group, message));
+    }
+
+    pub(super) fn send(&mut self, now: Instant, group: GroupId, request: Request, watch: Option<Watch>) -> RequestId {
+        self.last_id.0 += 1;
+        let id = self.last_id;
+        let flight = Flight {
+            group,
+            message: RouterMessage::Request { id, request },
+            waiter: Waiter::Waiting(None),
+            started: now,
+            resend_due: now + RESEND_AFTER,
+            resend_after: RESEND_AFTER,
+            watch,
+            stall_due: now + STALLED_AFTER,
+            stalled: false,
+        };
+        self.sweep_by(flight.due());
+        self.flights.insert(id, flight);
+        self.outbox.push(Outgoing::Request(id));
+        id
+    }
+
+    pub(super) fn poll(&mut self, id: RequestId, waker: &Waker) -> Poll<Answer> {
+        if let Some(Flight { waiter: Waiter::Waiting(waiting), .. }) = self.flights.get_mut(&id) {
+            *waiting = Some(waker.clone());
+            return Poll::Pending;
+        }
+        match self.flights.remove(&id) {
+            Some(Flight {
+                waiter: Waiter::Answered(result), message: RouterMessage::Request { request, .. }, ..
+            }) => Poll::Ready(Answer { request, result }),
+            _ => unreachable!("request {id} was polled after it ended"),
+        }
+    }
+
+    /// Keeps sending the request, though nobody waits for its answer.
+    pub(super) fn detach(&mut self, id: RequestId) {
+        match self.flights.get_mut(&id) {
+            Some(Flight { waiter: waiter @ Waiter::Waiting(_), .. }) => *waiter = Waiter::Nobody,
+            _ => drop(self.flights.remove(&id)),
+        }
+    }
+
+    pub(super) fn cancel(&mut self, id: RequestId) {
+        if let Some(Flight { waiter: Waiter::Waiting(_), group, message, .. }) = self.flights.remove(&id)
+            && matches!(message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
+        {
+            self.tell(group, RouterMessage::Cancel { id });
+        }
+    }
+
+    pub(crate) fn handle_link(&mut self, now: Instant, node: NodeId, up: bool) {
+        if let Some(group) = self.groups.get_mut(&node.group) {
+            group.handle_link(now, node.member, up);
+            self.outbox.push(Outgoing::Ping(node));
+        }
+    }
+
+    pub(crate) fn handle_leadership(&mut self, now: Instant, from: NodeId, term: Term, primary: Option<MemberId>) {
+        let Some(group) = self.groups.get_mut(&from.group) else { return };
+        if group.handle_leadership(now, from.member, term, primary) {
+            // In their first order, which is their order in queues for locks.
+            let unanswered = self.flights.iter_mut().filter(|(_, flight)| flight.group == from.group);
+            for (&id, flight) in unanswered.collect::<BTreeMap<_, _>>() {
+                (flight.resend_due, flight.resend_after) = (now + RESEND_AFTER, RESEND_AFTER);
+                self.outbox.push(Outgoing::Request(id));
+            }
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, now: Instant, from: NodeId, id: RequestId, result: Result<Reply, Failure>) {
+        if let Some(group) = self.groups.get_mut(&from.group) {
+            group.handle_reply(from.member);
+        }
+        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.group == from.group) else { return };
+        match result {
+            Err(Failure::Overloaded) if now - flight.started < self.election_wait => {
+                flight.resend_due = now + (now - flight.started).clamp(SWEEP_GAP, OVERLOAD_PAUSE_MAX);
+                let due = flight.resend_due;
+                self.sweep_by(due);
+            }
+            Err(Failure::Overloaded) => {
+                let message = format!("group {} is overloaded", GroupEntry::name_of(from.group));
+                self.answer(id, Err(Cause::new(Code::IngressRequestRateLimitExceeded, message).into()));
+            }
+            result => self.answer(id, result),
+        }
+    }
+
+    pub(crate) fn ping(&mut self, now: Instant, oldest_snapshot: Option<Timestamp>) {
+        self.oldest_snapshot = oldest_snapshot;
+        for (&id, group) in &mut self.groups {
+            self.outbox.extend(group.ping(now).map(|member| Outgoing::Ping(NodeId { group: id, member })));
+        }
+        // To notice the requests that have waited too long for a primary.
+        self.sweep_by(now);
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.sweep_due.filter(|_| !self.flights.is_empty())
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        if self.sweep_due.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        let mut expired = Vec::new();
+        for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_unanswered()) {
+            let troubled_since = self.groups.get(&flight.group).map_or(Some(flight.started), |g| g.troubled_since);
+            if troubled_since.is_some_and(|since| now - since.max(flight.started) >= self.election_wait) {
+                expired.push((id, flight.group));
+                continue;
+            }
+            if now >= flight.resend_due {
+                flight.resend_after = (flight.resend_after * 2).min(RESEND_AFTER_MAX);
+                flight.resend_due = now + flight.resend_after;
+                self.outbox.push(Outgoing::Request(id));
+            }
+            if now >= flight.stall_due {
+                (flight.stall_due, flight.stalled) = (now + STALL_REPEAT, true);
+                let stall = if troubled_since.is_some() { Stall::Stranded } else { Stall::Waiting };
+                flight.report(stall, &mut self.outbox);
+            }
+            let due = flight.due().max(now + SWEEP_GAP);
+            self.sweep_due = Some(self.sweep_due.map_or(due, |earlier| earlier.min(due)));
+        }
+        for (id, group) in expired {
+            let (name, wait) = (GroupEntry::name_of(group), self.election_wait);
+            let cause = Cause::new(Code::HostUnreachable, format!("group {name} has had no primary for {wait:?}"));
+            self.answer(id, Err(cause.into()));
+        }
+    }
+
+    pub(crate) fn drain(&mut self, mut apply: impl FnMut(Effect<'_>)) {
+        let ping = RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot };
+        for outgoing in self.outbox.drain(..) {
+            let (id, member, message) = match &outgoing {
+                &Outgoing::Dial(group) => {
+                    apply(Effect::Dial { group, addresses: &self.groups[&group].addresses });
+                    continue;
+                }
+                Outgoing::Request(id) => match self.flights.get(id).filter(|flight| flight.is_unanswered()) {
+                    Some(flight) => (flight.group, None, &flight.message),
+                    None => continue,
+                },
+                Outgoing::ToPrimary(group, message) => (*group, None, message),
+                Outgoing::Ping(node) => (node.group, Some(node.member), &ping),
+            };
+            if let Some(group) = self.groups.get(&id)
+                && let Some(member) = member.or(group.primary).filter(|&member| group.is_up(member))
+            {
+                apply(Effect::Send { to: NodeId { group: id, member }, message });
+            }
+        }
+    }
+
+    fn answer(&mut self, id: RequestId, result: Result<Reply, Failure>) {
+        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_unanswered()) else { return };
+        if flight.stalled {
+            flight.report(Stall::Running, &mut self.outbox);
+        }
+        match std::mem::replace(&mut flight.waiter, Waiter::Answered(result)) {
+            Waiter::Waiting(Some(waker)) => waker.wake(),
+            Waiter::Nobody => drop(self.flights.remove(&id)),
+            _ => {}
+        }
+    }
+
+    fn sweep_by(&mut self, due: Instant) {
+        self.sweep_due = Some(self.sweep_due.map_or(due, |earlier| earlier.min(due)));
+    }
+}
+
+impl Flight {
+    fn is_unanswered(&self) -> bool {
+        !matches!(self.waiter, Waiter::Answered(_))
+    }
+
+    fn due(&self) -> Instant {
+        if self.watch.is_some() { self.stall_due.min(self.resend_due) } else { self.resend_due }
+    }
+
+    fn report(&self, stall: Stall, outbox: &mut Vec<Outgoing>) {
+        if let Some(Watch { attempt, groups }) = &self.watch {
+            let message = || RouterMessage::Stalled { attempt: *attempt, stall };
+            outbox.extend(groups.iter().map(|&group| Outgoing::ToPrimary(group, message())));
+        }
+    }
+}

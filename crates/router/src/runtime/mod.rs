@@ -1,0 +1,24 @@
+//! What the rest of the router stands on: tasks, timers, a clock, and requests that find their group's primary.
+
+mod call;
+mod clock;
+mod executor;
+mod group;
+mod links;
+mod sharded;
+mod timers;
+
+use std::sync::{Mutex, MutexGuard};
+
+pub(crate) use call::Calls;
+pub(crate) use clock::SharedClock;
+pub(crate) use executor::Executor;
+pub use executor::TaskId;
+pub(crate) use links::{Answer, Links, Watch};
+pub use links::{Effect, NodeId};
+pub(crate) use sharded::Sharded;
+pub(crate) use timers::{TimeLimit, Timers};
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("another thread of this router has panicked")
+}

@@ -1,0 +1,63 @@
+//! Moving a transaction's snapshot forward, in place of aborting it.
+//!
+//! Invariant: the client cannot tell. Each read that it was shown is made again at the new time, as a true read that
+//! raises clocks and waits for prepared writes, and must have been the same ever since the old one.
+
+use futures::future::try_join_all;
+use waybill_document::Code;
+use waybill_protocol::{Read, ReadTime, Rule, Timestamp, Yield};
+
+use super::state::Reading;
+use crate::Operation;
+use crate::error::{Cause, Fault};
+
+/// The transaction holds its locks meanwhile, so a long scan is not worth checking.
+const PAGES_MAX: usize = 8;
+
+impl Operation {
+    pub(crate) async fn advance(&mut self, to: Timestamp) -> Result<(), Cause> {
+        let Some(transaction) = self.transaction() else { return Ok(()) };
+        if Rule::ValidateAdvance.holds() {
+            let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
+            try_join_all(readings.iter().map(|reading| self.check(reading, transaction.snapshot, to))).await?;
+        }
+        self.worker.process().advanced.increment();
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.snapshot = to;
+        }
+        Ok(())
+    }
+
+    async fn check(&self, reading: &Reading, since: Timestamp, to: Timestamp) -> Result<(), Cause> {
+        let (mut limit, mut resume) = (reading.limit, None);
+        for _ in 0..PAGES_MAX {
+            let read = Read {
+                collection: reading.route.reference(),
+                query: reading.query.clone(),
+                time: ReadTime::At(to),
+                // Its own writes would hide the very change that made it advance.
+                transaction: None,
+                yields: Yield::Count,
+                limit,
+                page_documents_max: u32::MAX,
+                resume,
+            };
+            let page = Fault::unless_moved(self.ask_read(&reading.route, reading.group, read).await)?;
+            let page = page.filter(|page| page.unchanged_since <= since).ok_or_else(conflict)?;
+            if page.ordered {
+                limit = limit.map(|limit| limit.saturating_sub(page.matched));
+            }
+            resume = page.resume;
+            if resume.is_none() || limit == Some(0) {
+                return Ok(());
+            }
+        }
+        Err(conflict())
+    }
+}
+
+fn conflict() -> Cause {
+    let message =
+        "another transaction changed a document that this one writes, and what this one read may have changed";
+    Cause::new(Code::WriteConflict, message)
+}

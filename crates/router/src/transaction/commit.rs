@@ -1,0 +1,119 @@
+//! The coordinator. It keeps no record: the votes are the decision, and anyone can collect them again.
+//!
+//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only on a listed group's refusal.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use waybill_catalog::{GroupEntry, Groups};
+use waybill_protocol::{Ballot, Decision, GroupId, Receipt, Request, Rule, Seal};
+
+use super::settle::Tally;
+use super::{HoldPoint, Transaction};
+use crate::Worker;
+use crate::error::Cause;
+
+/// Only for showing that a test notices a coordinator which aborts on a timer.
+const UNSAFE_PATIENCE: Duration = Duration::from_millis(200);
+
+pub(crate) enum Outcome {
+    Committed,
+    Aborted(String),
+    Unknown(Ballot, Cause),
+}
+
+struct Commit {
+    worker: Worker,
+    transaction: Box<Transaction>,
+    groups: Groups,
+    receipt: Option<(GroupId, Receipt)>,
+}
+
+impl Worker {
+    /// Calls `report` as soon as the outcome is known, and tells the groups afterwards.
+    pub(crate) fn commit(
+        &self,
+        transaction: Box<Transaction>,
+        receipt: Option<(GroupId, Receipt)>,
+        report: impl FnOnce(Outcome) + 'static,
+    ) {
+        let mut groups = transaction.voters();
+        groups.extend(receipt.as_ref().map(|(home, _)| *home).filter(|home| !groups.contains(home)));
+        let others: Groups = transaction.groups().into_iter().filter(|group| !groups.contains(group)).collect();
+        self.release(transaction.attempt, &others);
+        if groups.is_empty() {
+            return report(Outcome::Committed);
+        }
+        self.spawn(Commit { worker: self.clone(), transaction, groups, receipt }.run(report));
+    }
+}
+
+impl Commit {
+    async fn run(self, report: impl FnOnce(Outcome)) {
+        let (worker, attempt) = (&self.worker, self.transaction.attempt);
+        self.park(HoldPoint::BeforePrepare).await;
+        if let Some(group) = self.doomed_by() {
+            worker.discard(&self.transaction);
+            let name = GroupEntry::name_of(group);
+            return report(Outcome::Aborted(format!("group {name} lost the primary that held its writes")));
+        }
+        if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstPrepare) {
+            worker.call(self.groups[0], self.seal(self.groups[0]), None).await;
+            self.park(HoldPoint::AfterFirstPrepare).await;
+        }
+        let ballot = || Ballot { id: self.transaction.id, attempt, groups: self.groups.to_vec() };
+        let tally = match self.vote().await {
+            Ok(tally) => tally,
+            Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
+        };
+        self.park(HoldPoint::AfterVotes).await;
+        if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstDecide) {
+            worker.call(self.groups[0], Request::Decide { attempt, decision: tally.decision }, None).await;
+            self.park(HoldPoint::AfterFirstDecide).await;
+        }
+        report(tally.refusal.map_or(Outcome::Committed, Outcome::Aborted));
+        // A lone group's vote is its commit.
+        if self.groups.len() > 1 {
+            worker.announce(attempt, &self.groups, tally.decision).await;
+        }
+    }
+
+    /// A group that is all but sure to refuse. Preparing the others would freeze their locks for its whole election.
+    fn doomed_by(&self) -> Option<GroupId> {
+        let links = self.worker.0.links.borrow();
+        self.groups.iter().copied().find(|&group| {
+            match (links.serving_term(group), self.transaction.participation(group).term) {
+                (Some(now), then) => then.is_some_and(|then| now > then),
+                (None, _) => self.groups.len() > 1,
+            }
+        })
+    }
+
+    async fn vote(&self) -> Result<Tally, Cause> {
+        let (worker, transaction) = (&self.worker, &self.transaction);
+        let seals = worker.call_each(&self.groups, |group| self.seal(group));
+        let tally = pin!(worker.tally(transaction.id, transaction.attempt, seals));
+        if Rule::AbortOnlyOnRefusal.holds() {
+            return tally.await;
+        }
+        let impatient = Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()) };
+        worker.until(worker.now().instant + UNSAFE_PATIENCE, tally).await.unwrap_or(Ok(impatient))
+    }
+
+    fn seal(&self, group: GroupId) -> Request {
+        Request::Seal(Seal {
+            participation: self.transaction.participation(group),
+            groups: self.groups.to_vec(),
+            snapshot: self.transaction.snapshot,
+            receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),
+        })
+    }
+
+    fn is_held(&self, point: HoldPoint) -> bool {
+        self.worker.is_held(point, &self.transaction.namespaces)
+    }
+
+    async fn park(&self, point: HoldPoint) {
+        self.worker.park(point, &self.transaction.namespaces).await;
+    }
+}

@@ -1,0 +1,165 @@
+//! `commitTransaction` and `abortTransaction`, on the router that ran the statements or on any other.
+//!
+//! Only the router that ran an attempt ever seals it. Any other can but learn its outcome, and fences it by asking.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use waybill_document::Code;
+use waybill_protocol::{Ballot, Decision, TransactionId};
+
+use super::session::{IN_USE_PAUSE, Stage, aborted};
+use super::{Outcome, Transaction};
+use crate::error::Cause;
+use crate::{Advice, Error, RecoveryToken, Result, Worker};
+
+const IN_USE_PAUSE_MAX: Duration = Duration::from_millis(50);
+
+/// What this router can say of a transaction that it is asked to end.
+enum Found {
+    /// Now the caller's to commit.
+    Open(Box<Transaction>),
+    InUse,
+    InDoubt(Ballot),
+    Ended(Verdict),
+    Elsewhere,
+}
+
+enum Verdict {
+    Committed,
+    Aborted(String),
+}
+
+impl Worker {
+    /// Works on any router, and may be repeated.
+    pub async fn commit_transaction(
+        &self,
+        id: TransactionId,
+        token: Option<RecoveryToken>,
+        time_limit: Option<Duration>,
+    ) -> Result<()> {
+        match self.time_limit(time_limit).apply(pin!(self.finish(id, token, true))).await {
+            Ok(Verdict::Committed) => Ok(()),
+            Ok(Verdict::Aborted(reason)) => {
+                Err(Error { cause: aborted(id, &reason), advice: Advice::RerunTransaction })
+            }
+            Err(cause) => Err(Error { cause, advice: Advice::RepeatCommit }),
+        }
+    }
+
+    pub async fn abort_transaction(
+        &self,
+        id: TransactionId,
+        token: Option<RecoveryToken>,
+        time_limit: Option<Duration>,
+    ) -> Result<()> {
+        match self.find(id, token.as_ref(), false) {
+            Found::Open(_) => return Ok(()),
+            Found::Ended(Verdict::Aborted(reason)) => {
+                return Err(Error { cause: aborted(id, &reason), advice: Advice::RerunTransaction });
+            }
+            // Fencing it in every group would be a high price for a command whose result drivers ignore.
+            Found::Elsewhere if token.as_ref().is_none_or(|token| token.groups.is_empty()) => {
+                let message = format!("this router does not know transaction {}", id.number);
+                return Err(Cause::new(Code::NoSuchTransaction, message).into());
+            }
+            _ => {}
+        }
+        match self.time_limit(time_limit).apply(pin!(self.finish(id, token, false))).await? {
+            Verdict::Aborted(_) => Ok(()),
+            Verdict::Committed => {
+                Err(Cause::new(Code::TransactionCommitted, format!("transaction {} has committed", id.number)).into())
+            }
+        }
+    }
+
+    /// An error means that the outcome is unknown.
+    async fn finish(&self, id: TransactionId, token: Option<RecoveryToken>, commit: bool) -> Result<Verdict, Cause> {
+        let mut pause = IN_USE_PAUSE;
+        let committed = loop {
+            match self.find(id, token.as_ref(), commit) {
+                Found::Open(transaction) if commit => return self.commit_open(transaction).await,
+                Found::Open(_) => break false,
+                Found::Ended(verdict) => return Ok(verdict),
+                Found::InDoubt(ballot) => break Box::pin(self.settle(ballot)).await? != Decision::Abort,
+                Found::Elsewhere => break Box::pin(self.inquire(id, token)).await?,
+                Found::InUse => {
+                    self.sleep(pause).await;
+                    pause = (pause * 2).min(IN_USE_PAUSE_MAX);
+                }
+            }
+        };
+        Ok(if committed { Verdict::Committed } else { Verdict::Aborted("a group has refused it".to_owned()) })
+    }
+
+    /// An open transaction is handed over: to be committed, or with `commit` false, already aborted.
+    fn find(&self, id: TransactionId, token: Option<&RecoveryToken>, commit: bool) -> Found {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) else {
+            return Found::Elsewhere;
+        };
+        session.used = self.now().instant;
+        if let (Some(token), Some(attempt)) = (token, session.stage.attempt())
+            && token.id == id
+            && token.attempt != attempt
+        {
+            self.abort_session(session, "its client went on with it through another router");
+            return Found::Elsewhere;
+        }
+        match &session.stage {
+            Stage::Open(open) => {
+                let next = if commit {
+                    Stage::Committing(open.attempt)
+                } else {
+                    self.discard(open);
+                    self.process().aborted.increment();
+                    Stage::Aborted { attempt: Some(open.attempt), reason: "its client aborted it".to_owned() }
+                };
+                match std::mem::replace(&mut session.stage, next) {
+                    Stage::Open(transaction) => Found::Open(transaction),
+                    _ => unreachable!("the transaction was open"),
+                }
+            }
+            Stage::Running { .. } if !commit => {
+                self.abort_session(session, "its client aborted it");
+                Found::InUse
+            }
+            Stage::Running { .. } | Stage::Committing(_) => Found::InUse,
+            Stage::InDoubt(ballot) => Found::InDoubt(ballot.clone()),
+            Stage::Committed { .. } => Found::Ended(Verdict::Committed),
+            Stage::Aborted { attempt: Some(_), reason } => Found::Ended(Verdict::Aborted(reason.clone())),
+            Stage::Aborted { attempt: None, .. } | Stage::Write => Found::Elsewhere,
+        }
+    }
+
+    /// The commit is a task of its own, since the client may leave at any time and the commit may not.
+    async fn commit_open(&self, transaction: Box<Transaction>) -> Result<Verdict, Cause> {
+        self.close_cursors(&transaction);
+        let (id, attempt, age) = (transaction.id, transaction.attempt, transaction.age);
+        let wrote = !transaction.voters().is_empty();
+        let (sender, receiver) = oneshot::channel();
+        let worker = self.clone();
+        self.commit(transaction, None, move |outcome| {
+            let process = worker.process();
+            let (stage, verdict) = match outcome {
+                Outcome::Committed => {
+                    process.committed.increment();
+                    (Stage::Committed { wrote }, Ok(Verdict::Committed))
+                }
+                Outcome::Aborted(reason) => {
+                    process.aborted.increment();
+                    (Stage::Aborted { attempt: Some(attempt), reason: reason.clone() }, Ok(Verdict::Aborted(reason)))
+                }
+                Outcome::Unknown(ballot, cause) => (Stage::InDoubt(ballot), Err(cause)),
+            };
+            let mut shard = process.sessions.0.shard(&id.session);
+            if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
+                session.age = matches!(stage, Stage::Aborted { .. }).then_some(age);
+                session.stage = stage;
+            }
+            drop(sender.send(verdict));
+        });
+        receiver.await.unwrap_or_else(|_| Err(Cause::new(Code::HostUnreachable, "the router is shutting down")))
+    }
+}

@@ -1,0 +1,22 @@
+//! Transactions, from their first statement to their last commit record.
+//!
+//! Invariant: a client is told that a transaction can never commit only if this router will never seal it, or a group
+//! on its list has durably refused it. Anything less certain is reported as unknown.
+
+mod advance;
+mod commit;
+mod finish;
+mod hold;
+mod session;
+mod settle;
+mod state;
+mod status;
+mod token;
+
+pub(crate) use commit::Outcome;
+pub use hold::HoldPoint;
+pub(crate) use hold::Holds;
+pub(crate) use session::Sessions;
+pub(crate) use state::Transaction;
+pub use status::Status;
+pub use token::RecoveryToken;

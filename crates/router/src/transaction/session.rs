@@ -1,0 +1,265 @@
+//! Each session's latest transaction on this router.
+//!
+//! Invariant: a number starts at most one attempt here, and a transaction that has lost a statement never commits.
+//! A command checks the transaction out, so its statements run one at a time, whichever threads they arrive on.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use waybill_catalog::Groups;
+use waybill_document::Code;
+use waybill_protocol::{Attempt, Ballot, Instant, SessionId, Timestamp, TransactionId};
+
+use super::Transaction;
+use crate::Worker;
+use crate::error::{Cause, is_transient};
+use crate::runtime::Sharded;
+
+/// Threads never wake each other, so a command that finds its transaction in use looks again after this.
+pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct Sessions(pub(super) Sharded<SessionId, Session>);
+
+pub(super) struct Session {
+    pub(super) number: u64,
+    pub(super) stage: Stage,
+    /// The age of a transaction that lost a conflict. The next keeps it, so that a rerun cannot starve.
+    pub(super) age: Option<Timestamp>,
+    pub(super) used: Instant,
+}
+
+pub(super) enum Stage {
+    /// The number is a retryable write's.
+    Write,
+    Open(Box<Transaction>),
+    /// Checked out by a statement. This much stays behind so that it can still be aborted.
+    Running {
+        attempt: Attempt,
+        groups: Groups,
+        snapshot: Timestamp,
+        expires: Instant,
+    },
+    Committing(Attempt),
+    /// Sealed, but some group's vote never came.
+    InDoubt(Ballot),
+    Committed {
+        wrote: bool,
+    },
+    /// `attempt` is absent if it never started here, and so may have run elsewhere.
+    Aborted {
+        attempt: Option<Attempt>,
+        reason: String,
+    },
+}
+
+impl Sessions {
+    /// How many there are, and how many have a transaction open.
+    pub(crate) fn count(&self) -> (u64, u64) {
+        self.0.shards().fold((0, 0), |(all, open), shard| {
+            let opened = shard.values().filter(|session| session.stage.snapshot().is_some()).count();
+            (all + shard.len() as u64, open + opened as u64)
+        })
+    }
+}
+
+impl Stage {
+    pub(super) fn attempt(&self) -> Option<Attempt> {
+        match self {
+            Stage::Open(transaction) => Some(transaction.attempt),
+            Stage::Running { attempt, .. } | Stage::Committing(attempt) => Some(*attempt),
+            Stage::InDoubt(ballot) => Some(ballot.attempt),
+            Stage::Aborted { attempt, .. } => *attempt,
+            Stage::Write | Stage::Committed { .. } => None,
+        }
+    }
+
+    /// The snapshot and the deadline of a transaction that is still open.
+    fn snapshot(&self) -> Option<(Timestamp, Instant)> {
+        match self {
+            Stage::Open(transaction) => Some((transaction.snapshot, transaction.expires)),
+            Stage::Running { snapshot, expires, .. } => Some((*snapshot, *expires)),
+            _ => None,
+        }
+    }
+}
+
+impl Worker {
+    pub(crate) async fn check_out(
+        &self,
+        id: TransactionId,
+        start: bool,
+        at: Option<Timestamp>,
+    ) -> Result<Box<Transaction>, Cause> {
+        loop {
+            match self.try_check_out(id, start, at)? {
+                Some(transaction) => return Ok(transaction),
+                None => self.sleep(IN_USE_PAUSE).await,
+            }
+        }
+    }
+
+    /// A second `start` joins the transaction: drivers send it on each of several statements run in parallel.
+    fn try_check_out(
+        &self,
+        id: TransactionId,
+        start: bool,
+        at: Option<Timestamp>,
+    ) -> Result<Option<Box<Transaction>>, Cause> {
+        let now = self.now().instant;
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let mut is_new = false;
+        let session = shard.entry(id.session).or_insert_with(|| {
+            is_new = true;
+            Session { number: id.number, stage: Stage::Write, age: None, used: now }
+        });
+        session.used = now;
+        if self.move_on(session, id.number)? || is_new {
+            session.stage = if start {
+                let tick = self.tick();
+                let mut transaction =
+                    Transaction::new(self, id, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
+                if at.is_some() {
+                    transaction.note_uncheckable_read();
+                }
+                Stage::Open(transaction)
+            } else {
+                Stage::Aborted { attempt: None, reason: "this router did not see its first statement".to_owned() }
+            };
+        }
+        let running = match &session.stage {
+            Stage::Open(open) => Stage::Running {
+                attempt: open.attempt,
+                groups: open.groups(),
+                snapshot: open.snapshot,
+                expires: open.expires,
+            },
+            Stage::Running { .. } => return Ok(None),
+            Stage::Aborted { reason, .. } => return Err(aborted(id, reason)),
+            Stage::Write => return Err(number_in_use(id)),
+            Stage::Committing(_) | Stage::InDoubt(_) | Stage::Committed { .. } => {
+                let message = format!("transaction {} has been told to commit", id.number);
+                return Err(Cause::new(Code::TransactionCommitted, message));
+            }
+        };
+        match std::mem::replace(&mut session.stage, running) {
+            Stage::Open(transaction) => Ok(Some(transaction)),
+            _ => unreachable!("the transaction was open"),
+        }
+    }
+
+    pub(crate) fn check_in(&self, transaction: Box<Transaction>) {
+        let mut shard = self.process().sessions.0.shard(&transaction.id.session);
+        match shard.get_mut(&transaction.id.session).filter(|session| is_running(session, &transaction)) {
+            Some(session) => session.stage = Stage::Open(transaction),
+            None => self.discard(&transaction),
+        }
+    }
+
+    pub(crate) fn abort_checked_out(&self, transaction: Box<Transaction>, cause: &Cause) {
+        self.discard(&transaction);
+        let mut shard = self.process().sessions.0.shard(&transaction.id.session);
+        if let Some(session) = shard.get_mut(&transaction.id.session).filter(|s| is_running(s, &transaction)) {
+            session.stage = Stage::Aborted { attempt: Some(transaction.attempt), reason: cause.message.clone() };
+            session.age = is_transient(cause.code).then_some(transaction.age);
+            self.process().aborted.increment();
+        }
+    }
+
+    /// Groups remember retryable writes, so a session that sends nothing else takes no room here.
+    pub(crate) fn begin_retryable(&self, id: TransactionId) -> Result<TransactionId, Cause> {
+        if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session) {
+            session.used = self.now().instant;
+            if self.move_on(session, id.number)? {
+                (session.stage, session.age) = (Stage::Write, None);
+            } else if !matches!(session.stage, Stage::Write) {
+                return Err(number_in_use(id));
+            }
+        }
+        Ok(id)
+    }
+
+    /// Does nothing to a transaction that has been told to commit.
+    pub(crate) fn abort_open(&self, id: TransactionId, reason: &str) {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
+            self.abort_session(session, reason);
+        }
+    }
+
+    /// For `endSessions` and `killSessions`: aborts their open transactions and closes their cursors.
+    pub fn end_sessions(&self, sessions: &[SessionId]) {
+        for id in sessions {
+            if let Some(session) = self.process().sessions.0.shard(id).get_mut(id) {
+                self.abort_session(session, "its session was ended");
+            }
+        }
+        let ended: FxHashSet<_> = sessions.iter().collect();
+        self.process().cursors.kill_by_session(|session| ended.contains(&session));
+    }
+
+    pub fn end_all_sessions(&self) {
+        for mut shard in self.process().sessions.0.shards() {
+            shard.values_mut().for_each(|session| self.abort_session(session, "its session was killed"));
+        }
+        self.process().cursors.kill_by_session(|_| true);
+    }
+
+    /// Aborts transactions that are too old, forgets idle sessions, and notes the oldest snapshot that remains.
+    pub(crate) fn expire_sessions(&self) {
+        let (process, now) = (self.process(), self.now().instant);
+        let mut oldest = Timestamp::MAX;
+        for mut shard in process.sessions.0.shards() {
+            shard.retain(|_, session| {
+                match session.stage.snapshot() {
+                    Some((_, expires)) if now >= expires => {
+                        let limit = process.config.transaction_lifetime;
+                        self.abort_session(session, &format!("it was open for more than {limit:?}"));
+                    }
+                    Some((snapshot, _)) => oldest = oldest.min(snapshot),
+                    None => return now - session.used < process.config.session_idle_limit,
+                }
+                true
+            });
+        }
+        process.pins.set_oldest_transaction(oldest);
+    }
+
+    /// Whether `number` is a new one for the session, whose earlier transaction is then aborted if it is open.
+    fn move_on(&self, session: &mut Session, number: u64) -> Result<bool, Cause> {
+        if number < session.number {
+            let message = format!("transaction {number} is too old: this session has started {}", session.number);
+            return Err(Cause::new(Code::TransactionTooOld, message));
+        }
+        if number == session.number {
+            return Ok(false);
+        }
+        self.abort_session(session, "its session started another");
+        session.number = number;
+        Ok(true)
+    }
+
+    pub(super) fn abort_session(&self, session: &mut Session, reason: &str) {
+        match &session.stage {
+            Stage::Open(transaction) => self.discard(transaction),
+            // The statement releases them again when it ends, with any group that it has added.
+            Stage::Running { attempt, groups, .. } => self.release(*attempt, groups),
+            _ => return,
+        }
+        session.stage = Stage::Aborted { attempt: session.stage.attempt(), reason: reason.to_owned() };
+        self.process().aborted.increment();
+    }
+}
+
+fn is_running(session: &Session, transaction: &Transaction) -> bool {
+    matches!(session.stage, Stage::Running { attempt, .. } if attempt == transaction.attempt)
+}
+
+pub(super) fn aborted(id: TransactionId, reason: &str) -> Cause {
+    Cause::new(Code::NoSuchTransaction, format!("transaction {} has been aborted: {reason}", id.number))
+}
+
+fn number_in_use(id: TransactionId) -> Cause {
+    let message = format!("number {} cannot name both a transaction and a retryable write", id.number);
+    Cause::new(Code::ConflictingOperationInProgress, message)
+}

@@ -1,0 +1,104 @@
+//! From votes to a decision, and from a decision to every participant. The coordinator, a repeated commit, a status
+//! query and a primary's call for help all come through here, so they cannot disagree.
+//!
+//! Invariant: outcomes are forgotten only after every listed group has stored its own.
+
+use waybill_catalog::GroupEntry;
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, Ballot, Decision, GroupId, InDoubt, Reply, Request, RouterMessage, Timestamp, TransactionId, Vote,
+};
+
+use super::HoldPoint;
+use crate::Worker;
+use crate::error::{Cause, is_outage, unexpected_reply};
+use crate::runtime::{Answer, Calls};
+use crate::worker::Chore;
+
+pub(super) struct Tally {
+    pub(super) decision: Decision,
+    /// Present exactly when the decision is to abort.
+    pub(super) refusal: Option<String>,
+}
+
+impl Worker {
+    pub(crate) fn handle_doubt(&self, doubt: InDoubt) {
+        if self.is_held(HoldPoint::BeforeSettle, &[]) {
+            return;
+        }
+        for ballot in doubt.ballots {
+            self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
+                let decision = worker.poll(&ballot).await?;
+                worker.process().settled.increment();
+                worker.announce(ballot.attempt, &ballot.groups, decision).await;
+                Ok(())
+            });
+        }
+    }
+
+    /// Returns once the decision is known. The groups are told afterwards.
+    pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
+        let decision = self.poll(&ballot).await?;
+        if ballot.groups.len() > 1 {
+            self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
+                worker.announce(ballot.attempt, &ballot.groups, decision).await;
+                Ok(())
+            });
+        }
+        Ok(decision)
+    }
+
+    async fn poll(&self, ballot: &Ballot) -> Result<Decision, Cause> {
+        if ballot.groups.is_empty() || !self.find_groups(&ballot.groups).await? {
+            return Err(Cause::new(Code::ShardNotFound, "a transaction names a group that the catalog lacks"));
+        }
+        let polls = self.call_each(&ballot.groups, |_| Request::Poll { id: ballot.id, attempt: Some(ballot.attempt) });
+        Ok(self.tally(ballot.id, ballot.attempt, polls).await?.decision)
+    }
+
+    /// `votes` are the `Seal`s or the `Poll`s of every listed group. One refusal, or one commit record, decides.
+    pub(super) async fn tally<'w>(
+        &'w self,
+        id: TransactionId,
+        attempt: Attempt,
+        mut votes: Calls<'w>,
+    ) -> Result<Tally, Cause> {
+        let mut latest = Timestamp::ZERO;
+        let (mut superseded, mut missing) = (false, None);
+        while let Some((group, answer)) = votes.next().await {
+            let sealing = matches!(answer.request, Request::Seal(_));
+            match vote_of(answer) {
+                Ok(Vote::Prepared { time, .. }) => latest = latest.max(time),
+                Ok(Vote::Committed { time: Some(time) }) => {
+                    return Ok(Tally { decision: Decision::Commit(time), refusal: None });
+                }
+                Ok(Vote::Committed { time: None }) => superseded = true,
+                Ok(Vote::Refused { reason }) => {
+                    let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(group)));
+                    return Ok(Tally { decision: Decision::Abort, refusal });
+                }
+                // An error is no vote: an earlier copy of the seal may have been taken.
+                Err(cause) if sealing && !is_outage(cause.code) => {
+                    votes.push(group, self.call(group, Request::Poll { id, attempt: Some(attempt) }, None));
+                }
+                Err(cause) => missing = Some(cause),
+            }
+        }
+        let decision = if superseded { Decision::Superseded } else { Decision::Commit(latest) };
+        missing.map_or(Ok(Tally { decision, refusal: None }), Err)
+    }
+
+    /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.
+    pub(super) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
+        if self.call_each(groups, |_| Request::Decide { attempt, decision }).all().await.is_ok() {
+            groups.iter().for_each(|&group| self.tell(group, RouterMessage::Forget { attempt }));
+        }
+    }
+}
+
+pub(super) fn vote_of(answer: Answer) -> Result<Vote, Cause> {
+    match answer.reply()? {
+        Reply::Vote(vote) => Ok(vote),
+        _ => Err(unexpected_reply()),
+    }
+}

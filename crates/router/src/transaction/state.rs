@@ -1,0 +1,175 @@
+//! What a router knows of an open transaction. Its writes and locks are in the groups.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use waybill_catalog::{Groups, Route};
+use waybill_protocol::{
+    Attempt, GroupId, Instant, Participation, Query, Request, Term, Timestamp, TransactionId, WriteScope,
+};
+
+use crate::runtime::Watch;
+use crate::{CursorId, RecoveryToken, Worker};
+
+/// Past this, checking the reads again would cost more than running the transaction again.
+const READINGS_MAX: usize = 64;
+
+pub(crate) struct Transaction {
+    pub(super) id: TransactionId,
+    pub(super) attempt: Attempt,
+    pub(crate) snapshot: Timestamp,
+    pub(super) age: Timestamp,
+    pub(super) expires: Instant,
+    /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
+    pub(super) participants: SmallVec<[Participant; 5]>,
+    /// All that the client has been shown, other than documents that it has locked. Absent if that is not known in
+    /// full, or if the client chose the snapshot: then the snapshot cannot move.
+    pub(super) readings: Option<Vec<Reading>>,
+    pub(crate) cursors: Vec<CursorId>,
+    /// Kept only for the hold points.
+    pub(super) namespaces: Vec<String>,
+}
+
+pub(super) struct Participant {
+    pub(super) group: GroupId,
+    pub(super) sequence: u32,
+    pub(super) term: Option<Term>,
+}
+
+pub(super) struct Reading {
+    pub(super) route: Arc<Route>,
+    pub(super) group: GroupId,
+    pub(super) query: Query,
+    pub(super) limit: Option<u64>,
+}
+
+impl Transaction {
+    pub(crate) fn new(worker: &Worker, id: TransactionId, snapshot: Timestamp, age: Timestamp) -> Box<Self> {
+        Box::new(Self {
+            id,
+            attempt: worker.process().new_attempt(),
+            snapshot,
+            age,
+            expires: worker.now().instant + worker.process().config.transaction_lifetime,
+            participants: SmallVec::new(),
+            readings: Some(Vec::new()),
+            cursors: Vec::new(),
+            namespaces: Vec::new(),
+        })
+    }
+
+    pub(crate) fn attempt(&self) -> Attempt {
+        self.attempt
+    }
+
+    /// Whether the snapshot is now at `time` or later. It moves freely until something has been read or written.
+    pub(crate) fn start_no_earlier_than(&mut self, time: Timestamp) -> bool {
+        let untouched = self.readings.as_ref().is_some_and(Vec::is_empty)
+            && self.participants.iter().all(|participant| participant.sequence == 0);
+        if untouched {
+            self.snapshot = self.snapshot.max(time);
+        }
+        self.snapshot >= time
+    }
+
+    /// What a read must carry in order to see the transaction's own writes.
+    pub(crate) fn writes_at(&self, group: GroupId) -> Option<Participation> {
+        Some(self.participation(group)).filter(|participation| participation.sequence > 0)
+    }
+
+    pub(super) fn participation(&self, group: GroupId) -> Participation {
+        let participant = self.participants.iter().find(|participant| participant.group == group);
+        let (sequence, term) = participant.map_or((0, None), |participant| (participant.sequence, participant.term));
+        Participation { id: self.id, attempt: self.attempt, sequence, term }
+    }
+
+    pub(crate) fn enlist(&mut self, worker: &Worker, route: &Route, group: GroupId) {
+        if !self.participants.iter().any(|participant| participant.group == group) {
+            self.participants.push(Participant { group, sequence: 0, term: None });
+        }
+        if worker.process().config.test_commands && !self.namespaces.contains(&route.entry().namespace) {
+            self.namespaces.push(route.entry().namespace.clone());
+        }
+    }
+
+    /// `lone` says that the request has one statement, and that nothing else is in flight.
+    pub(crate) fn write_scope(&self, group: GroupId, lone: bool) -> WriteScope {
+        WriteScope::Transaction {
+            participation: self.participation(group),
+            snapshot: self.snapshot,
+            age: self.age,
+            may_advance: lone && self.readings.is_some() && self.cursors.is_empty(),
+        }
+    }
+
+    pub(crate) fn note_written(&mut self, group: GroupId, term: Term) {
+        for participant in self.participants.iter_mut().filter(|participant| participant.group == group) {
+            participant.sequence += 1;
+            participant.term.get_or_insert(term);
+        }
+    }
+
+    pub(crate) fn note_read(&mut self, route: &Arc<Route>, group: GroupId, query: &Query, limit: Option<u64>) {
+        // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
+        let limit = limit.filter(|_| self.writes_at(group).is_none());
+        match &mut self.readings {
+            Some(readings) if readings.len() < READINGS_MAX => {
+                readings.push(Reading { route: route.clone(), group, query: query.clone(), limit });
+            }
+            readings => *readings = None,
+        }
+    }
+
+    pub(crate) fn note_uncheckable_read(&mut self) {
+        self.readings = None;
+    }
+
+    pub(crate) fn reads_noted(&self) -> usize {
+        self.readings.as_ref().map_or(0, Vec::len)
+    }
+
+    /// For reads that the client never saw.
+    pub(crate) fn forget_reads_after(&mut self, noted: usize) {
+        if let Some(readings) = &mut self.readings {
+            readings.truncate(noted);
+        }
+    }
+
+    /// Whom to tell if a request to `group` is slow.
+    pub(crate) fn watch(&self, group: GroupId) -> Option<Watch> {
+        let groups: Groups = self.groups().into_iter().filter(|&other| other != group).collect();
+        (!groups.is_empty()).then_some(Watch { attempt: self.attempt, groups })
+    }
+
+    pub(super) fn groups(&self) -> Groups {
+        self.participants.iter().map(|participant| participant.group).collect()
+    }
+
+    /// The groups that have answered a write. They, and only they, will vote.
+    pub(super) fn voters(&self) -> Groups {
+        let answered = self.participants.iter().filter(|participant| participant.sequence > 0);
+        answered.map(|participant| participant.group).collect()
+    }
+
+    pub(crate) fn token(&self) -> RecoveryToken {
+        RecoveryToken { id: self.id, attempt: self.attempt, groups: self.voters() }
+    }
+}
+
+impl Worker {
+    /// Only for an attempt that will never be sealed at these groups.
+    pub(super) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
+        self.call_each(groups, |_| Request::Release { attempt }).detach();
+    }
+
+    pub(super) fn discard(&self, transaction: &Transaction) {
+        self.release(transaction.attempt, &transaction.groups());
+        self.close_cursors(transaction);
+    }
+
+    pub(super) fn close_cursors(&self, transaction: &Transaction) {
+        for &cursor in &transaction.cursors {
+            self.kill_cursor(cursor);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The outcome of a transaction that this router did not run.
+//!
+//! Invariant: "aborted" is said only when the ID can commit nowhere. With a token, one named group's refusal shows
+//! that. Without, every group must refuse, including those that do not exist yet: the ID is written to the catalog
+//! before the list of groups is read, and a new group is listed before it is given those IDs.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bson::spec::BinarySubtype;
+use bson::{Binary, rawdoc};
+use waybill_catalog::SystemCollection;
+use waybill_document::trusted;
+use waybill_protocol::{Decision, GroupId, Request, TransactionId, Vote, decode, encode};
+
+use super::session::Stage;
+use super::settle::vote_of;
+use crate::error::{Cause, is_outage, unexpected_reply};
+use crate::{RecoveryToken, Result, Worker};
+
+/// Long enough for most elections to end.
+const PENDING_AFTER: Duration = Duration::from_millis(1500);
+const FENCES_IN_FLIGHT_MAX: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Committed,
+    Aborted,
+    /// A group that is needed for the answer has no primary.
+    Pending,
+}
+
+impl Worker {
+    /// Settles the transaction if it is still open.
+    pub async fn transaction_status(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<Status> {
+        if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session)
+            && session.number == id.number
+        {
+            if matches!(session.stage, Stage::Committed { wrote: true }) {
+                return Ok(Status::Committed);
+            }
+            self.abort_session(session, "its status was asked for");
+        }
+        let mut inquiry = pin!(self.inquire(id, token));
+        loop {
+            match self.until(self.now().instant + PENDING_AFTER, inquiry.as_mut()).await {
+                Some(Ok(committed)) => return Ok(if committed { Status::Committed } else { Status::Aborted }),
+                Some(Err(cause)) if is_outage(cause.code) => return Ok(Status::Pending),
+                Some(Err(cause)) => return Err(cause.into()),
+                None if self.0.links.borrow().any_troubled() => return Ok(Status::Pending),
+                None => {}
+            }
+        }
+    }
+
+    /// Whether it committed. If not, it never will.
+    pub(super) async fn inquire(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
+        if let Some(token) = token.filter(|token| token.id == id && !token.groups.is_empty())
+            && self.find_groups(&token.groups).await?
+        {
+            return self.canvass(id, &token.groups, true).await;
+        }
+        // The groups known already come first, so that a commit is found even while the catalog elects.
+        let known = self.process().directory.groups();
+        if self.canvass(id, &known, false).await? {
+            return Ok(true);
+        }
+        let fence = Binary { subtype: BinarySubtype::Generic, bytes: encode(&id) };
+        self.insert_in_catalog(SystemCollection::Fences, rawdoc! { "_id": fence }).await?;
+        let listed = self.load_groups().await?.into_iter().map(|group| group.id);
+        self.canvass(id, &listed.filter(|group| !known.contains(group)).collect::<Vec<_>>(), false).await
+    }
+
+    /// Whether any of the groups has committed the ID, or has prepared an attempt that commits. Those that have not
+    /// voted refuse it from now on. If they are `all_voters`, one that cannot commit speaks for all.
+    async fn canvass(&self, id: TransactionId, groups: &[GroupId], all_voters: bool) -> Result<bool, Cause> {
+        let mut polls = self.call_each(groups, |_| Request::Poll { id, attempt: None });
+        let mut missing = None;
+        while let Some((_, answer)) = polls.next().await {
+            match vote_of(answer) {
+                Ok(Vote::Committed { .. }) => return Ok(true),
+                Ok(Vote::Prepared { ballot, .. }) => {
+                    if self.settle(ballot).await? != Decision::Abort {
+                        return Ok(true);
+                    }
+                }
+                Ok(Vote::Refused { .. }) => {}
+                Err(cause) => {
+                    missing = Some(cause);
+                    continue;
+                }
+            }
+            if all_voters {
+                // The others' refusals still matter, in that they free its locks.
+                polls.detach();
+                return Ok(false);
+            }
+        }
+        missing.map_or(Ok(false), Err)
+    }
+
+    /// Makes a new group refuse every ID that was reported aborted before it was listed.
+    pub(crate) async fn pass_on_fences(&self, group: GroupId) -> Result<(), Cause> {
+        for fences in self.read_catalog(SystemCollection::Fences, rawdoc! {}).await?.chunks(FENCES_IN_FLIGHT_MAX) {
+            let mut polls = Vec::new();
+            for fence in fences {
+                let id = decode(trusted(fence).get_binary("_id")?.bytes).map_err(|_| unexpected_reply())?;
+                polls.push(self.call(group, Request::Poll { id, attempt: None }, None));
+            }
+            for poll in polls {
+                poll.await.reply()?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,240 @@
+//! One thread's core, and the interface by which a server or a simulator drives it.
+
+use std::cell::{Cell, RefCell};
+use std::future::Future;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use rand::RngCore;
+use rand::rngs::SmallRng;
+use rustc_hash::FxHashSet;
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, CollectionId, GroupId, Instant, NodeMessage, Now, RouterMessage, Timestamp, TransactionId,
+};
+
+use crate::error::Cause;
+use crate::router::Process;
+use crate::routing::Loads;
+use crate::runtime::{Executor, Links, Timers, lock};
+use crate::{Effect, NodeId, Result, Router, TaskId};
+
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One thread's core. Cheap to clone, and not `Send`.
+///
+/// Its driver loops: pass in what has arrived (`handle_*`, `spawn`, `cancel`), call `run`, call `drain_effects`, and
+/// wait for more input or for `poll_timeout`.
+#[derive(Clone)]
+pub struct Worker(pub(crate) Rc<Core>);
+
+pub(crate) struct Core {
+    router: Router,
+    now: Cell<Now>,
+    executor: Executor,
+    pub(crate) timers: RefCell<Timers>,
+    pub(crate) links: RefCell<Links>,
+    pub(crate) loads: RefCell<Loads>,
+    /// The router's own sessions that no write is using, each with the last number that it used.
+    pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
+    chores: RefCell<FxHashSet<Chore>>,
+    random: RefCell<SmallRng>,
+    ping_due: Cell<Instant>,
+    /// The last eight bytes of the latest ObjectId.
+    object_ids: Cell<u64>,
+}
+
+/// Background work that is worth doing only once at a time.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Chore {
+    LoadGroups,
+    Settle(Attempt),
+    BuildIndexes(CollectionId),
+}
+
+impl Worker {
+    pub(crate) fn new(router: Router, mut random: SmallRng, now: Now) -> Self {
+        let mut links = Links::new(router.id(), router.config().election_wait);
+        links.add_group(now.instant, GroupId::CATALOG, &router.config().catalog);
+        Self(Rc::new(Core {
+            router,
+            now: Cell::new(now),
+            executor: Executor::default(),
+            timers: RefCell::default(),
+            links: RefCell::new(links),
+            loads: RefCell::default(),
+            spare_ids: RefCell::default(),
+            chores: RefCell::default(),
+            object_ids: Cell::new(random.next_u64()),
+            random: RefCell::new(random),
+            ping_due: Cell::new(now.instant),
+        }))
+    }
+
+    pub fn handle_message(&self, now: Now, from: NodeId, message: NodeMessage) {
+        self.0.now.set(now);
+        match message {
+            NodeMessage::Leadership { term, primary } => {
+                self.0.links.borrow_mut().handle_leadership(now.instant, from, term, primary);
+            }
+            NodeMessage::Reply { id, clock, result } => {
+                self.process().clock.observe(clock);
+                self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
+            }
+            NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
+        }
+    }
+
+    pub fn handle_link_up(&self, now: Now, node: NodeId) {
+        self.0.now.set(now);
+        self.0.links.borrow_mut().handle_link(now.instant, node, true);
+    }
+
+    pub fn handle_link_down(&self, now: Now, node: NodeId) {
+        self.0.now.set(now);
+        self.0.links.borrow_mut().handle_link(now.instant, node, false);
+    }
+
+    /// Fires the timers that are due, and runs tasks until all of them wait.
+    pub fn run(&self, now: Now) {
+        self.0.now.set(now);
+        if now.instant >= self.0.ping_due.get() {
+            self.0.ping_due.set(now.instant + PING_INTERVAL);
+            self.keep_house();
+            self.dial_new_groups();
+            self.0.links.borrow_mut().ping(now.instant, self.process().pins.oldest());
+        }
+        self.0.links.borrow_mut().handle_timeout(now.instant);
+        self.0.timers.borrow_mut().fire(now.instant);
+        self.0.executor.run();
+    }
+
+    /// `apply` must not call this worker.
+    pub fn drain_effects(&self, apply: impl FnMut(Effect<'_>)) {
+        self.0.links.borrow_mut().drain(apply);
+    }
+
+    /// When `run` is next needed, if nothing arrives first.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        if self.0.executor.has_ready() {
+            return Some(self.now().instant);
+        }
+        let others = [self.0.timers.borrow().next(), self.0.links.borrow().poll_timeout()];
+        others.into_iter().flatten().chain([self.0.ping_due.get()]).min()
+    }
+
+    /// The task first runs in the next `run`, or in this one if a task spawned it. Ordinary wakers work, so it may
+    /// await channels and combinators, provided that this thread is the one that wakes them.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) -> TaskId {
+        self.0.executor.spawn(Box::pin(task))
+    }
+
+    /// Drops a task, as when its client has gone. Any future of this crate may be dropped at any point: its requests
+    /// are cancelled and its open transaction is aborted, while a commit or a change to the catalog carries on.
+    pub fn cancel(&self, task: TaskId) {
+        self.0.executor.cancel(task);
+    }
+
+    /// Drops every task. Tasks hold their worker, so without this neither is ever freed.
+    pub fn shut_down(&self) {
+        self.0.executor.clear();
+    }
+
+    pub fn now(&self) -> Now {
+        self.0.now.get()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.0.random.borrow_mut().next_u64()
+    }
+
+    pub fn object_id(&self) -> [u8; 12] {
+        let serial = self.0.object_ids.get().wrapping_add(1);
+        self.0.object_ids.set(serial);
+        let mut id = [0; 12];
+        id[..4].copy_from_slice(&self.now().wall.seconds().to_be_bytes());
+        id[4..].copy_from_slice(&serial.to_be_bytes());
+        id
+    }
+
+    pub fn router(&self) -> &Router {
+        &self.0.router
+    }
+
+    /// At or above every time that any finished operation saw or wrote. Read it after each command, failed or not, for
+    /// both `operationTime` and `$clusterTime`.
+    pub fn cluster_time(&self) -> Timestamp {
+        match self.process().clock.latest() {
+            Timestamp::ZERO => self.tick(),
+            latest => latest,
+        }
+    }
+
+    /// Takes in a client's `$clusterTime` or `afterClusterTime`: whatever begins afterwards sees all up to it.
+    /// Fails if it is absurdly far ahead.
+    pub fn observe(&self, time: Timestamp) -> Result<()> {
+        Ok(self.process().clock.observe_from_client(time, self.now().wall)?)
+    }
+
+    pub(crate) fn process(&self) -> &Process {
+        &self.0.router.0
+    }
+
+    pub(crate) fn date(&self) -> bson::DateTime {
+        bson::DateTime::from_millis(self.now().wall.to_unix().as_millis() as i64)
+    }
+
+    pub(crate) fn tick(&self) -> Timestamp {
+        self.process().clock.tick(self.now().wall)
+    }
+
+    /// The earliest time that a request which starts now may read or write at.
+    pub(crate) fn floor(&self) -> Timestamp {
+        self.process().clock.latest().max(self.now().wall)
+    }
+
+    /// Sends a message that may be lost.
+    pub(crate) fn tell(&self, group: GroupId, message: RouterMessage) {
+        self.0.links.borrow_mut().tell(group, message);
+    }
+
+    /// Runs `work` to its end, even if the caller stops waiting.
+    pub(crate) async fn uninterrupted<T: 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Cause>> + 'static,
+    ) -> Result<T, Cause> {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn(async move { drop(sender.send(work.await)) });
+        receiver.await.unwrap_or_else(|_| Err(Cause::new(Code::Interrupted, "the router is shutting down")))
+    }
+
+    /// Does nothing if this worker is at that chore already. Whatever prompted a chore that fails prompts it again.
+    pub(crate) fn start_chore(&self, chore: Chore, work: impl AsyncFnOnce(&Worker) -> Result<(), Cause> + 'static) {
+        if self.0.chores.borrow_mut().insert(chore) {
+            let worker = self.clone();
+            self.spawn(async move {
+                if let Err(cause) = work(&worker).await {
+                    tracing::debug!(%cause, "background work failed");
+                }
+                worker.0.chores.borrow_mut().remove(&chore);
+            });
+        }
+    }
+
+    fn keep_house(&self) {
+        let (process, now) = (self.process(), self.now().instant);
+        {
+            let mut due = lock(&process.housekeeping_due);
+            if now < *due {
+                return;
+            }
+            *due = now + HOUSEKEEPING_INTERVAL;
+        }
+        self.expire_sessions();
+        process.cursors.expire(now, &process.config);
+        // A group asks any router to settle its transactions, so every router must come to know every group.
+        self.start_chore(Chore::LoadGroups, async |worker| worker.load_groups().await.map(drop));
+    }
+}

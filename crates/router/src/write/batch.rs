@@ -1,0 +1,199 @@
+//! A command's writes, sent in as few rounds as their order allows.
+//!
+//! Writes that must happen in order go one group at a time. Those of an unordered batch go to all groups at once, and
+//! so do a transaction's, where a failure undoes them all and nobody can see the order.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use rustc_hash::FxBuildHasher;
+use waybill_catalog::Route;
+use waybill_document::Code;
+use waybill_protocol::{Statement, StatementResult, TransactionId};
+
+use super::op::Path;
+use super::send::{Round, RunResult};
+use crate::error::{Cause, Fault, is_transient, unexpected_reply};
+use crate::operation::{Scope, perform};
+use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
+
+struct Batch {
+    writes: Vec<WriteOp>,
+    first_number: u32,
+    /// A failure ends it.
+    strict: bool,
+    /// The first write that has never been sent.
+    next: usize,
+    /// Earlier writes that have not run after all, and whether each must be searched for.
+    again: BTreeMap<usize, bool>,
+    outcomes: Vec<WriteOutcome>,
+    stopped: bool,
+}
+
+impl Operation {
+    /// Gives an outcome for each write that ran, ordered by index. An ordered batch stops at its first failure, and so
+    /// does any batch in a transaction, which that failure aborts. Conflicts and outages fail the whole call.
+    ///
+    /// A command that calls this more than once, as `bulkWrite` does for each run of one namespace, must do so in the
+    /// same way when it is retried: statements are numbered across the calls.
+    pub async fn write(&mut self, namespace: &str, writes: Vec<WriteOp>, ordered: bool) -> Result<Vec<WriteOutcome>> {
+        perform!(self, self.write_batch(namespace, writes, ordered))
+    }
+
+    async fn write_batch(
+        &mut self,
+        namespace: &str,
+        writes: Vec<WriteOp>,
+        ordered: bool,
+    ) -> Result<Vec<WriteOutcome>, Cause> {
+        if let Scope::Snapshot(_) = self.scope {
+            return Err(Cause::new(Code::InvalidOptions, "a write cannot have read concern snapshot"));
+        }
+        let create = writes.iter().any(WriteOp::may_insert);
+        let first_number = self.statements;
+        self.statements += writes.len() as u32;
+        let mut batch = Batch {
+            outcomes: Vec::with_capacity(writes.len()),
+            writes,
+            first_number,
+            strict: ordered || self.transaction().is_some(),
+            next: 0,
+            again: BTreeMap::new(),
+            stopped: false,
+        };
+        // One id for every round, since a statement that is planned again may have run under its first plan.
+        let lent = matches!(self.scope, Scope::Plain).then(|| self.worker.lend_id());
+        let id = self.retryable_id().or(lent.as_ref().map(|lent| lent.id));
+        while let Some((index, _)) = batch.peek() {
+            match self.route(namespace, create).await? {
+                Some(route) => self.step(&mut batch, &route, id).await?,
+                None => {
+                    batch.take(index);
+                    batch.record(index, batch.writes[index].check().map(|()| Applied::default()))?;
+                }
+            }
+        }
+
+        let mut outcomes = batch.outcomes;
+        outcomes.sort_by_key(|outcome| outcome.index);
+        if let Some(place) = outcomes.iter().position(|outcome| batch.strict && outcome.result.is_err()) {
+            outcomes.truncate(place + 1);
+            if let Err(cause) = &outcomes[place].result {
+                self.abort(cause);
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// Sends as many of the next writes as can go together, or runs the next one alone.
+    async fn step(&mut self, batch: &mut Batch, route: &Arc<Route>, id: Option<TransactionId>) -> Result<(), Cause> {
+        let one_group = batch.strict && self.transaction().is_none();
+        let mut round = Round::default();
+        while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
+            let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
+            let path = if search { Ok(Path::Search) } else { write.path(route, || self.new_id(number)) };
+            let result = match path {
+                Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
+                    let change = write.change(None, write.is_upsert().then(|| self.worker.object_id()));
+                    round.push(group, Statement { number, change }, write.bytes());
+                    batch.take(index);
+                    continue;
+                }
+                Err(cause) if !batch.strict || round.is_empty() => {
+                    batch.take(index);
+                    batch.record(index, Err(cause))?;
+                    continue;
+                }
+                _ if !round.is_empty() => break,
+                Ok(Path::Many) => Box::pin(self.write_many(route, write)).await,
+                _ => Box::pin(self.search_and_write(route, write, number)).await.map(Some),
+            };
+            match result {
+                Err(Fault::Moved) | Ok(None) => {}
+                Err(Fault::Failed(cause)) => {
+                    batch.take(index);
+                    batch.record(index, Err(cause))?;
+                }
+                Ok(Some(applied)) => {
+                    batch.take(index);
+                    batch.record(index, Ok(applied))?;
+                }
+            }
+            return Ok(());
+        }
+        if !round.is_empty() {
+            for run in self.send_round(route, round, id, batch.strict).await? {
+                self.absorb(batch, route, run)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn absorb(&mut self, batch: &mut Batch, route: &Arc<Route>, run: RunResult) -> Result<(), Cause> {
+        if run.results.as_ref().is_some_and(Vec::is_empty) {
+            return Err(unexpected_reply());
+        }
+        let mut results = run.results.unwrap_or_default().into_iter();
+        for number in run.numbers {
+            let index = (number - batch.first_number) as usize;
+            let result = match results.next() {
+                Some(result) if result != StatementResult::SearchTooLong => Applied::from_result(result),
+                unfinished => {
+                    batch.again.insert(index, unfinished.is_some());
+                    continue;
+                }
+            };
+            // A lock protects the document that a statement found, but not the absence of one, nor its coming first.
+            if let (Some(transaction), Some(query)) = (self.transaction_mut(), batch.writes[index].query())
+                && result.as_ref().is_ok_and(|applied| applied.matched == 0 || query.sort.is_some())
+            {
+                transaction.note_read(route, run.group, query, None);
+            }
+            batch.record(index, result)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn retryable_id(&self) -> Option<TransactionId> {
+        match self.scope {
+            Scope::Retryable(id) => Some(id),
+            _ => None,
+        }
+    }
+
+    /// An `_id` may be the shard key, so a retry must be given the same one, or it could go to another group.
+    fn new_id(&self, number: u32) -> [u8; 12] {
+        let Some(id) = self.retryable_id() else { return self.worker.object_id() };
+        let serial = FxBuildHasher.hash_one((id.session.0, id.number)).wrapping_add(number.into());
+        let mut bytes = [0; 12];
+        bytes[..4].copy_from_slice(&id.session.0[..4]);
+        bytes[4..].copy_from_slice(&serial.to_be_bytes());
+        bytes
+    }
+}
+
+impl Batch {
+    /// The next write to run, and whether it must be searched for.
+    fn peek(&self) -> Option<(usize, bool)> {
+        let again = self.again.first_key_value().map(|(&index, &search)| (index, search));
+        again.or((self.next < self.writes.len()).then_some((self.next, false))).filter(|_| !self.stopped)
+    }
+
+    fn take(&mut self, index: usize) {
+        if self.again.remove(&index).is_none() {
+            self.next += 1;
+        }
+    }
+
+    /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`.
+    fn record(&mut self, index: usize, result: Result<Applied, Cause>) -> Result<(), Cause> {
+        match result {
+            Err(cause) if is_transient(cause.code) || cause.code == Code::TransactionTooOld => return Err(cause),
+            Err(_) => self.stopped = self.strict,
+            Ok(_) => {}
+        }
+        self.outcomes.push(WriteOutcome { index, result });
+        Ok(())
+    }
+}

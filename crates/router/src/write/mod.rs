@@ -1,0 +1,12 @@
+//! Writes: split by group, sent until answered, applied once.
+//!
+//! Invariant: every statement outside a transaction goes out under an id and a number, its client's or one that the
+//! router lends it, and a group answers a repeat from its receipt. So resending is always safe.
+
+mod batch;
+mod many;
+mod op;
+mod search;
+mod send;
+
+pub use op::{Applied, WriteOp, WriteOutcome};

@@ -1,0 +1,188 @@
+//! A write to one document that must be found first: it could be in several groups, or its group would take too long.
+//!
+//! Invariant: a retryable one applies once, even if a retry races the original through another router and finds a
+//! different document. Each runs as a transaction of the router's own that also stores the client's receipt, in a
+//! group that both routers agree on, and that group lets only one of them commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bson::oid::ObjectId;
+use bson::{RawDocumentBuf, cstr, rawdoc};
+use futures::channel::oneshot;
+use waybill_catalog::Route;
+use waybill_document::{Code, field, trusted};
+use waybill_protocol::{
+    Document, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId, Yield,
+};
+
+use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
+use crate::operation::Scope;
+use crate::read::{Scan, ScanPlan};
+use crate::transaction::{Outcome, Transaction};
+use crate::{Applied, Operation, WriteOp};
+
+/// Each try that fails lost to a write that succeeded, so this many mean a document under siege.
+const TRIES_MAX: u32 = 100;
+
+const NO_MATCH: StatementResult =
+    StatementResult::Done { matched: false, modified: false, upserted_id: None, image: None };
+
+/// Where a retryable statement's receipt belongs.
+#[derive(Clone, Copy)]
+struct Home {
+    group: GroupId,
+    id: TransactionId,
+    statement: u32,
+}
+
+impl Operation {
+    pub(super) async fn search_and_write(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        number: u32,
+    ) -> Result<Applied, Fault> {
+        let result = if self.transaction().is_some() {
+            self.search_in_transaction(route, write).await?
+        } else {
+            self.search_alone(route, write, number).await?
+        };
+        Ok(Applied::from_result(result)?)
+    }
+
+    async fn search_in_transaction(&mut self, route: &Arc<Route>, write: &WriteOp) -> Result<StatementResult, Fault> {
+        let sorted = write.query().is_some_and(|query| query.sort.is_some());
+        for _ in 0..TRIES_MAX {
+            let noted = self.transaction().map_or(0, Transaction::reads_noted);
+            let found = self.search(route, write).await?;
+            // Any match will do, so the client depends on that document alone, and it is about to be locked.
+            if let Some(transaction) = self.transaction_mut().filter(|_| found.is_some() && !sorted) {
+                transaction.forget_reads_after(noted);
+            }
+            if let Some(result) = self.write_found(route, write, found).await? {
+                return Ok(result);
+            }
+        }
+        Err(besieged().into())
+    }
+
+    async fn search_alone(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        number: u32,
+    ) -> Result<StatementResult, Fault> {
+        let targets = route.targets(trusted(&write.query().ok_or_else(unexpected_reply)?.filter))?;
+        let home = self.retryable_id().map(|id| {
+            // A write that has one target may also be sent there directly, and then leaves its receipt there.
+            let group = if let [group] = targets[..] { group } else { route.receipt_group(id.session) };
+            Home { group, id, statement: number }
+        });
+        let age = self.worker.tick();
+        for tries in 0..TRIES_MAX {
+            let result = self.try_alone(route, write, home, age).await;
+            if let Ok(Some(done @ StatementResult::Done { .. })) = result {
+                return Ok(done);
+            }
+            // Whatever went wrong may have done so because the original of this retry was applied.
+            let unreachable = matches!(&result, Err(Fault::Failed(cause)) if is_outage(cause.code));
+            if let Some(home) = home.filter(|_| !unreachable)
+                && let Some(original) = self.recall(home).await?
+            {
+                return Ok(original);
+            }
+            match result {
+                Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
+                    if unreachable || !is_transient(cause.code) =>
+                {
+                    return Err(cause.into());
+                }
+                Err(Fault::Moved) => return Err(Fault::Moved),
+                _ => self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await,
+            }
+        }
+        Err(besieged().into())
+    }
+
+    /// `None` if it took no effect and should be tried again.
+    async fn try_alone(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        home: Option<Home>,
+        age: Timestamp,
+    ) -> Result<Option<StatementResult>, Fault> {
+        let found = self.search(route, write).await?;
+        let lent = self.worker.lend_id();
+        let mut transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
+        if write.query().is_some_and(|query| query.sort.is_some()) {
+            transaction.note_uncheckable_read();
+        }
+        let mut inner = self.worker.internal(Scope::Transaction(transaction));
+        let result = match inner.write_found(route, write, found).await? {
+            Some(done @ StatementResult::Done { .. }) => done,
+            other => return Ok(other),
+        };
+
+        let receipt = |home: Home| Receipt { id: home.id, statement: home.statement, result: result.clone() };
+        let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
+        let (sender, receiver) = oneshot::channel();
+        self.worker.commit(transaction, home.map(|home| (home.group, receipt(home))), move |outcome| {
+            drop((lent, sender.send(outcome)));
+        });
+        match receiver.await.map_err(|_| unexpected_reply())? {
+            Outcome::Committed => Ok(Some(result)),
+            Outcome::Aborted(_) => Ok(None),
+            Outcome::Unknown(_, cause) => {
+                let message = format!("the write may or may not have been applied: {}", cause.message);
+                Err(Cause::new(Code::HostUnreachable, message).into())
+            }
+        }
+    }
+
+    /// The group and the `{_id}` of the first match.
+    async fn search(&mut self, route: &Arc<Route>, write: &WriteOp) -> Result<Option<(GroupId, Document)>, Fault> {
+        let query = write.query().ok_or_else(unexpected_reply)?.clone();
+        let yields = if query.sort.is_some() { Yield::Documents } else { Yield::Ids };
+        let mut scan =
+            Scan::open(self, route.clone(), ScanPlan { query, yields, limit: Some(1), first_page: 1 }).await?;
+        let Some((group, document)) = scan.next(self).await? else { return Ok(None) };
+        let mut only = RawDocumentBuf::new();
+        only.append(cstr!("_id"), field(trusted(&document), "_id").ok_or_else(unexpected_reply)?);
+        Ok(Some((group, only.into_bytes().into())))
+    }
+
+    /// `None` if the document had changed by the time that it was locked, and no longer matches.
+    async fn write_found(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        found: Option<(GroupId, Document)>,
+    ) -> Result<Option<StatementResult>, Fault> {
+        let (group, change) = match found {
+            Some((group, only)) => (group, write.change(Some(only), None)),
+            None => {
+                write.check()?;
+                let id = self.worker.object_id();
+                let Some(group) = write.upsert_group(&self.worker, route, id)? else { return Ok(Some(NO_MATCH)) };
+                let nothing = rawdoc! { "_id": ObjectId::from_bytes(id) };
+                (group, write.change(Some(nothing.into_bytes().into()), Some(id)))
+            }
+        };
+        let result = self.write_one(route, group, Statement { number: 0, change }).await?;
+        Ok((result != NO_MATCH).then_some(result))
+    }
+
+    async fn recall(&self, home: Home) -> Result<Option<StatementResult>, Cause> {
+        let request = Request::Recall { id: home.id, statement: home.statement };
+        match self.worker.call(home.group, request, None).await.reply()? {
+            Reply::Receipt(result) => Ok(result),
+            _ => Err(unexpected_reply()),
+        }
+    }
+}
+
+fn besieged() -> Cause {
+    Cause::new(Code::WriteConflict, format!("other writes took this one's document {TRIES_MAX} times"))
+}
