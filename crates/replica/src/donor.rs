@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use waybill_protocol::{Instant, LogIndex, MemberId};
-use waybill_storage::{CheckpointFile, LogFiles, MarkFile, ReplicaStore};
+use waybill_storage::{CheckpointFile, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::Replica;
 use crate::message::{Body, ChunkId, Offer};
@@ -22,7 +22,11 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const CHUNK_BYTES_MAX: u32 = 16 << 20;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
-    pub(crate) fn handle_checkpoint_request(&mut self, from: MemberId, at_least: LogIndex) {
+    pub(crate) fn handle_checkpoint_request(&mut self, from: MemberId, at_least: LogIndex, committed: LogPosition) {
+        // The group may be unable to elect until the sender has a store, and then nobody else can say what to apply.
+        if self.log_holds(committed) {
+            self.raft.raft_log.commit_to(committed.index.0);
+        }
         let answer = self.offer(at_least).unwrap_or(Body::NoCheckpoint { checkpoint: None });
         self.send(from, answer);
     }

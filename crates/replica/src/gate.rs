@@ -88,22 +88,32 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let floor = self.floor().map(|floor| floor.end);
+        let floor = self.floor().filter(|floor| floor.learner).map(|floor| floor.end);
         Report { term: self.term(), end: self.log().end(), floor, lost: self.gate.is_lost() }
+    }
+
+    /// Whether it still has a use for its peers' answers.
+    pub(crate) fn wants_reports(&self) -> bool {
+        self.gate.is_closed() || self.floor().is_some_and(|floor| !floor.learner)
     }
 
     pub(crate) fn try_proof_by_peers(&mut self) {
         // With a majority's disks lost, an acknowledged entry may have been on those alone.
-        if !self.gate.is_closed() || !self.silent_peers().is_empty() || self.lost_members().len() > self.peers_needed()
-        {
+        if !self.wants_reports() || !self.silent_peers().is_empty() || self.lost_members().len() > self.peers_needed() {
             return;
         }
-        // A peer's own floor counts: it may be all that is left to say that entries are missing.
+        // A learner's floor counts: it may be all that is left to say that entries are missing.
         let claims = self.reports().chain([self.report()]).flat_map(|report| [Some(report.end), report.floor]);
         let end = claims.flatten().max().unwrap_or_default();
-        let learner = self.gate.is_lost() || self.floor().is_some_and(|floor| floor.learner);
-        self.counters.proven_by_peers += 1;
-        self.bind(Floor { end, learner });
+        if self.gate.is_closed() {
+            let learner = self.gate.is_lost() || self.floor().is_some_and(|floor| floor.learner);
+            self.counters.proven_by_peers += 1;
+            self.bind(Floor { end, learner });
+        } else if self.floor().is_some_and(|floor| end < floor.end) {
+            // The floor was only a precaution, and the member that it came from has since lost its disk. That makes
+            // this disk a sound one, and the entries in between were on no majority.
+            self.set_floor(Some(Floor { end, learner: false }).filter(|_| end > self.log().end()));
+        }
     }
 
     /// An operator declares this disk fit to vote with. Returns false if nothing was holding it back.

@@ -72,8 +72,10 @@ pub(crate) enum Body {
 
     /// Keep the entries after this one, or stop doing so.
     Pin(Option<LogIndex>),
+    /// `committed` is the last entry that the sender knows to be majority-committed.
     RequestCheckpoint {
         at_least: LogIndex,
+        committed: LogPosition,
     },
     PreparingCheckpoint,
     Offer(Offer),
@@ -100,6 +102,7 @@ pub(crate) enum Body {
 pub(crate) struct Report {
     pub(crate) term: Term,
     pub(crate) end: LogPosition,
+    /// Its floor, if it is a learner.
     pub(crate) floor: Option<LogPosition>,
     /// It knows that it has lost data, and does not yet know how much.
     pub(crate) lost: bool,

@@ -73,10 +73,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn probe_peers(&mut self) {
+        let wanted = self.wants_reports();
         for place in 0..self.peers.len() {
             let peer = &mut self.peers[place];
             peer.probed = None;
-            if peer.incarnation.is_none() || self.gate.is_closed() {
+            if peer.incarnation.is_none() || wanted {
                 let (member, nonce) = (peer.member, peer.nonce);
                 self.send(member, Body::Probe { nonce });
             }

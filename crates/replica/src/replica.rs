@@ -125,7 +125,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
             Body::Pin(index) => self.handle_pin(from, index),
-            Body::RequestCheckpoint { at_least } => self.handle_checkpoint_request(from, at_least),
+            Body::RequestCheckpoint { at_least, committed } => {
+                self.handle_checkpoint_request(from, at_least, committed)
+            }
             Body::PreparingCheckpoint => self.handle_preparing(from),
             Body::Offer(offer) => self.handle_offer(from, offer),
             Body::NoCheckpoint { checkpoint } => self.handle_no_checkpoint(from, checkpoint),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_protocol::{Instant, LogIndex, MemberId};
+use waybill_protocol::{Instant, LogIndex, MemberId, Term};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
 use crate::Replica;
@@ -115,6 +115,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.resync.source.as_ref().is_some_and(|source| now - source.heard_at > silence) {
             self.resync.give_up_donor();
         }
+        let (index, term) = self.raft.raft_log.commit_info();
+        let committed = LogPosition { term: Term(term), index: LogIndex(index) };
         // A backup has more time to spare than the primary.
         let preference = |member: &MemberId| (Some(*member) == self.resync.failed, member.0 == self.raft.leader_id);
         let Some(donor) = self.peers.iter().map(|peer| peer.member).min_by_key(preference) else { return };
@@ -124,7 +126,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let (donor, mut requests) = (source.donor, Vec::new());
         let from = source.copy.as_ref().map_or(need, |copy| copy.offer.applied);
         match &mut source.copy {
-            None => requests.push(Body::RequestCheckpoint { at_least: need }),
+            None => requests.push(Body::RequestCheckpoint { at_least: need, committed }),
             Some(copy) => {
                 for (chunk, fetch) in copy.outstanding.iter_mut().filter(|(_, fetch)| now - fetch.sent_at > resend) {
                     fetch.sent_at = now;
@@ -132,7 +134,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 }
             }
         }
-        self.send_to_all(&Body::Pin(Some(from.max(self.majority_committed()))));
+        self.send_to_all(&Body::Pin(Some(from.max(committed.index))));
         for request in requests {
             self.send(donor, request);
         }

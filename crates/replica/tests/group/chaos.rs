@@ -18,6 +18,11 @@ fn no_committed_write_is_lost_and_the_group_recovers() {
 }
 
 #[test]
+fn seeds_that_once_failed() {
+    [52, 942, 1331, 1568, 2012, 2272, 2629, 3173, 3410, 3528, 4080, 4577, 5252, 5584, 9104].into_iter().for_each(run);
+}
+
+#[test]
 fn acknowledging_before_the_sync_is_caught() {
     Rule::switch_off(Some(Rule::SyncBeforeAcknowledging));
     assert!((0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err()));
@@ -51,7 +56,7 @@ fn run(seed: u64) {
             7 => copies[member] = group.members[member].disk.0.borrow().clone(),
             8 if running(&group, member) => group.replica(member).handle_peer_lost(now, MemberId(any as u64 + 1)),
             9 => group.members[member].disk.0.borrow_mut().full = true,
-            10 | 11 if lost.is_none_or(|lost| lost == member) && no_floors(&group) => {
+            10 | 11 if lost.is_none_or(|lost| lost == member) && running(&group, member) => {
                 lost = Some(member);
                 lose_disk(&mut group, member, &copies[member]);
             }
@@ -67,17 +72,6 @@ fn run(seed: u64) {
     group.write_every_ms = None;
     group.settle();
     assert!(group.confirmed_reads > 0 || group.history.is_empty());
-}
-
-/// A member that has rebooted and not caught up cannot tell that its own disk is sound, so a loss counts as a second.
-fn no_floors(group: &Group) -> bool {
-    ALL.into_iter().all(|member| {
-        group.members[member].replica.is_some()
-            && group
-                .status(member)
-                .waiting_for
-                .is_none_or(|why| !why.contains("may have") && !why.contains("first sync"))
-    })
 }
 
 fn lose_disk(group: &mut Group, member: usize, copy: &Image) {

@@ -110,6 +110,26 @@ fn without_the_floor_writes_are_lost() {
 }
 
 #[test]
+fn a_rebooted_member_does_not_wait_for_a_tail_that_was_lost_with_another_disk() {
+    let mut group = Group::new(8, |_| {});
+    group.write(10);
+    let [primary, rebooted, _] = group.roles();
+    group.isolate(primary);
+    group.propose(primary);
+    group.run(20);
+    ALL.into_iter().for_each(|member| group.lose_power(member));
+    group.heal();
+    ALL.into_iter().for_each(|member| group.start(member));
+    group.run_until("it passes the gate", |group| group.status(rebooted).counters.proven_by_peers == 1);
+    group.crash(primary);
+    group.run(20);
+    waits_for(&group, rebooted, "a primary that holds entry");
+    group.members[primary].disk.0.take();
+    group.start(primary);
+    group.write(10);
+}
+
+#[test]
 fn an_emptied_backup_catches_up_under_the_same_primary() {
     let mut group = Group::new(4, |_| {});
     group.write(50);
