@@ -3,6 +3,9 @@
 //! It is never ticked, so its own random timeouts decide nothing. It never sees a snapshot or a change of membership,
 //! and never parses bytes from the network.
 
+use std::cell::Cell;
+
+use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Message, MessageType, Snapshot};
 use raft::{GetEntriesContext, Raft, RaftState, StateRole, Storage, StorageError};
 use waybill_protocol::{LogIndex, MemberId, Rule, Term};
@@ -11,9 +14,15 @@ use waybill_storage::{Log, LogFiles, LogPosition, MarkFile, ReplicaStore, Standi
 use crate::message::{Append, Body, Campaign};
 use crate::{Fatal, Replica, ReplicaConfig};
 
-pub(crate) struct RaftStorage<F>(pub(crate) Log<F>, ConfState);
+pub(crate) struct RaftStorage<F> {
+    pub(crate) log: Log<F>,
+    members: ConfState,
+    /// Read back for backups during the present step.
+    read_bytes: Cell<usize>,
+}
 
-/// Together they bound what is read at once for a backup that is catching up.
+/// A backup that is catching up is sent about this much for each acknowledgement, so that clients are not kept waiting.
+const STEP_READ_BYTES_MAX: usize = 1 << 20;
 const MESSAGE_BYTES_MAX: u64 = 128 << 10;
 const MESSAGES_IN_FLIGHT_MAX: usize = 64;
 
@@ -29,7 +38,8 @@ pub(crate) fn start_raft<F: LogFiles>(config: &ReplicaConfig, log: Log<F>) -> Re
     };
     let members = ConfState { voters: config.members.iter().map(|member| member.0).collect(), ..ConfState::default() };
     let logger = slog::Logger::root(slog::Discard, slog::o!());
-    Raft::new(&settings, RaftStorage(log, members), &logger).map_err(|error| Fatal(format!("consensus: {error}")))
+    Raft::new(&settings, RaftStorage { log, members, read_bytes: Cell::new(0) }, &logger)
+        .map_err(|error| Fatal(format!("consensus: {error}")))
 }
 
 pub(crate) fn raft_message(kind: MessageType, from: MemberId, term: Term) -> Message {
@@ -40,6 +50,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn step(&mut self, message: Message) {
         // It would otherwise read unapplied entries back before a campaign, looking for changes of membership.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
+        self.raft.store().read_bytes.set(0);
         // The only error is a dropped proposal, which `may_propose` rules out.
         self.raft.step(message).expect("raft-rs accepts the message");
         self.absorb();
@@ -91,7 +102,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.send_once_durable(to, Body::Mismatch { term, rejected, hint });
             }
             MessageType::MsgAppendResponse => {
-                self.send_once_durable(to, Body::Appended { term, index: LogIndex(message.index) });
+                let index = LogIndex(message.index);
+                let through = LogPosition { term: self.log().term(index).unwrap_or_default(), index };
+                self.send_once_durable(to, Body::Appended { term, through });
             }
             // It promises nothing, so a backup with a slow disk does not look dead.
             MessageType::MsgHeartbeatResponse => self.send(to, Body::HeartbeatReply { term, health: self.health() }),
@@ -133,10 +146,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
 impl<F: LogFiles> Storage for RaftStorage<F> {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Standing { term, vote, .. } = self.0.standing();
+        let Standing { term, vote, .. } = self.log.standing();
         let vote = vote.map_or(raft::INVALID_ID, |member| member.0);
-        let hard_state = HardState { term: term.0, vote, commit: self.0.base().index.0, ..HardState::default() };
-        Ok(RaftState::new(hard_state, self.1.clone()))
+        let hard_state = HardState { term: term.0, vote, commit: self.log.base().index.0, ..HardState::default() };
+        Ok(RaftState::new(hard_state, self.members.clone()))
     }
 
     fn entries(
@@ -146,23 +159,27 @@ impl<F: LogFiles> Storage for RaftStorage<F> {
         max_size: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
+        if self.read_bytes.get() >= STEP_READ_BYTES_MAX {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
         let bytes_max = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
-        let entries = self.0.read(LogIndex(low), LogIndex(high - 1), bytes_max);
+        let entries = self.log.read(LogIndex(low), LogIndex(high - 1), bytes_max);
         let entries = entries.map_err(|_| StorageError::LogTemporarilyUnavailable)?;
+        self.read_bytes.update(|bytes| bytes + entries.iter().map(Bytes::len).sum::<usize>());
         let entry = |(index, data)| Ok(Entry { index, term: self.term(index)?, data, ..Entry::default() });
         (low..).zip(entries).map(entry).collect()
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        Ok(self.0.term(LogIndex(index)).ok_or(StorageError::Unavailable)?.0)
+        Ok(self.log.term(LogIndex(index)).ok_or(StorageError::Unavailable)?.0)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.0.base().index.0 + 1)
+        Ok(self.log.base().index.0 + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.0.end().index.0)
+        Ok(self.log.end().index.0)
     }
 
     /// A member that is out of reach learns so from heartbeats, and fetches a checkpoint itself.

@@ -52,7 +52,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 standing.member, standing.group
             )));
         }
-        self.log_mut().set_standing(Standing { group, member, ..standing });
+        // A floor may have been reached just before the crash, with no later sync to record that.
+        let floor = standing.floor.filter(|floor| floor.end > self.log().end());
+        self.log_mut().set_standing(Standing { group, member, floor, ..standing });
 
         let mark = self.mark.load();
         let lost = match found {
@@ -80,7 +82,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         if mark.is_some() && lost.is_none() || !Rule::RestartGate.holds() {
             self.counters.proven_by_mark += 1;
-            self.record_proof(mark, standing.floor);
+            self.record_proof(mark, floor);
         } else {
             self.gate = Gate::Closed { lost };
         }

@@ -32,9 +32,10 @@ pub(crate) enum Body {
     },
 
     Append(Append),
+    /// The sender has synced its log up to `through`.
     Appended {
         term: Term,
-        index: LogIndex,
+        through: LogPosition,
     },
     /// The entry at `rejected` is not the primary's; `hint` is the last that may be.
     Mismatch {

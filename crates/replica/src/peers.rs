@@ -130,13 +130,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return self.outbox.ready.push_back(message);
         }
         // One acknowledgement does for all the appends that share a sync.
-        if let Body::Appended { term, index } = message.body
+        if let Body::Appended { term, through } = message.body
             && let Some((last_sync, last)) = self.outbox.held.back_mut()
             && (*last_sync, last.to, last.addressee) == (sync, message.to, message.addressee)
-            && let Body::Appended { term: last_term, index: last_index } = &mut last.body
+            && let Body::Appended { term: last_term, through: last_through } = &mut last.body
             && *last_term == term
         {
-            *last_index = index.max(*last_index);
+            *last_through = through.max(*last_through);
         } else if self.outbox.held.len() < HELD_MAX {
             self.outbox.held.push_back((sync, message));
         }

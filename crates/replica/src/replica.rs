@@ -115,7 +115,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
             Body::Report { nonce, report } => self.handle_report(from, message.sender, nonce, report),
             Body::Append(append) => self.handle_append(from, append),
-            Body::Appended { term, index } => self.handle_appended(from, term, index),
+            Body::Appended { term, through } => self.handle_appended(from, term, through),
             Body::Mismatch { term, rejected, hint } => self.handle_mismatch(from, term, rejected, hint),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
             Body::HeartbeatReply { term, health } => self.handle_heartbeat_reply(from, term, health),
@@ -218,11 +218,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn log(&self) -> &Log<F> {
-        &self.raft.store().0
+        &self.raft.store().log
     }
 
     pub(crate) fn log_mut(&mut self) -> &mut Log<F> {
-        &mut self.raft.mut_store().0
+        &mut self.raft.mut_store().log
     }
 
     pub(crate) fn log_holds(&self, position: LogPosition) -> bool {

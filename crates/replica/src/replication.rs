@@ -44,6 +44,9 @@ pub(crate) struct Following {
     /// The latest from the latest term.
     pub(crate) heartbeat: Option<Heartbeat>,
     pub(crate) caught_up: bool,
+    /// That term's primary lacks entries that are committed here. Either it has been replaced and does not know, or an
+    /// operator vouched for an old disk and those entries were given up.
+    pub(crate) contradicted_in: Option<Term>,
 }
 
 /// No more is proposed beyond this, whether backups, the store or the primary's own disk are behind.
@@ -103,7 +106,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn begin_leading(&mut self) {
         tracing::info!(term = self.term().0, "elected");
         self.counters.elections += 1;
-        self.following = Following { heartbeat: None, caught_up: true };
+        self.following = Following { caught_up: true, ..Following::default() };
         self.leading = Some(Leading {
             backups: self.peers.iter().map(|peer| Backup::new(peer.member)).collect(),
             first_backup: self.config.member,
@@ -188,10 +191,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_append(&mut self, from: MemberId, append: Append) {
         let Append { term, previous, entries, commit } = append;
         if term >= self.term() && self.contradicts_committed(previous, &entries) {
-            return self.stop(format!(
-                "member {from} leads term {term} without entries that this member knows to be majority-committed, as \
-                 happens after vouching for an old disk; keep this data directory, and restart on an empty one"
-            ));
+            self.following.contradicted_in = Some(term);
+            return;
         }
         let entry =
             |(index, (term, data)): (u64, (Term, Bytes))| Entry { index, term: term.0, data, ..Entry::default() };
@@ -231,11 +232,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    pub(crate) fn handle_appended(&mut self, from: MemberId, term: Term, index: LogIndex) {
-        if term == self.term() && index > self.log().end().index {
+    pub(crate) fn handle_appended(&mut self, from: MemberId, term: Term, through: LogPosition) {
+        // A backup answers an append of old entries with all that it knows to be committed. It may have learnt that from
+        // a checkpoint, after this primary was replaced, so the index alone does not show that the logs agree.
+        if term == self.term() && !self.log_holds(through) {
             return;
         }
-        self.step_reply(Message { index: index.0, ..raft_message(MessageType::MsgAppendResponse, from, term) });
+        self.step_reply(Message { index: through.index.0, ..raft_message(MessageType::MsgAppendResponse, from, term) });
         let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
         if (first == self.config.member || self.matched(from) > self.matched(first))
             && let Some(leading) = &mut self.leading

@@ -253,7 +253,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
         }
         self.adopt_store(applied);
-        self.following.caught_up = false;
+        (self.following.caught_up, self.following.contradicted_in) = (false, None);
     }
 }
 

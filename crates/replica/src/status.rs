@@ -123,6 +123,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             };
             return Some(format!("{}, because {reason}", self.resync.progress()));
         }
+        if self.following.contradicted_in == Some(self.term()) {
+            return Some(
+                "an operator: the primary lacks writes that this member knows to be committed, as happens after \
+                vouching for an old disk; keep this data directory, and restart on an empty one"
+                    .to_owned(),
+            );
+        }
         self.gate_waits_for().or_else(|| {
             let goal = self.primary().map_or("a primary to be elected", |_| "the entries that it missed");
             (!self.following.caught_up).then(|| goal.to_owned())

@@ -19,7 +19,9 @@ fn no_committed_write_is_lost_and_the_group_recovers() {
 
 #[test]
 fn seeds_that_once_failed() {
-    [52, 942, 1331, 1568, 2012, 2272, 2629, 3173, 3410, 3528, 4080, 4577, 5252, 5584, 9104].into_iter().for_each(run);
+    [52, 942, 1331, 1568, 2012, 2272, 2629, 3173, 3410, 3528, 4080, 4577, 5252, 5584, 9104, 10181]
+        .into_iter()
+        .for_each(run);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use waybill_protocol::{GroupId, MemberId, Rule};
 use waybill_replica::{Replica, ReplicaConfig, State};
+use waybill_storage::ReplicaStore;
 
 use crate::disk::Image;
 use crate::harness::{ALL, Group};
@@ -47,6 +48,7 @@ fn old_disk_beside_a_laggard(keep_mark: bool) -> (Group, [usize; 3]) {
     let image = group.members[old].disk.0.borrow().clone();
     group.isolate(laggard);
     group.write(10);
+    group.members[primary].disk.request_flush().unwrap();
     group.crash(primary);
     if keep_mark {
         group.crash(old)
@@ -184,4 +186,18 @@ fn another_members_disk_is_refused() {
     let (disk, mark) = (group.members[0].disk.clone(), group.members[0].mark.clone());
     let opened = Replica::open(ReplicaConfig::new(GroupId(0), MemberId(2), 1), disk.clone(), disk, mark, group.now());
     assert!(opened.err().unwrap().0.contains("belongs to member 1"));
+}
+
+#[test]
+fn a_member_that_holds_writes_given_up_by_vouching_keeps_them_and_says_so() {
+    let (mut group, [primary, old, _]) = old_disk_beside_a_laggard(true);
+    let kept = group.history.clone();
+    group.run(1000);
+    let now = group.now();
+    assert!(group.replica(old).vouch(now));
+    group.run_until("there is a primary", |group| group.primary().is_some());
+    group.start(primary);
+    group.run(5000);
+    waits_for(&group, primary, "the primary lacks writes");
+    assert_eq!(group.members[primary].disk.0.borrow().store.1, kept);
 }
