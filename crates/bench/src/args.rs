@@ -73,8 +73,8 @@ pub enum Workload {
     Contended,
 }
 
-/// Leaves each thread mostly idle, so that operations do not queue inside the generator.
-const WRITES_PER_THREAD: u32 = 7000;
+/// Under half of what a thread can do, so that operations do not queue inside the generator.
+const WRITES_PER_THREAD: u32 = 12_000;
 
 impl Args {
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
