@@ -106,7 +106,9 @@ fn groups(stage: &Stage, moves: &[MoveSample]) -> Vec<GroupReport> {
     let (placement, clock) = (&stage.job.placement, stage.clock.wait());
     let report = |group| {
         let (writes, gap) = stage.silences.of(group, clock.end());
-        let avoids = |sample: &&MoveSample| !sample.groups.as_slice().contains(&(group as u16));
+        // A move that never started has no groups, and so counts against every group's figure.
+        let avoids =
+            |sample: &&MoveSample| placement.group_count() > 1 && !sample.groups.as_slice().contains(&(group as u16));
         let avoiding_p99_ms = |moves: &[MoveSample]| percentile_ms(moves.iter().filter(avoids), 0.99);
         GroupReport {
             name: placement.name(group).to_owned(),

@@ -1,0 +1,51 @@
+# The load generator has its own client
+
+**Problem.** The peak is 70,000 writes and 70,000 reads a second, about 190,000 round trips. A trial of the job through
+the Go driver spent 640 us of CPU a write, which at peak is 45 cores: more than the machine that must also hold the
+servers. We did not measure the Rust driver.
+
+**Chosen.** A client of about a thousand lines that writes BSON straight into a buffer and reads replies in place. Each
+thread has its own single-threaded runtime, connections and sessions. It keeps what a server can observe of a driver:
+one request at a time on a connection, causal sessions, one retry, pinning, recovery tokens, `withTransaction`'s rules.
+It shares no code with Waybill, and was developed against MongoDB 6.0.5. Pipelining requests would be cheaper still,
+but no driver does it, and it would hand the server batching that real clients never give.
+
+**Measured** on a shared 32-core machine, release build, 8 s runs with every check on. No real server there could take
+the peak, so these ran against a throwaway in-memory one.
+
+| Offered | Threads | Writes/s | Cores | CPU a write, with its read |
+|---|---|---|---|---|
+| 70,000 (three runs) | 6, the default | 69,900 | 4.3 to 4.7 | 61 to 68 us |
+| 70,000 | 10 | 70,000 | 5.6 | 80 us |
+| 70,000 | 4 | 69,900 | 3.4 | 49 us |
+| flat out | 1 | 33,900 | 1.0 | 29 us |
+| 1,000 | 1 | 998 | 0.14 | 135 us |
+
+The cost is wake-ups and system calls: 60 to 70% of it is in the kernel, and it falls as a thread gets busier. The
+first default, ten threads, was a wrong guess for that reason. The move p99 against that server was 1.8 to 3.5 ms at
+peak, which bounds what the generator itself adds. That server had no isolation, and the snapshot check caught it 75 to
+152 times a run.
+
+## Smaller decisions
+
+- **A timer of our own.** Tokio's sleeps round up to a millisecond. Latency runs from when work was due, so that would
+  be charged to the server. A `timerfd` wakes each thread instead, at most every 100 us.
+- **Sums, not a history.** Ten minutes at peak is 42 million writes. Each write adds 1 and a random token to its
+  document, and we keep the same two sums, so memory follows the documents. A count alone would pass one lost write
+  beside one doubled write; the tokens do not. This is no full check of snapshot isolation: the chaos drill does that.
+- **Sessions hand on their time.** Checking only a session's own writes would leave most reads with nothing to check,
+  and demanding every acknowledged write would ask more than MongoDB promises. So a session first advances to the time
+  of the document's last write or read, which any driver can do. Then every read has a floor that any causal server
+  must meet.
+- **Unanswered moves are settled by a write.** Asking `transactionStatus` would work only on Waybill, and would trust
+  the server under test. A write to the move's invoice waits out or kills the transaction on any server.
+- **Stock is sharded by warehouse.** Hashing its `_id` would spread the three busy warehouses over every group, and
+  remove the skew that the job is meant to have.
+- **10,000 operations in flight by default**, as at Larkspur. With few, work waiting for one group's election takes
+  every connection, and the generator would fail the other groups by itself. The price showed on MongoDB: offered 4,500
+  writes a second and a burst of twice that, it fell to 1,200 a second with 836,000 retries, and never drained (one run).
+
+## On MongoDB
+
+With its primary killed at 1,000 writes a second: 12.2 s without a write, no failures, a clean audit. With its primary
+paused for 5 s and a 2 s timeout: 7,503 failures and a clean audit. One run each.
