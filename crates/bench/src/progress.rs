@@ -40,7 +40,7 @@ impl Progress {
         let count = |count, what| if count == 0 { String::new() } else { format!("  {count} {what}") };
         let Second { writes, moves, reads, failures, .. } = second;
         self.say(format_args!(
-            "{:4} s {writes:7} writes {moves:6} moves {reads:7} reads   move p99 {p99:>7} ms{}{}",
+            "{:4} s {writes:7} writes/s {moves:6} moves/s {reads:7} reads/s   move p99 {p99:>7} ms{}{}",
             index + 1,
             count(failures, "failed"),
             count(wrong, "WRONG so far"),
