@@ -30,8 +30,9 @@ impl Error {
     }
 }
 
-/// An error from a code's name or number and a format string.
+/// An error from a code's name or number and a format string. A number in a variable goes in braces.
 macro_rules! error {
+    ({ $code:expr }, $($message:tt)+) => { $crate::Error::new($crate::Code($code), format!($($message)+)) };
     ($code:ident, $($message:tt)+) => { $crate::Error::new($crate::Code::$code, format!($($message)+)) };
     ($code:expr, $($message:tt)+) => { $crate::Error::new($crate::Code($code), format!($($message)+)) };
 }

@@ -6,13 +6,14 @@
 #[macro_use]
 mod error;
 
-mod api;
+mod accumulator;
 mod expression;
 mod filter;
 mod index;
 mod item_order;
 pub mod key;
 mod path;
+mod pipeline;
 mod projection;
 mod regex;
 mod sort;
@@ -20,10 +21,10 @@ mod update;
 mod validate;
 mod value;
 
-pub use api::{Pipeline, Source};
 pub use error::{Code, Error, Result};
 pub use filter::Filter;
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, plan};
+pub use pipeline::{Pipeline, Source};
 pub use projection::Projection;
 pub use sort::Sort;
 pub use update::{Update, UpdateContext};

@@ -82,6 +82,15 @@ pub(crate) fn check_depth(value: Value, containers: usize) -> Result<()> {
     Ok(())
 }
 
+pub(crate) fn check_computed_depth(value: Value) -> Result<()> {
+    ensure!(
+        !value.is_deeper_than(DEPTH_MAX),
+        Overflow,
+        "a computed value exceeds the maximum nesting depth of {DEPTH_MAX}"
+    );
+    Ok(())
+}
+
 enum Flaw {
     Structure,
     Text,

@@ -25,14 +25,14 @@ pub(super) enum Form {
 
 /// Arguments in a document. Each operator has error codes of its own for the ways that can go wrong.
 #[derive(Debug)]
-pub(super) struct Names {
+pub(crate) struct Names {
     /// Each name, with the code for its absence, or `OPTIONAL`.
     pub names: &'static [(&'static str, i32)],
     pub not_document: i32,
     pub unknown_name: i32,
 }
 
-pub(super) const OPTIONAL: i32 = 0;
+pub(crate) const OPTIONAL: i32 = 0;
 
 impl Operator {
     pub(super) const fn new(name: &'static str, form: Form, evaluate: fn(&Call) -> Result<ValueBuf>) -> Self {
@@ -41,12 +41,12 @@ impl Operator {
 }
 
 impl Names {
-    pub(super) const fn new(names: &'static [(&'static str, i32)], not_document: i32, unknown_name: i32) -> Self {
+    pub(crate) const fn new(names: &'static [(&'static str, i32)], not_document: i32, unknown_name: i32) -> Self {
         Self { names, not_document, unknown_name }
     }
 
     /// The arguments in the order of `names`, with those left out missing.
-    pub(super) fn read<'a>(&self, operator: &str, operand: Value<'a>) -> Result<Vec<Value<'a>>> {
+    pub(crate) fn read<'a>(&self, operator: &str, operand: Value<'a>) -> Result<Vec<Value<'a>>> {
         ensure!(operand.is_document(), self.not_document, "{operator} only supports an object as its argument");
         for (name, _) in operand.fields() {
             let known = self.names.iter().any(|(known, _)| *known == name);
@@ -72,12 +72,34 @@ impl Call<'_> {
         self.arguments[index].evaluate(self.scope)
     }
 
+    /// Nothing if the argument is null or missing.
+    pub(super) fn non_null(&self, index: usize) -> Result<Option<ValueBuf>> {
+        Ok(Some(self.get(index)?).filter(|value| !value.view().is_nullish()))
+    }
+
+    /// The first arguments, or nothing if any of them is null or missing.
+    pub(super) fn all_non_null<const N: usize>(&self) -> Result<Option<[ValueBuf; N]>> {
+        let mut values = std::array::from_fn(|_| ValueBuf::null());
+        for (index, value) in values.iter_mut().enumerate() {
+            *value = self.get(index)?;
+        }
+        Ok(Some(values).filter(|values| !values.iter().any(|value| value.view().is_nullish())))
+    }
+
     /// Nothing if the argument was left out, which is not the same as its giving no value.
     pub(super) fn optional(&self, index: usize) -> Result<Option<ValueBuf>> {
-        match self.arguments.get(index) {
-            Some(Expression::Constant(value)) if value.view().is_missing() => Ok(None),
-            argument => argument.map(|argument| argument.evaluate(self.scope)).transpose(),
-        }
+        self.is_given(index).then(|| self.get(index)).transpose()
+    }
+
+    pub(super) fn is_given(&self, index: usize) -> bool {
+        self.arguments
+            .get(index)
+            .is_some_and(|given| !matches!(given, Expression::Constant(value) if value.view().is_missing()))
+    }
+
+    /// The default if the argument was left out, and nothing if it is null or missing.
+    pub(super) fn non_null_or(&self, index: usize, default: impl Into<ValueBuf>) -> Result<Option<ValueBuf>> {
+        if self.is_given(index) { self.non_null(index) } else { Ok(Some(default.into())) }
     }
 
     pub(super) fn each(&self) -> impl Iterator<Item = Result<ValueBuf>> {
@@ -93,5 +115,27 @@ impl Call<'_> {
             super::check_size(bytes).map(|()| value)
         };
         self.each().take(count).map(counted).collect()
+    }
+
+    /// An array, or nothing if the argument is null or missing.
+    pub(super) fn array(&self, index: usize, code: i32) -> Result<Option<ValueBuf>> {
+        let Some(value) = self.non_null(index)? else { return Ok(None) };
+        self.expect_array(value.view(), code)?;
+        Ok(Some(value))
+    }
+
+    pub(super) fn expect_array(&self, value: Value, code: i32) -> Result<()> {
+        self.expect(value.is_array().then_some(()), "an array", value, code)
+    }
+
+    /// Turns the failure to read `value` as what is `wanted` into an error.
+    pub(super) fn expect<T>(&self, read: Option<T>, wanted: &str, value: Value, code: i32) -> Result<T> {
+        read.ok_or_else(|| error!({ code }, "{} requires {wanted}, found {value} of type {}", self.name, value.kind))
+    }
+
+    /// A 32-bit integer. The codes are for a value that is no number, and for one that is not whole or does not fit.
+    pub(super) fn integer(&self, value: Value, [not_number, not_whole]: [i32; 2]) -> Result<i64> {
+        self.expect(value.number(), "a number", value, not_number)?;
+        self.expect(value.small_integer(), "a 32-bit integer", value, not_whole).map(i64::from)
     }
 }

@@ -5,24 +5,70 @@
 //!
 //! Invariant: no result exceeds `VALUE_BYTES_MAX` or the depth that a validated document may have.
 
+/// Most operators give null for an argument that is null or missing, which helpers report as `None`.
+macro_rules! or_null {
+    ($option:expr) => {
+        match $option {
+            Some(value) => value,
+            None => return Ok(crate::value::ValueBuf::null()),
+        }
+    };
+}
+
+mod arithmetic;
+mod array;
+mod calendar;
 mod call;
+mod convert;
+mod date;
+mod date_math;
+mod date_text;
 mod logic;
+mod math;
+mod object;
 mod parse;
+mod pattern;
+mod set;
+mod string;
+mod summary;
+mod traversal;
 
 use self::call::{Call, Form, Operator};
+pub(crate) use self::{
+    call::{Names, OPTIONAL},
+    summary::positive_count,
+};
 use crate::{
     Error, Result, path,
-    validate::DEPTH_MAX,
+    regex::Regex,
+    validate::check_computed_depth,
     value::{ArrayWriter, Kind, Value, ValueBuf, Writer},
 };
 
-const FAMILIES: &[&[Operator]] = &[logic::OPERATORS];
+const FAMILIES: &[&[Operator]] = &[
+    logic::OPERATORS,
+    arithmetic::OPERATORS,
+    math::OPERATORS,
+    summary::OPERATORS,
+    string::OPERATORS,
+    pattern::OPERATORS,
+    array::OPERATORS,
+    traversal::OPERATORS,
+    set::OPERATORS,
+    object::OPERATORS,
+    convert::OPERATORS,
+    date::OPERATORS,
+    date_math::OPERATORS,
+    date_text::OPERATORS,
+];
 
 pub(crate) const VALUE_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Expression {
     Constant(ValueBuf),
+    /// A constant that is used as a regular expression, and its compiled form.
+    Pattern(ValueBuf, Box<Regex>),
     /// A variable, and perhaps a path within it.
     Path(Variable, Option<Box<str>>),
     Array(Vec<Expression>),
@@ -69,7 +115,7 @@ impl Expression {
 
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
         let result = match self {
-            Self::Constant(value) => return Ok(value.clone()),
+            Self::Constant(value) | Self::Pattern(value, _) => return Ok(value.clone()),
             Self::Path(variable, path) => {
                 return Ok(match variable {
                     Variable::Root => follow(scope.root, path.as_deref()),
@@ -92,15 +138,24 @@ impl Expression {
             Self::Call(operator, arguments) => (operator.evaluate)(&Call { name: operator.name, arguments, scope })?,
         };
         check_size(result.view().bytes.len())?;
-        ensure!(!result.view().is_deeper_than(DEPTH_MAX), Overflow, "an expression's result is nested too deeply");
+        check_computed_depth(result.view())?;
         Ok(result)
+    }
+
+    /// The value, if it is the same for every document.
+    pub(crate) fn constant(&self) -> Result<Option<ValueBuf>> {
+        let mut reads = false;
+        if !self.paths(&mut |_| reads = true) || reads {
+            return Ok(None);
+        }
+        self.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None)).map(Some)
     }
 
     /// Calls `visit` with each path read from the document. Returns false if the expression may read all of it.
     pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
         match self {
             Self::Path(Variable::Root, path) => path.as_deref().map(visit).is_some(),
-            Self::Constant(_) | Self::Path(..) => true,
+            Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => true,
             Self::Array(parts) | Self::Call(_, parts) => parts.iter().all(|part| part.paths(visit)),
             Self::Document(fields) => fields.iter().all(|(_, field)| field.paths(visit)),
         }

@@ -1,6 +1,6 @@
 //! From BSON to expressions.
 
-use super::{Expression, FAMILIES, Form, Operator, Variable};
+use super::{Expression, FAMILIES, Form, Operator, Variable, pattern};
 use crate::{
     Error, Result, path,
     value::{Kind, Value, ValueBuf},
@@ -87,11 +87,12 @@ impl Parser {
             }
             bail!(InvalidPipelineOperator, "Unrecognized expression '{name}'")
         };
-        let arguments = match &operator.form {
+        let mut arguments = match &operator.form {
             Form::Named(names) => self.each(names.read(name, operand)?)?,
             Form::Custom(parse) => parse(self, operand)?,
             _ => self.each(operand.items_or_self())?,
         };
+        pattern::precompile(operator, &mut arguments)?;
         let count = arguments.len();
         match operator.form {
             Form::Exactly(wanted) if count != wanted => {

@@ -5,6 +5,7 @@
 
 mod operators;
 mod parse;
+mod schema;
 mod test;
 mod walk;
 
@@ -33,6 +34,7 @@ pub(crate) enum Condition {
     Not(Box<Condition>),
     Path(Box<str>, Test),
     Expression(Box<Expression>),
+    Schema(schema::Schema),
 }
 
 impl Filter {
@@ -97,6 +99,7 @@ impl Condition {
             Self::Or(conditions) => any(conditions, |condition| condition.holds(scope)),
             Self::Not(condition) => Ok(!condition.holds(scope)?),
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
+            Self::Schema(schema) => schema.accepts(scope.root),
             Self::Expression(expression) => Ok(expression.evaluate(scope)?.view().is_true()),
         }
     }
@@ -132,6 +135,7 @@ impl Condition {
                 true
             }
             Self::Expression(expression) => expression.paths(visit),
+            Self::Schema(_) => false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! From a filter document to conditions, and the operators that apply to a whole document.
 
-use super::{Comparison, Condition, operators};
+use super::{Comparison, Condition, operators, schema::Schema};
 use crate::{Error, Result, expression::Expression, value::Value};
 
 #[derive(Clone, Copy)]
@@ -26,13 +26,17 @@ impl Parser {
                     self.need_whole_document(name)?;
                     Condition::Expression(Box::new(Expression::parse(operand)?))
                 }
+                "$jsonSchema" => {
+                    self.need_whole_document(name)?;
+                    Condition::Schema(Schema::parse(operand)?)
+                }
                 "$alwaysTrue" | "$alwaysFalse" => {
                     ensure!(operand.integer() == Some(1), FailedToParse, "{name} must be an integer value of 1");
                     if name == "$alwaysTrue" { Condition::default() } else { Condition::Or(Vec::new()) }
                 }
                 "$comment" => continue,
                 "$ref" | "$id" | "$db" => operators::compare(name, Comparison::Eq, operand)?,
-                "$where" | "$text" | "$sampleRate" | "$jsonSchema" => return Err(Error::unsupported(name)),
+                "$where" | "$text" | "$sampleRate" => return Err(Error::unsupported(name)),
                 _ if name.starts_with('$') => bail!(BadValue, "unknown top level operator: {name}"),
                 path => Self::path(path, operand)?,
             });

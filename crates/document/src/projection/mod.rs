@@ -12,7 +12,7 @@ use crate::{
     Filter, Result,
     expression::{Expression, Scope, check_size},
     path,
-    validate::DEPTH_MAX,
+    validate::check_computed_depth,
     value::{IndexName, Kind, Value, ValueBuf, Writer},
 };
 
@@ -72,11 +72,7 @@ impl Projection {
         let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64);
         self.root.compute_fields((&selected).into(), scope, &mut computed)?;
         let computed = computed.finish();
-        ensure!(
-            !Value::from(&computed).is_deeper_than(DEPTH_MAX),
-            Overflow,
-            "a projection's result is nested too deeply"
-        );
+        check_computed_depth((&computed).into())?;
         Ok(computed)
     }
 

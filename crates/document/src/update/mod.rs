@@ -14,6 +14,8 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, oid::ObjectId};
 use self::modifications::Modifications;
 use crate::{
     DOCUMENT_BYTES_MAX, Error, Filter, Result,
+    expression::Scope,
+    pipeline::Reshape,
     validate::{check_depth, check_id, with_id},
     value::{Kind, Value, ValueBuf},
 };
@@ -25,6 +27,7 @@ pub struct Update(Form);
 enum Form {
     Replacement(RawDocumentBuf),
     Operators(Modifications),
+    Pipeline(Vec<Reshape>),
 }
 
 /// The time, for `$currentDate` and `$$NOW`.
@@ -42,7 +45,14 @@ impl Update {
         Ok(Self(match update.kind {
             Kind::Document if is_replacement(update) => Form::Replacement(crate::trusted(update.bytes).to_owned()),
             Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
-            Kind::Array => return Err(Error::unsupported("pipeline updates")),
+            Kind::Array => {
+                ensure!(
+                    array_filters.is_empty(),
+                    FailedToParse,
+                    "arrayFilters may not be specified for pipeline-style updates"
+                );
+                Form::Pipeline(Reshape::parse_update(update)?)
+            }
             Kind::Missing => bail!(40414, "BSON field 'update.updates.u' is missing but a required field"),
             _ => bail!(FailedToParse, "Update argument must be either an object or an array"),
         }))
@@ -74,6 +84,13 @@ impl Update {
         match &self.0 {
             Form::Replacement(replacement) => replace(document, replacement.into()),
             Form::Operators(modifications) => modifications.apply(document, filter, context),
+            Form::Pipeline(stages) => {
+                let step = |input: RawDocumentBuf, stage: &Reshape| {
+                    stage.apply(&Scope::new((&input).into(), Some(context.now)))
+                };
+                let output = stages.iter().try_fold(crate::trusted(document.bytes).to_owned(), step)?;
+                replace(document, (&output).into())
+            }
         }
     }
 }

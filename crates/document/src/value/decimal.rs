@@ -62,6 +62,11 @@ impl Decimal {
         self.to_string().parse().unwrap_or(f64::NAN)
     }
 
+    /// Whether `to_double` neither overflows nor underflows.
+    pub(crate) fn fits_double(self) -> bool {
+        self.parts().is_none() || self.is_zero() || self.to_double().is_normal()
+    }
+
     pub(crate) fn is_nan(self) -> bool {
         self.0 & NAN == NAN
     }
@@ -116,6 +121,10 @@ impl Decimal {
         operation: impl FnOnce(&mut Context<Unpacked>, &mut Unpacked, &Unpacked),
     ) -> Self {
         self.unary(|context, result| operation(context, result, &other.unpack()))
+    }
+
+    pub(crate) fn divide(self, divisor: Self) -> Self {
+        self.binary(divisor, |context, a, b| context.div(a, b))
     }
 
     /// Rounds to that many places after the point. A result that would need over 34 digits is NaN.

@@ -4,6 +4,7 @@ use bson::RawDocumentBuf;
 
 use super::{Kind, Value, ValueBuf};
 
+#[derive(Clone, Debug)]
 pub(crate) struct Writer {
     bytes: Vec<u8>,
 }
@@ -69,6 +70,7 @@ impl Writer {
     }
 }
 
+#[derive(Clone, Debug)]
 pub(crate) struct ArrayWriter {
     writer: Writer,
     count: usize,

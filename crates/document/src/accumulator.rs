@@ -1,0 +1,142 @@
+//! Running summaries of values, for `$group` and for the expressions of the same names.
+
+use std::{cmp::Ordering, collections::BTreeMap};
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Result, key,
+    value::{ArrayWriter, Decimal, Number, Sum, Value, ValueBuf},
+};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Accumulator {
+    Sum(Sum),
+    Average(Sum, i64),
+    /// Welford's method. `correction` is 1 for a sample and 0 for a population.
+    Deviation {
+        count: f64,
+        mean: f64,
+        squares: f64,
+        correction: f64,
+    },
+    /// The value that stands in this order to all the others.
+    Extreme(Ordering, Option<ValueBuf>),
+    First(Option<ValueBuf>),
+    Last(ValueBuf),
+    Push(ArrayWriter),
+    Set(BTreeMap<Vec<u8>, ValueBuf>),
+    Merge(Merged),
+}
+
+/// What an entry in a map or a list costs beyond its bytes, roughly.
+pub(crate) const ENTRY_BYTES: usize = 96;
+
+impl Accumulator {
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        let deviation = |correction| Self::Deviation { count: 0.0, mean: 0.0, squares: 0.0, correction };
+        Some(match name {
+            "$sum" => Self::Sum(Sum::default()),
+            "$avg" => Self::Average(Sum::default(), 0),
+            "$stdDevPop" => deviation(0.0),
+            "$stdDevSamp" => deviation(1.0),
+            "$min" => Self::Extreme(Ordering::Less, None),
+            "$max" => Self::Extreme(Ordering::Greater, None),
+            "$first" => Self::First(None),
+            "$last" => Self::Last(ValueBuf::null()),
+            "$push" => Self::Push(ArrayWriter::new()),
+            "$addToSet" => Self::Set(BTreeMap::new()),
+            "$mergeObjects" => Self::Merge(Merged::default()),
+            _ => return None,
+        })
+    }
+
+    /// Returns by how many bytes it grew.
+    pub(crate) fn add(&mut self, value: Value) -> Result<isize> {
+        let size = value.bytes.len() as isize;
+        let size_of = |old: Option<ValueBuf>| old.map_or(0, |old| old.view().bytes.len() as isize);
+        match (self, value.number()) {
+            (Self::Sum(sum), Some(number)) => sum.add(number),
+            (Self::Average(sum, count), Some(number)) => {
+                sum.add(number);
+                *count += 1;
+            }
+            (Self::Deviation { count, mean, squares, .. }, Some(number)) => {
+                let distance = number.to_double() - *mean;
+                *count += 1.0;
+                *mean += distance / *count;
+                *squares += distance * (number.to_double() - *mean);
+            }
+            (Self::Extreme(order, best), _)
+                if !value.is_nullish() && best.as_ref().is_none_or(|best| value.compare(best.view()) == *order) =>
+            {
+                return Ok(size - size_of(best.replace(value.into())));
+            }
+            (Self::First(first @ None), _) => return Ok(size - size_of(first.replace(value.into()))),
+            (Self::Last(last), _) => return Ok(size - size_of(Some(std::mem::replace(last, value.into())))),
+            (Self::Push(items), _) if !value.is_missing() => {
+                let before = items.size();
+                items.push(value);
+                return Ok((items.size() - before) as isize);
+            }
+            (Self::Set(items), _) if !value.is_missing() => {
+                let before = items.len();
+                items.entry(key::of(value)).or_insert_with(|| value.into());
+                return Ok((items.len() - before) as isize * (2 * size + ENTRY_BYTES as isize));
+            }
+            (Self::Merge(merged), _) if !value.is_nullish() => {
+                ensure!(
+                    value.is_document(),
+                    40400,
+                    "$mergeObjects requires object inputs, but input {value} is of type {}",
+                    value.kind
+                );
+                return Ok(value.fields().map(|(name, value)| merged.set(name, value)).sum());
+            }
+            _ => {}
+        }
+        Ok(0)
+    }
+
+    pub(crate) fn finish(self) -> ValueBuf {
+        match self {
+            Self::Sum(sum) => sum.total().into(),
+            Self::Average(_, 0) => ValueBuf::null(),
+            Self::Average(sum, count) => match sum.total() {
+                Number::Decimal(total) => total.divide(Decimal::from_integer(count.into())).into(),
+                total => (total.to_double() / count as f64).into(),
+            },
+            Self::Deviation { count, correction, .. } if count <= correction => ValueBuf::null(),
+            Self::Deviation { count, squares, correction, .. } => (squares / (count - correction)).sqrt().into(),
+            Self::Extreme(_, value) | Self::First(value) => value.unwrap_or_else(ValueBuf::null),
+            Self::Last(value) => value,
+            Self::Push(items) => items.finish(),
+            Self::Set(items) => ValueBuf::array(items.values().map(ValueBuf::view)),
+            Self::Merge(merged) => merged.finish(),
+        }
+    }
+}
+
+/// A document in which a name keeps its first place and its last value.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Merged {
+    places: FxHashMap<Box<str>, usize>,
+    fields: Vec<(Box<str>, ValueBuf)>,
+}
+
+impl Merged {
+    /// Returns by how many bytes it grew.
+    pub(crate) fn set(&mut self, name: &str, value: Value) -> isize {
+        if let Some(&place) = self.places.get(name) {
+            let old = std::mem::replace(&mut self.fields[place].1, value.into());
+            return value.bytes.len() as isize - old.view().bytes.len() as isize;
+        }
+        self.places.insert(name.into(), self.fields.len());
+        self.fields.push((name.into(), value.into()));
+        (2 * name.len() + value.bytes.len() + ENTRY_BYTES) as isize
+    }
+
+    pub(crate) fn finish(self) -> ValueBuf {
+        ValueBuf::document(self.fields.iter().map(|(name, value)| (&**name, value.view())))
+    }
+}

@@ -1,0 +1,166 @@
+//! Arithmetic. A result has the type of the widest operand, and widens further rather than overflow.
+
+use dec::Rounding;
+
+use super::{
+    Call,
+    Form::{Any, Between, Exactly},
+    Operator,
+};
+use crate::{
+    Code, Result,
+    value::{Decimal, Number, Pair, Sum, ValueBuf},
+};
+
+pub(super) const OPERATORS: &[Operator] = &[
+    Operator::new("$add", Any, add),
+    Operator::new("$subtract", Exactly(2), subtract),
+    Operator::new("$multiply", Any, multiply),
+    Operator::new("$divide", Exactly(2), divide),
+    Operator::new("$mod", Exactly(2), remainder),
+    Operator::new("$abs", Exactly(1), abs),
+    Operator::new("$ceil", Exactly(1), |call| whole(call, f64::ceil, Rounding::Ceiling)),
+    Operator::new("$floor", Exactly(1), |call| whole(call, f64::floor, Rounding::Floor)),
+    Operator::new("$round", Between(1, 2), |call| round(call, Rounding::HalfEven)),
+    Operator::new("$trunc", Between(1, 2), |call| round(call, Rounding::Down)),
+];
+
+impl Call<'_> {
+    /// A number, or nothing if the argument is null or missing.
+    pub(super) fn number(&self, index: usize, code: i32) -> Result<Option<Number>> {
+        self.non_null(index)?
+            .map(|value| self.expect(value.view().number(), "a number", value.view(), code))
+            .transpose()
+    }
+
+    pub(super) fn two_numbers(&self, codes: [i32; 2]) -> Result<Option<(Number, Number)>> {
+        let Some([a, b]) = self.all_non_null()? else { return Ok(None) };
+        let number = |value: &ValueBuf, code| self.expect(value.view().number(), "a number", value.view(), code);
+        Ok(Some((number(&a, codes[0])?, number(&b, codes[1])?)))
+    }
+}
+
+/// The code for a one-argument function given something other than a number.
+pub(super) const NOT_NUMERIC: i32 = 28765;
+
+fn add(call: &Call) -> Result<ValueBuf> {
+    let (mut sum, mut is_date) = (Sum::default(), false);
+    for index in 0..call.arguments.len() {
+        let value = or_null!(call.non_null(index)?);
+        let date = value.view().date();
+        ensure!(!(is_date && date.is_some()), 16612, "only one date allowed in an $add expression");
+        is_date |= date.is_some();
+        sum.add(call.expect(
+            date.map(Number::Long).or(value.view().number()),
+            "numbers or a date",
+            value.view(),
+            16554,
+        )?);
+    }
+    if !is_date {
+        return Ok(sum.total().into());
+    }
+    let millis = match sum.total() {
+        Number::Double(double) => Number::Double(double.round()),
+        Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)),
+        whole => whole,
+    };
+    millis.exact().map(ValueBuf::date).ok_or_else(|| error!(Overflow, "date overflow in $add"))
+}
+
+fn subtract(call: &Call) -> Result<ValueBuf> {
+    let [a, b] = or_null!(call.all_non_null()?);
+    let (a, b) = (a.view(), b.view());
+    let overflow = || error!(Overflow, "date overflow in $subtract");
+    Ok(match (a.date(), b.date(), a.number(), b.number()) {
+        (Some(a), Some(b), ..) => a.checked_sub(b).ok_or_else(overflow)?.into(),
+        (Some(date), .., Some(millis)) => {
+            ValueBuf::date(millis.truncated().and_then(|millis| date.checked_sub(millis)).ok_or_else(overflow)?)
+        }
+        (.., Some(a), Some(b)) => match a.widen(b) {
+            Pair::Ints(a, b) => ValueBuf::integer(a - b),
+            Pair::Longs(a, b) => a.checked_sub(b).map_or_else(|| (a as f64 - b as f64).into(), ValueBuf::from),
+            Pair::Doubles(a, b) => (a - b).into(),
+            Pair::Decimals(a, b) => a.binary(b, |context, a, b| context.sub(a, b)).into(),
+        },
+        _ => bail!(TypeMismatch, "can't $subtract {} from {}", b.kind, a.kind),
+    })
+}
+
+fn multiply(call: &Call) -> Result<ValueBuf> {
+    let mut product = Number::Int(1);
+    for index in 0..call.arguments.len() {
+        let factor = or_null!(call.number(index, 16555)?);
+        product =
+            product.checked_mul(factor).unwrap_or_else(|| Number::Double(product.to_double() * factor.to_double()));
+    }
+    Ok(product.into())
+}
+
+fn divide(call: &Call) -> Result<ValueBuf> {
+    let (a, b) = or_null!(call.two_numbers([Code::TypeMismatch.0; 2])?);
+    ensure!(!b.is_zero(), BadValue, "can't $divide by zero");
+    Ok(match a.widen(b) {
+        Pair::Decimals(a, b) => a.divide(b).into(),
+        _ => (a.to_double() / b.to_double()).into(),
+    })
+}
+
+fn remainder(call: &Call) -> Result<ValueBuf> {
+    let (a, b) = or_null!(call.two_numbers([16611; 2])?);
+    ensure!(!b.is_zero(), if a.is_decimal() || b.is_decimal() { 5733415 } else { 16610 }, "can't $mod by zero");
+    Ok(match a.widen(b) {
+        Pair::Ints(a, b) => ValueBuf::integer(a % b),
+        Pair::Longs(a, b) => a.wrapping_rem(b).into(),
+        Pair::Doubles(a, b) => (a % b).into(),
+        Pair::Decimals(a, b) => a.binary(b, |context, a, b| context.rem(a, b)).into(),
+    })
+}
+
+fn abs(call: &Call) -> Result<ValueBuf> {
+    Ok(match or_null!(call.number(0, NOT_NUMERIC)?) {
+        Number::Int(int) => ValueBuf::integer(i64::from(int).abs()),
+        Number::Long(long) => {
+            long.checked_abs().ok_or_else(|| error!(28680, "can't take $abs of long long min"))?.into()
+        }
+        Number::Double(double) => double.abs().into(),
+        Number::Decimal(decimal) => decimal.abs().into(),
+    })
+}
+
+fn whole(call: &Call, of_double: fn(f64) -> f64, rounding: Rounding) -> Result<ValueBuf> {
+    Ok(match or_null!(call.number(0, NOT_NUMERIC)?) {
+        Number::Double(double) => of_double(double).into(),
+        Number::Decimal(decimal) => rounded(decimal, 0, rounding).into(),
+        integer => integer.into(),
+    })
+}
+
+/// A number too long to have that many places has nothing to round.
+fn rounded(decimal: Decimal, places: i32, rounding: Rounding) -> Decimal {
+    Some(decimal.quantize(places, rounding)).filter(|rounded| !rounded.is_nan()).unwrap_or(decimal)
+}
+
+fn round(call: &Call, rounding: Rounding) -> Result<ValueBuf> {
+    let number = or_null!(call.number(0, 51081)?);
+    let places = if call.arguments.len() == 2 { or_null!(call.number(1, 16004)?) } else { Number::Int(0) };
+    let places =
+        places.exact().ok_or_else(|| error!(51082, "precision argument to {} must be a integral value", call.name))?;
+    ensure!(
+        (-20..=100).contains(&places),
+        51083,
+        "cannot apply {} with precision value {places}, which must be in [-20, 100]",
+        call.name
+    );
+    let round = |decimal| rounded(decimal, places as i32, rounding);
+    Ok(match number {
+        Number::Decimal(decimal) => round(decimal).into(),
+        Number::Double(double) => round(Decimal::from_double_exactly(double)).to_double().into(),
+        integer => {
+            let whole = Number::Decimal(round(integer.to_decimal())).exact();
+            let whole =
+                whole.ok_or_else(|| error!(51080, "invalid conversion from Decimal128 result in {}", call.name))?;
+            if matches!(integer, Number::Int(_)) { ValueBuf::integer(whole) } else { whole.into() }
+        }
+    })
+}

@@ -1,0 +1,77 @@
+//! Between BSON's instants and the calendar, which reaches from the year -9999 to 9999. The time zones are built in, so
+//! that every node agrees and nothing is read from disk.
+
+use std::sync::LazyLock;
+
+use jiff::{
+    Timestamp, ZonedDateTime,
+    civil::DateTime,
+    tz::{Offset, TimeZone, TimeZoneDatabase},
+};
+
+use super::Call;
+use crate::{
+    Error, Result,
+    value::{Kind, Value},
+};
+
+impl Call<'_> {
+    /// UTC if the argument was left out, and nothing if it is null or missing.
+    pub(super) fn zone(&self, index: usize) -> Result<Option<TimeZone>> {
+        match self.optional(index)? {
+            None => Ok(Some(TimeZone::UTC)),
+            Some(name) if name.view().is_nullish() => Ok(None),
+            Some(name) => zone(self.str(&name, 40517)?).map(Some),
+        }
+    }
+
+    pub(super) fn zoned(&self, date: Value, zone: TimeZone, code: i32) -> Result<ZonedDateTime> {
+        zoned(self.expect(instant(date), "a date", date, code)?, zone)
+    }
+}
+
+/// The milliseconds of a date, a timestamp or an ObjectId.
+pub(super) fn instant(value: Value) -> Option<i64> {
+    match value.kind {
+        Kind::Timestamp => Some((u64::from_le_bytes(value.leading()) >> 32) as i64 * 1000),
+        Kind::ObjectId => Some(i64::from(u32::from_be_bytes(value.leading())) * 1000),
+        _ => value.date(),
+    }
+}
+
+pub(super) fn zoned(millis: i64, zone: TimeZone) -> Result<ZonedDateTime> {
+    Ok(Timestamp::from_millisecond(millis).map_err(out_of_range)?.to_zoned_datetime(zone))
+}
+
+/// The instant at which a zone's clocks show that time.
+pub(super) fn millis(time: DateTime, zone: &TimeZone) -> Result<i64> {
+    Ok(zone.to_timestamp(time).map_err(out_of_range)?.as_millisecond())
+}
+
+pub(super) fn out_of_range(_: jiff::Error) -> Error {
+    Error::unsupported("calendar operations outside the years -9999 to 9999")
+}
+
+fn zone(name: &str) -> Result<TimeZone> {
+    static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+    let zone = offset(name).or_else(|| ZONES.get(name).ok().filter(|zone| !zone.is_unknown()));
+    zone.ok_or_else(|| error!(40485, "unrecognized time zone identifier: \"{name}\""))
+}
+
+/// From `+hh`, `+hhmm` or `+hh:mm`.
+pub(super) fn offset(text: &str) -> Option<TimeZone> {
+    let two = |digits: &[u8]| {
+        digits.iter().try_fold(0, |sum, digit| Some(sum * 10 + char::from(*digit).to_digit(10)? as i32))
+    };
+    let (sign, hours, minutes) = match *text.as_bytes() {
+        [sign, a, b] => (sign, two(&[a, b])?, 0),
+        [sign, a, b, c, d] | [sign, a, b, b':', c, d] => (sign, two(&[a, b])?, two(&[c, d])?),
+        _ => return None,
+    };
+    let sign = match sign {
+        b'+' => 1,
+        b'-' => -1,
+        _ => return None,
+    };
+    Offset::from_seconds(sign * (hours * 3600 + minutes * 60)).ok().map(TimeZone::fixed)
+}

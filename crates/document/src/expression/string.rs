@@ -1,0 +1,154 @@
+//! Strings. As in MongoDB, case is changed for ASCII letters only.
+
+use super::{
+    Call,
+    Form::{Any, Between, Exactly, Named},
+    Names, OPTIONAL, Operator, check_size, collect,
+    convert::to_text,
+};
+use crate::{
+    Result,
+    value::{Kind, Value, ValueBuf},
+};
+
+pub(super) const OPERATORS: &[Operator] = &[
+    Operator::new("$concat", Any, concat),
+    Operator::new("$toLower", Exactly(1), |call| Ok(coerced(call, 0)?.to_ascii_lowercase().into())),
+    Operator::new("$toUpper", Exactly(1), |call| Ok(coerced(call, 0)?.to_ascii_uppercase().into())),
+    Operator::new("$strcasecmp", Exactly(2), |call| {
+        Ok((coerced(call, 0)?.to_ascii_uppercase().cmp(&coerced(call, 1)?.to_ascii_uppercase()) as i32).into())
+    }),
+    Operator::new("$strLenBytes", Exactly(1), |call| Ok(ValueBuf::count(call.str(&call.get(0)?, 34473)?.len()))),
+    Operator::new("$strLenCP", Exactly(1), |call| Ok(ValueBuf::count(call.str(&call.get(0)?, 34471)?.chars().count()))),
+    Operator::new("$substr", Exactly(3), substring_by_bytes),
+    Operator::new("$substrBytes", Exactly(3), substring_by_bytes),
+    Operator::new("$substrCP", Exactly(3), substring_by_characters),
+    Operator::new("$indexOfBytes", Between(2, 4), |call| index_of(call, false, [40091, 40092])),
+    Operator::new("$indexOfCP", Between(2, 4), |call| index_of(call, true, [40093, 40094])),
+    Operator::new("$split", Exactly(2), split),
+    Operator::new("$trim", Named(TRIM), |call| trim(call, |text, unwanted| text.trim_matches(unwanted))),
+    Operator::new("$ltrim", Named(TRIM), |call| trim(call, |text, unwanted| text.trim_start_matches(unwanted))),
+    Operator::new("$rtrim", Named(TRIM), |call| trim(call, |text, unwanted| text.trim_end_matches(unwanted))),
+    Operator::new("$replaceOne", Named(REPLACE), |call| replace(call, 1)),
+    Operator::new("$replaceAll", Named(REPLACE), |call| replace(call, usize::MAX)),
+    Operator::new("$binarySize", Exactly(1), |call| {
+        let value = or_null!(call.non_null(0)?);
+        let bytes = value.view().str().map(str::as_bytes).or(value.view().binary().map(|(_, bytes)| bytes));
+        Ok(ValueBuf::count(call.expect(bytes, "a string or binary data", value.view(), 51276)?.len()))
+    }),
+];
+
+const TRIM: Names = Names::new(&[("input", 50695), ("chars", OPTIONAL)], 50696, 50694);
+const REPLACE: Names = Names::new(&[("input", 51749), ("find", 51748), ("replacement", 51747)], 51751, 51750);
+
+impl Call<'_> {
+    pub(super) fn str<'v>(&self, value: &'v ValueBuf, code: i32) -> Result<&'v str> {
+        self.expect(value.view().str(), "a string", value.view(), code)
+    }
+
+    /// The optional third and fourth arguments of a search: where to start and where to stop.
+    pub(super) fn search_range(&self) -> Result<std::ops::Range<usize>> {
+        let bound = |index, default| {
+            let Some(value) = self.optional(index)? else { return Ok(default) };
+            let bound = self.integer(value.view(), [40096; 2])?;
+            self.expect(usize::try_from(bound).ok(), "a nonnegative index", value.view(), 40097)
+        };
+        Ok(bound(2, 0)?..bound(3, usize::MAX)?)
+    }
+}
+
+/// The older operators take numbers and dates as text, and null as no text.
+fn coerced(call: &Call, index: usize) -> Result<String> {
+    let value = call.get(index)?;
+    match value.kind() {
+        _ if value.view().is_nullish() => Ok(String::new()),
+        Kind::Symbol | Kind::Code => Ok(String::from_utf8_lossy(value.view().text()).into_owned()),
+        kind => {
+            let text = if matches!(kind, Kind::Bool | Kind::ObjectId) { None } else { to_text(value.view())? };
+            text.ok_or_else(|| error!(16007, "can't convert from BSON type {kind} to String"))
+        }
+    }
+}
+
+fn concat(call: &Call) -> Result<ValueBuf> {
+    let mut text = String::new();
+    for index in 0..call.arguments.len() {
+        text.push_str(call.str(&or_null!(call.non_null(index)?), 16702)?);
+        check_size(text.len())?;
+    }
+    Ok(text.into())
+}
+
+fn substring_by_bytes(call: &Call) -> Result<ValueBuf> {
+    let text = coerced(call, 0)?;
+    let whole =
+        |value: Value, code| call.expect(value.number().filter(|number| !number.is_decimal()), "a number", value, code);
+    let (start, length) =
+        (whole(call.get(1)?.view(), 16034)?.saturated(), whole(call.get(2)?.view(), 16035)?.saturated());
+    let start =
+        usize::try_from(start).map_err(|_| error!(50752, "{}: starting index must be non-negative", call.name))?;
+    let start = start.min(text.len());
+    let end = usize::try_from(length).map_or(text.len(), |length| start.saturating_add(length).min(text.len()));
+    ensure!(text.is_char_boundary(start), 28656, "{}: the starting index is a UTF-8 continuation byte", call.name);
+    ensure!(text.is_char_boundary(end), 28657, "{}: the ending index is in the middle of a UTF-8 character", call.name);
+    Ok(text[start..end].into())
+}
+
+fn substring_by_characters(call: &Call) -> Result<ValueBuf> {
+    let text = coerced(call, 0)?;
+    let (start, length) =
+        (call.integer(call.get(1)?.view(), [34450, 34451])?, call.integer(call.get(2)?.view(), [34452, 34453])?);
+    ensure!(length >= 0, 34454, "$substrCP: length must be a nonnegative integer.");
+    ensure!(start >= 0, 34455, "$substrCP: the starting index must be nonnegative integer.");
+    Ok(text.chars().skip(start as usize).take(length as usize).collect::<String>().into())
+}
+
+fn index_of(call: &Call, by_characters: bool, codes: [i32; 2]) -> Result<ValueBuf> {
+    let text = or_null!(call.non_null(0)?);
+    let text = call.str(&text, codes[0])?;
+    let sought = call.get(1)?;
+    let sought = call.str(&sought, codes[1])?;
+    let range = call.search_range()?;
+    let offset = |index: usize| match by_characters {
+        true => text.char_indices().map(|(offset, _)| offset).chain([text.len()]).nth(index),
+        false => (index <= text.len()).then_some(index),
+    };
+    let found = offset(range.start).and_then(|start| {
+        let end = offset(range.end).unwrap_or(text.len());
+        if sought.is_empty() {
+            return (start <= end).then_some(range.start);
+        }
+        let start = text.ceil_char_boundary(start);
+        let found = start + text.get(start..text.floor_char_boundary(end))?.find(sought)?;
+        Some(if by_characters { text[..found].chars().count() } else { found })
+    });
+    Ok(found.map_or((-1).into(), ValueBuf::count))
+}
+
+fn split(call: &Call) -> Result<ValueBuf> {
+    let [text, separator] = or_null!(call.all_non_null()?);
+    let (text, separator) = (call.str(&text, 40085)?, call.str(&separator, 40086)?);
+    ensure!(!separator.is_empty(), 40087, "$split requires a non-empty separator");
+    collect(text.split(separator).map(|part| Ok(part.into())))
+}
+
+fn trim(call: &Call, trim: for<'t> fn(&'t str, &dyn Fn(char) -> bool) -> &'t str) -> Result<ValueBuf> {
+    let text = or_null!(call.non_null(0)?);
+    let text = call.str(&text, 50699)?;
+    if !call.is_given(1) {
+        let is_space = |c| matches!(c, '\0' | '\t'..='\r' | ' ' | '\u{A0}' | '\u{1680}' | '\u{2000}'..='\u{200A}');
+        return Ok(trim(text, &is_space).into());
+    }
+    let unwanted = or_null!(call.non_null(1)?);
+    let unwanted = call.str(&unwanted, 50700)?;
+    Ok(trim(text, &|character| unwanted.contains(character)).into())
+}
+
+fn replace(call: &Call, times: usize) -> Result<ValueBuf> {
+    let values = [call.non_null(0)?, call.non_null(1)?, call.non_null(2)?];
+    let text = |index: usize, code| values[index].as_ref().map(|value| call.str(value, code)).transpose();
+    let (input, sought, replacement) = (text(0, 51746)?, text(1, 51745)?, text(2, 51744)?);
+    let (input, sought, replacement) = (or_null!(input), or_null!(sought), or_null!(replacement));
+    check_size(input.matches(sought).take(times).count().saturating_mul(replacement.len()))?;
+    Ok(input.replacen(sought, replacement, times).into())
+}

@@ -1,0 +1,163 @@
+//! One computed field of a group: an accumulator over an expression, or the first or last few values in some order.
+
+use std::collections::VecDeque;
+
+use crate::{
+    Error, Result, Sort,
+    accumulator::{Accumulator, ENTRY_BYTES},
+    expression::{Expression, Names, Scope},
+    key,
+    value::{Value, ValueBuf},
+};
+
+pub(super) struct Output {
+    pub name: String,
+    input: Expression,
+    /// The order of a `Ranking`.
+    order: Order,
+    start: State,
+}
+
+enum Order {
+    Arrival,
+    Ascending,
+    Descending,
+    By(Sort),
+}
+
+#[derive(Clone)]
+pub(super) enum State {
+    Summary(Accumulator),
+    Ranking(Ranking),
+}
+
+/// The first or last `count` values by their keys, with ties in order of arrival.
+#[derive(Clone)]
+pub(super) struct Ranking {
+    /// Without a count, the result is one value and not an array.
+    count: Option<usize>,
+    keeps_last: bool,
+    entries: VecDeque<(Vec<u8>, ValueBuf)>,
+}
+
+impl Output {
+    pub(super) fn parse((name, spec): (&str, Value)) -> Result<Self> {
+        ensure!(spec.is_operator(), 40234, "The field '{name}' must be an accumulator object");
+        ensure!(!name.contains('.'), 40235, "The field name '{name}' cannot contain '.'");
+        ensure!(!name.starts_with('$'), 40236, "The field name '{name}' cannot be an operator name");
+        ensure!(spec.len() == 1, 40238, "The field '{name}' must specify one accumulator");
+        let (operator, operand) = (spec.first_key().unwrap_or_default(), spec.item(0));
+        ensure!(!operand.is_array(), 40237, "The {operator} accumulator is a unary operator");
+        match operator {
+            "$count" => {
+                ensure!(operand == Value::EMPTY_DOCUMENT, TypeMismatch, "$count takes no arguments, i.e. $count:{{}}");
+                Ok(Self::count(name))
+            }
+            "$firstN" | "$lastN" | "$minN" | "$maxN" | "$top" | "$bottom" | "$topN" | "$bottomN" => {
+                Self::ranking(name, operator, operand)
+            }
+            "$accumulator" | "$median" | "$percentile" => {
+                Err(Error::unsupported(format_args!("the {operator} accumulator")))
+            }
+            _ => {
+                let start =
+                    Accumulator::named(operator).ok_or_else(|| error!(15952, "unknown group operator '{operator}'"))?;
+                Ok(Self::summary(name, Expression::parse(operand)?, start))
+            }
+        }
+    }
+
+    pub(super) fn count(name: &str) -> Self {
+        Self::summary(name, Expression::Constant(1.into()), Accumulator::Sum(Default::default()))
+    }
+
+    fn summary(name: &str, input: Expression, start: Accumulator) -> Self {
+        Self { name: name.to_owned(), input, order: Order::Arrival, start: State::Summary(start) }
+    }
+
+    fn ranking(name: &str, operator: &str, operand: Value) -> Result<Self> {
+        const SORTED: Names = Names::new(&[("output", 5788004), ("sortBy", 5788005)], 5788001, 5788002);
+        const SORTED_N: Names =
+            Names::new(&[("output", 5788004), ("sortBy", 5788005), ("n", 5788003)], 5788001, 5788002);
+        const BY_ARRIVAL: Names = Names::new(&[("input", 5787907), ("n", 5787906)], 5787801, 5787901);
+        const BY_VALUE: Names = Names::new(&[("input", 5787907), ("n", 5787906)], 5787900, 5787901);
+        let (names, order) = match operator {
+            "$firstN" | "$lastN" => (BY_ARRIVAL, Some(Order::Arrival)),
+            "$minN" => (BY_VALUE, Some(Order::Ascending)),
+            "$maxN" => (BY_VALUE, Some(Order::Descending)),
+            "$top" | "$bottom" => (SORTED, None),
+            _ => (SORTED_N, None),
+        };
+        let input = Expression::parse(names.read(operator, operand)?[0])?;
+        let sort =
+            || Sort::parse(operand.get("sortBy").document().ok_or_else(|| error!(10065, "sortBy must be an object"))?);
+        let order = order.map_or_else(|| sort().map(Order::By), Ok)?;
+        let count = |count: Value| match Expression::parse(count)?.constant()? {
+            Some(count) => crate::expression::positive_count(count.view()),
+            None => Err(Error::unsupported(format_args!("{operator} with an n that is not constant"))),
+        };
+        let count = operand.get("n").present().map(count).transpose()?;
+        let keeps_last = matches!(operator, "$lastN" | "$bottom" | "$bottomN");
+        Ok(Self {
+            name: name.to_owned(),
+            input,
+            order,
+            start: State::Ranking(Ranking { count, keeps_last, entries: VecDeque::new() }),
+        })
+    }
+
+    pub(super) fn start(&self) -> State {
+        self.start.clone()
+    }
+
+    /// Returns by how many bytes the state grew.
+    pub(super) fn add(&self, state: &mut State, scope: &Scope) -> Result<isize> {
+        let value = self.input.evaluate(scope)?;
+        let ranking = match state {
+            State::Summary(accumulator) => return accumulator.add(value.view()),
+            State::Ranking(ranking) => ranking,
+        };
+        let mut key = match &self.order {
+            Order::Arrival => Vec::new(),
+            Order::By(sort) => sort.key(crate::trusted(scope.root.bytes))?,
+            _ if value.view().is_nullish() => return Ok(0),
+            Order::Ascending | Order::Descending => key::of(value.view()),
+        };
+        if matches!(self.order, Order::Descending) {
+            key::invert(&mut key);
+        }
+        Ok(ranking.add((key, value)))
+    }
+
+    pub(super) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        if let Order::By(sort) = &self.order {
+            sort.paths().for_each(&mut *visit);
+        }
+        self.input.paths(visit)
+    }
+}
+
+impl Ranking {
+    fn add(&mut self, entry: (Vec<u8>, ValueBuf)) -> isize {
+        let size = |(key, value): &(Vec<u8>, ValueBuf)| (key.len() + value.view().bytes.len() + ENTRY_BYTES) as isize;
+        let growth = size(&entry);
+        self.entries.insert(self.entries.partition_point(|(key, _)| *key <= entry.0), entry);
+        if self.entries.len() <= self.count.unwrap_or(1) {
+            return growth;
+        }
+        let dropped = if self.keeps_last { self.entries.pop_front() } else { self.entries.pop_back() };
+        growth - dropped.as_ref().map_or(0, size)
+    }
+}
+
+impl State {
+    pub(super) fn finish(self) -> ValueBuf {
+        match self {
+            Self::Summary(accumulator) => accumulator.finish(),
+            Self::Ranking(Ranking { count: None, mut entries, .. }) => {
+                entries.pop_front().map_or_else(ValueBuf::null, |(_, value)| value)
+            }
+            Self::Ranking(ranking) => ValueBuf::array(ranking.entries.iter().map(|(_, value)| value.view())),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The stages that turn one document into another, which are also those that an update may use.
+
+use bson::RawDocumentBuf;
+
+use super::{Flow, Next, Reads, Stage, stages};
+use crate::{
+    Filter, Projection, Result,
+    expression::{Expression, Scope},
+    path,
+    projection::Dialect,
+    value::{Value, ValueBuf},
+};
+
+#[derive(Clone, Debug)]
+pub(crate) enum Reshape {
+    Project(Projection),
+    Replace(Expression),
+}
+
+impl Reshape {
+    /// Nothing if the stage is of another kind.
+    pub(super) fn parse(name: &str, operand: Value) -> Result<Option<Self>> {
+        Ok(Some(match name {
+            "$project" => {
+                ensure!(operand.is_document(), 15969, "$project specification must be an object");
+                ensure!(!operand.is_empty(), 51272, "projection specification must have at least one field");
+                Self::Project(Projection::parse_as(operand, Dialect::Project)?)
+            }
+            "$addFields" | "$set" => {
+                ensure!(
+                    operand.is_document(),
+                    40272,
+                    "{name} specification stage must be an object, got {}",
+                    operand.kind
+                );
+                Self::Project(Projection::parse_as(operand, Dialect::AddFields)?)
+            }
+            "$unset" => Self::Project(Projection::parse_as(exclusions(operand)?.view(), Dialect::Project)?),
+            "$replaceWith" => Self::Replace(Expression::parse(operand)?),
+            "$replaceRoot" => {
+                ensure!(operand.is_document(), 40229, "expected an object as specification for $replaceRoot stage");
+                ensure!(
+                    operand.fields().all(|(name, _)| name == "newRoot"),
+                    40415,
+                    "$replaceRoot takes only 'newRoot'"
+                );
+                ensure!(
+                    !operand.is_empty(),
+                    40414,
+                    "BSON field '$replaceRoot.newRoot' is missing but a required field"
+                );
+                Self::Replace(Expression::parse(operand.item(0))?)
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    pub(crate) fn parse_update(pipeline: Value) -> Result<Vec<Self>> {
+        let stage = |(name, operand)| match Self::parse(name, operand)? {
+            Some(stage) => Ok(stage),
+            None => {
+                stages::parse(&[(name, operand)])?;
+                bail!(InvalidOptions, "{name} is not allowed to be used within an update")
+            }
+        };
+        stages::split(pipeline)?.into_iter().map(stage).collect()
+    }
+
+    pub(crate) fn apply(&self, scope: &Scope) -> Result<RawDocumentBuf> {
+        match self {
+            Self::Project(projection) => projection.apply_in(scope, &Filter::default()),
+            Self::Replace(expression) => {
+                let root = expression.evaluate(scope)?;
+                let document = root.view().document().map(ToOwned::to_owned);
+                document.ok_or_else(|| {
+                    error!(40228, "'newRoot' expression must evaluate to an object, but resulting value was: {root}")
+                })
+            }
+        }
+    }
+}
+
+fn exclusions(paths: Value) -> Result<ValueBuf> {
+    ensure!(paths.is_array() || paths.str().is_some(), 31002, "$unset specification must be a string or an array");
+    ensure!(!paths.is_array() || !paths.is_empty(), 31119, "$unset specification must have at least one field");
+    let paths: Option<Vec<_>> = paths.items_or_self().map(Value::str).collect();
+    let paths = paths.ok_or_else(|| error!(31120, "$unset specification must contain only string values"))?;
+    paths.iter().try_for_each(|path| path::check(path))?;
+    let exclude = ValueBuf::from(false);
+    Ok(ValueBuf::document(paths.into_iter().map(|path| (path, exclude.view()))))
+}
+
+impl Stage for Reshape {
+    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
+        next.push((&self.apply(&next.scope(document))?).into())
+    }
+
+    fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
+        match self {
+            Self::Project(projection) if projection.keeps_others() => Reads::AtLeast.if_known(projection.paths(visit)),
+            Self::Project(projection) => Reads::Only.if_known(projection.paths(visit)),
+            Self::Replace(expression) => Reads::Only.if_known(expression.paths(visit)),
+        }
+    }
+}

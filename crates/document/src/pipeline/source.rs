@@ -1,0 +1,78 @@
+//! The part of a pipeline that a find can do, near the data and with indexes.
+
+use std::collections::BTreeSet;
+
+use bson::RawDocumentBuf;
+
+use super::{
+    Reads, Stage,
+    stages::{self, Spec},
+};
+use crate::{
+    path,
+    value::{Value, ValueBuf, Writer},
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct Source {
+    pub filter: RawDocumentBuf,
+    pub sort: Option<RawDocumentBuf>,
+    pub skip: u64,
+    pub limit: Option<u64>,
+    /// The fields that the sort and later stages need, if known. It is only a saving: whole documents do as well.
+    pub projection: Option<RawDocumentBuf>,
+}
+
+impl Source {
+    /// Removes the leading stages that it can stand for.
+    pub(super) fn take(specs: &[Spec], stages: &mut Vec<Box<dyn Stage>>) -> Self {
+        let mut source = Self::default();
+        let mut filters = Vec::new();
+        let taken =
+            specs.iter().take_while(|&&(name, operand)| source.absorb(name, operand, &mut filters).is_some()).count();
+        stages.drain(..taken);
+        source.filter = match filters[..] {
+            [] => RawDocumentBuf::new(),
+            [only] => crate::trusted(only.bytes).to_owned(),
+            _ => {
+                let mut all = Writer::new();
+                all.field("$and", ValueBuf::array(filters).view());
+                all.finish()
+            }
+        };
+        source.projection = source.needed_fields(stages);
+        source
+    }
+
+    fn absorb<'a>(&mut self, name: &str, operand: Value<'a>, filters: &mut Vec<Value<'a>>) -> Option<()> {
+        let is_whole = self.skip == 0 && self.limit.is_none();
+        match name {
+            // A find has no `$$NOW`.
+            "$match" if is_whole && !operand.bytes.windows(5).any(|text| text == b"$$NOW") => filters.push(operand),
+            "$sort" if is_whole && self.sort.is_none() => self.sort = Some(operand.document()?.to_owned()),
+            "$limit" => self.limit = Some(stages::limit(operand).ok()?.min(self.limit.unwrap_or(u64::MAX))),
+            "$skip" => {
+                let skip = stages::skip(operand).ok().filter(|&skip| self.limit.is_none_or(|limit| skip < limit))?;
+                self.skip = self.skip.checked_add(skip).filter(|&total| i64::try_from(total).is_ok())?;
+                self.limit = self.limit.map(|limit| limit - skip);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn needed_fields(&self, stages: &[Box<dyn Stage>]) -> Option<RawDocumentBuf> {
+        let mut names = BTreeSet::from(["_id"]);
+        names.extend(self.sort.iter().flat_map(|sort| Value::from(sort).fields()).map(|(path, _)| path::split(path).0));
+        let mut reads = stages.iter().map(|stage| stage.reads(&mut |path| names.extend([path::split(path).0])));
+        if reads.find(|reads| *reads != Reads::AtLeast)? != Reads::Only {
+            return None;
+        }
+        let mut projection = Writer::new();
+        for name in names {
+            path::check_name(name).ok()?;
+            projection.field(name, ValueBuf::from(1).view());
+        }
+        Some(projection.finish())
+    }
+}
