@@ -21,6 +21,8 @@ pub struct Operation {
     pub(crate) read_time: Timestamp,
     /// How many of the command's writes have been given their statement numbers.
     pub(crate) statements: u32,
+    /// Nothing that it has sent could have changed anything.
+    pub(crate) read_only: bool,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -91,14 +93,15 @@ impl Worker {
                 }
             }
         };
-        let worker = self.clone();
-        Ok(Operation { worker, session: context.session, scope, limit, read_time: Timestamp::ZERO, statements: 0 })
+        let mut operation = self.operation(scope);
+        (operation.session, operation.limit) = (context.session, limit);
+        Ok(operation)
     }
 
-    /// For the router's own reads and writes.
-    pub(crate) fn internal(&self, scope: Scope) -> Operation {
+    /// With no session and no time limit, as the router's own reads and writes are.
+    pub(crate) fn operation(&self, scope: Scope) -> Operation {
         let (worker, limit) = (self.clone(), self.time_limit(None));
-        Operation { worker, session: None, scope, limit, read_time: Timestamp::ZERO, statements: 0 }
+        Operation { worker, session: None, scope, limit, read_time: Timestamp::ZERO, statements: 0, read_only: true }
     }
 }
 
@@ -156,6 +159,7 @@ impl Operation {
         let advice = match self.scope {
             Scope::Aborted => return in_transaction(cause),
             Scope::Retryable(_) if is_outage(cause.code) => Advice::RepeatWrite,
+            _ if self.read_only && cause.code == Code::IngressRequestRateLimitExceeded => Advice::BackOff,
             _ => Advice::None,
         };
         Error { cause, advice }

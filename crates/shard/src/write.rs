@@ -9,7 +9,7 @@ use waybill_storage::Store;
 use crate::commit::too_old;
 use crate::halt::{Halt, Result, fail};
 use crate::locks::LockKey;
-use crate::open::aborted;
+use crate::open::{Open, aborted};
 use crate::overlay::Secrecy;
 use crate::sessions::{Fate, Receipts, Session};
 use crate::shard::{Progress, Shard};
@@ -101,15 +101,22 @@ impl Shard {
         may_advance: bool,
     ) -> Result<Written> {
         let attempt = participation.attempt;
-        let collection = self.collections.routed(&self.overlay, write.collection)?;
-        self.join(store, participation, snapshot, age)?;
-        let open = self.open.get_mut(attempt).expect("just joined");
-        if participation.sequence < open.sequence {
+        // A router that is told its route is stale plans afresh and uses this sequence number again, perhaps for other
+        // statements. So it is told that only if nothing has run under the number.
+        let ran_in_full = |open: &&Open| participation.sequence < open.sequence;
+        if let Some(open) = self.open.get(attempt).filter(ran_in_full) {
             self.overlay.note_seen(open.seen);
             let repeat = open.last_reply.clone().filter(|_| participation.sequence + 1 == open.sequence);
             // An older copy still: its router has had the answer and moved on.
             return repeat.ok_or_else(|| aborted("a statement arrived out of turn"));
         }
+        let routed = self.collections.routed(&self.overlay, write.collection);
+        if routed.is_err() && self.open.get(attempt).is_some_and(|open| !open.partial.is_empty()) {
+            self.abort_open(attempt, "a collection changed part-way through one of its writes");
+        }
+        let collection = routed?;
+        self.join(store, participation, snapshot, age)?;
+        let open = self.open.get_mut(attempt).expect("just joined");
         (open.parked, open.stall.0) = (None, Stall::Running);
 
         let context =

@@ -24,6 +24,7 @@ impl Operation {
         name: &str,
         change: impl AsyncFnOnce(&Worker, &str) -> Result<T, Cause> + 'static,
     ) -> Result<T> {
+        self.read_only = false;
         let (worker, name) = (self.worker.clone(), name.to_owned());
         perform!(self, self.worker.uninterrupted(async move { change(&worker, &name).await }))
     }

@@ -23,7 +23,7 @@ impl Worker {
         filter: RawDocumentBuf,
     ) -> LocalBoxFuture<'_, Result<Vec<Document>, Cause>> {
         async move {
-            let mut operation = self.internal(Scope::Plain);
+            let mut operation = self.operation(Scope::Plain);
             let plan = ScanPlan::whole(query(filter), Yield::Documents);
             let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
             let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
@@ -89,7 +89,7 @@ impl Worker {
         async move {
             let route = self.process().routes.system(collection);
             let statement = Statement { number: 0, change };
-            let result = self.internal(Scope::Plain).write_one(&route, GroupId::CATALOG, statement).await;
+            let result = self.operation(Scope::Plain).write_one(&route, GroupId::CATALOG, statement).await;
             match Fault::unless_moved(result)? {
                 Some(StatementResult::SearchTooLong) | None => Err(unexpected_reply()),
                 Some(result) => Applied::from_result(result),

@@ -53,6 +53,7 @@ impl Operation {
         let create = writes.iter().any(WriteOp::may_insert);
         let first_number = self.statements;
         self.statements += writes.len() as u32;
+        self.read_only = false;
         let mut batch = Batch {
             outcomes: Vec::with_capacity(writes.len()),
             writes,

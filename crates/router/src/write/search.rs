@@ -116,10 +116,11 @@ impl Operation {
         let found = self.search(route, write).await?;
         let lent = self.worker.lend_id();
         let mut transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
-        if write.query().is_some_and(|query| query.sort.is_some()) {
+        // The search need not hold at a later time if any match will do, but it must if it found the first, or none.
+        if found.is_none() || write.query().is_some_and(|query| query.sort.is_some()) {
             transaction.note_uncheckable_read();
         }
-        let mut inner = self.worker.internal(Scope::Transaction(transaction));
+        let mut inner = self.worker.operation(Scope::Transaction(transaction));
         let result = match inner.write_found(route, write, found).await? {
             Some(done @ StatementResult::Done { .. }) => done,
             other => return Ok(other),

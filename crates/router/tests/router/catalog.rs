@@ -1,0 +1,182 @@
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::Code;
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+fn describe(cluster: &mut Cluster) -> Option<CollectionInfo> {
+    cluster.run(2, async |client| client.begin().await?.describe_collection(STOCK).await).unwrap()
+}
+
+fn shard(cluster: &mut Cluster, key: RawDocumentBuf) -> Result<(), Code> {
+    let result = cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, bytes(key), false).await);
+    result.map_err(|error| error.cause.code)
+}
+
+fn unique(key: RawDocumentBuf) -> impl AsyncFnOnce(Client) -> Result<IndexesCreated> {
+    let spec = bytes(rawdoc! { "key": key, "name": "unique", "unique": true });
+    async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await
+}
+
+/// Kills the first router after each number of round trips in turn, until its change has had time to finish.
+fn kill_at_every_step<T: 'static>(
+    set_up: impl Fn() -> Cluster,
+    change: impl AsyncFnOnce(Client) -> T + Clone + 'static,
+    check: impl Fn(&mut Cluster),
+) {
+    for steps in 0.. {
+        let mut cluster = set_up();
+        let pending = cluster.start(0, change.clone());
+        cluster.pass(steps);
+        cluster.kill_router(0);
+        check(&mut cluster);
+        if pending.is_done() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_hashed_key_spreads_a_collection_at_once_and_targets_one_group() {
+    for key in [rawdoc! { "site": "hashed" }, rawdoc! { "site": "hashed", "item": 1 }] {
+        let mut cluster = Cluster::new(4);
+        for _ in 0..2 {
+            shard(&mut cluster, key.clone()).unwrap();
+        }
+        assert_eq!(shard(&mut cluster, rawdoc! { "item": 1 }), Err(Code::AlreadyInitialized));
+        assert_eq!(describe(&mut cluster).unwrap().indexes.len(), 2);
+        let documents: Vec<_> = (0..100).map(|site| bytes(rawdoc! { "site": site, "item": 1 })).collect();
+        let writes = documents.iter().cloned().map(WriteOp::Insert).collect();
+        cluster.run(1, async |client| client.write_all(writes, false).await).unwrap();
+        let groups = cluster.run(2, async move |client| client.begin().await?.locate(STOCK, &documents).await).unwrap();
+        assert_eq!(BTreeSet::from_iter(&groups).len(), 4);
+        cluster.requests.clear();
+        assert_eq!(cluster.run(2, async |client| client.find(find(rawdoc! { "site": 42.0 })).await).unwrap().len(), 1);
+        assert_eq!(Vec::from_iter(cluster.requests.iter().map(|(group, _)| format!("g{group}"))), [groups[42].clone()]);
+    }
+}
+
+#[test]
+fn bounds_split_a_range_as_it_moves() {
+    let mut cluster = Cluster::with_sites();
+    let mut relocate = |min: i32, max: RawDocumentBuf| {
+        let range = RangeChoice::Bounds { min: bytes(rawdoc! { "site": min }), max: Some(bytes(max)) };
+        cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g0").await).is_ok()
+    };
+    assert!(relocate(10, rawdoc! { "site": 20 }) && relocate(30, rawdoc! { "site": bson::RawBson::MaxKey }));
+    assert!(!relocate(5, rawdoc! { "site": 25 }) && !relocate(5, rawdoc! { "site": 4 }));
+    let keys = [1, 9, 10, 19, 20, 30].map(|site| bytes(rawdoc! { "site": site }));
+    let groups = cluster.run(1, async move |client| client.begin().await?.locate(STOCK, &keys).await);
+    assert_eq!(groups.unwrap(), ["g1", "g2", "g0", "g0", "g2", "g0"]);
+}
+
+#[test]
+fn no_range_leaves_a_group_that_holds_documents() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(1, async |client| client.write(insert(rawdoc! { "site": 1, "count": 1 })).await).unwrap();
+    assert_eq!(shard(&mut cluster, rawdoc! { "site": "hashed" }), Err(Code::NotImplemented));
+    assert_eq!(describe(&mut cluster).unwrap().shard_key, None);
+    assert_eq!(cluster.counts(), [1]);
+}
+
+#[test]
+fn sharding_loses_no_write_of_a_stale_router_wherever_its_own_router_dies() {
+    let set_up = || {
+        let mut cluster = Cluster::new(3);
+        cluster.run(1, async |client| client.begin().await?.create_collection(STOCK).await).unwrap();
+        cluster
+    };
+    let key = bytes(rawdoc! { "site": "hashed" });
+    let change = async |client: Client| client.begin().await?.shard_collection(STOCK, key, false).await;
+    kill_at_every_step(set_up, change, |cluster| {
+        for site in 0..10 {
+            cluster.run(1, async move |client| client.write(insert(rawdoc! { "site": site })).await).unwrap();
+        }
+        describe(cluster);
+        for site in 0..10 {
+            let found = cluster.run(2, async move |client| client.find(find(rawdoc! { "site": site })).await);
+            assert_eq!(found.unwrap().len(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_drop_happens_in_every_group_or_none_wherever_its_router_dies() {
+    let change = async |client: Client| client.begin().await?.drop_collection(STOCK).await;
+    let set_up = || {
+        let mut cluster = Cluster::with_stock();
+        let lost = Cell::new(false);
+        cluster.lose(move |group, _| if group == G1 && !lost.replace(true) { Lose::Request } else { Lose::Nothing });
+        cluster
+    };
+    for steps in [0, 1, 2, 3, 4, 5, 1010] {
+        let mut cluster = set_up();
+        cluster.start(0, change);
+        cluster.pass(steps);
+        cluster.kill_router(0);
+        let exists = describe(&mut cluster).is_some();
+        let found = cluster.run(1, async |client| client.find(find(rawdoc! { "site": 1 })).await).unwrap();
+        assert_eq!((found.len(), cluster.counts().len()), if exists { (1, 3) } else { (0, 0) });
+    }
+}
+
+#[test]
+fn a_transaction_on_a_stale_router_creates_a_dropped_collection_again() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(1, async |client| client.begin().await?.drop_database("freight").await).unwrap();
+    assert_eq!(cluster.run(1, async |client| client.begin().await?.list_databases().await), Ok(vec![]));
+    cluster.write_in(0, id(1), vec![insert(rawdoc! { "site": 1, "count": 7 })]).unwrap();
+    cluster.commit(0, id(1), None).unwrap();
+    assert_eq!(cluster.counts(), [7]);
+}
+
+#[test]
+fn routers_that_create_one_collection_at_once_agree_on_it() {
+    let mut cluster = Cluster::new(3);
+    let write = |n: usize| cluster.start(n % 3, async |client| client.write(insert(rawdoc! { "count": 1 })).await);
+    for pending in (0..30).map(write).collect::<Vec<_>>() {
+        cluster.finish(pending).unwrap();
+    }
+    assert_eq!(cluster.counts(), [1; 30]);
+}
+
+#[test]
+fn a_unique_index_that_cannot_be_built_is_removed_wherever_its_router_dies() {
+    let twin = |site: i32| async move |client: Client| client.write(insert(rawdoc! { "site": site, "count": 0 })).await;
+    let set_up = || {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, twin(1)).unwrap();
+        cluster
+    };
+    let mut cluster = set_up();
+    assert_eq!(cluster.run(0, unique(rawdoc! { "count": 1 })).unwrap_err().cause.code, Code::CannotCreateIndex);
+    assert_eq!(cluster.run(0, unique(rawdoc! { "site": 1, "count": 1 })).unwrap_err().cause.code, Code::DuplicateKey);
+
+    let change = async |client| unique(rawdoc! { "site": 1, "count": 1 })(client).await;
+    kill_at_every_step(set_up, change, |cluster| {
+        cluster.counts();
+        assert_eq!(describe(cluster).unwrap().indexes.len(), 2);
+        cluster.pass(100);
+        cluster.run(1, twin(2)).unwrap();
+    });
+}
+
+#[test]
+fn a_group_is_listed_only_if_it_answers_and_keeps_its_members() {
+    let mut cluster = Cluster::new(2);
+    let mut add = |name: &'static str, address: &'static str| {
+        let result =
+            cluster.run(1, async move |client| client.begin().await?.add_group(name, vec![address.into()]).await);
+        result.map_err(|error| error.cause.code)
+    };
+    assert_eq!(add("g1", "g1"), Ok(()));
+    assert_eq!(add("g1", "elsewhere"), Err(Code::IllegalOperation));
+    assert_eq!(add("g2", "g1"), Err(Code::IllegalOperation));
+    assert_eq!(add("g2", "nowhere"), Err(Code::HostUnreachable));
+    assert_eq!(add("g02", "g2"), Err(Code::ShardNotFound));
+    assert_eq!(cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap().len(), 2);
+}

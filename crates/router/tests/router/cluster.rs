@@ -1,0 +1,252 @@
+//! Routers and groups in one thread. A group is a shard on a store, whose entries commit as soon as they are made.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use waybill_protocol::*;
+use waybill_router::{Config, Effect, NodeId, Router, TaskId, Worker};
+use waybill_shard::{Shard, ShardConfig, ShardStatus};
+use waybill_storage::MemoryStore;
+
+use crate::client::Client;
+
+const MEMBER: MemberId = MemberId(1);
+const STEP: Duration = Duration::from_millis(1);
+
+type Loss = Box<dyn FnMut(GroupId, &Request) -> Lose>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Lose {
+    Nothing,
+    Request,
+    Reply,
+}
+
+pub(crate) struct Cluster {
+    now: Now,
+    groups: BTreeMap<GroupId, Group>,
+    /// A router's place is also its link's id at every group. A dead one is `None`.
+    workers: Vec<Option<Worker>>,
+    loss: Loss,
+    doomed_replies: Vec<(usize, RequestId)>,
+    /// Every request delivered to a group other than the catalog.
+    pub(crate) requests: Vec<(GroupId, Request)>,
+}
+
+struct Group {
+    store: MemoryStore,
+    /// Absent during an election.
+    shard: Option<Shard>,
+    term: Term,
+    lead: Duration,
+}
+
+pub(crate) struct Pending<T> {
+    pub(crate) task: TaskId,
+    output: Rc<RefCell<Option<T>>>,
+}
+
+impl<T> Pending<T> {
+    pub(crate) fn is_done(&self) -> bool {
+        self.output.borrow().is_some()
+    }
+}
+
+impl Cluster {
+    /// With three routers.
+    pub(crate) fn new(groups: u32) -> Self {
+        let mut cluster = Self {
+            now: Now { instant: Instant::default(), wall: Timestamp::new(1_000_000, 0) },
+            groups: BTreeMap::new(),
+            workers: Vec::new(),
+            loss: Box::new(|_, _| Lose::Nothing),
+            doomed_replies: Vec::new(),
+            requests: Vec::new(),
+        };
+        cluster.start_group(GroupId::CATALOG);
+        for seed in 0..3 {
+            let config = Config { test_commands: true, sort_bytes_max: 50_000, ..Config::new(vec!["catalog".into()]) };
+            cluster.workers.push(Some(Router::new(config, seed).worker(cluster.now)));
+        }
+        (0..groups).for_each(|group| cluster.add_group(group));
+        cluster.pass(1500);
+        cluster
+    }
+
+    pub(crate) fn add_group(&mut self, group: u32) {
+        self.start_group(GroupId(group));
+        let name = format!("g{group}");
+        self.run(0, async move |client| client.begin().await?.add_group(&name, vec![name.clone()]).await).unwrap();
+    }
+
+    fn start_group(&mut self, id: GroupId) {
+        let group = Group { store: MemoryStore::default(), shard: None, term: Term(0), lead: Duration::ZERO };
+        self.groups.insert(id, group);
+        self.elect(id);
+    }
+
+    /// The primary falls silent, and all that it held in memory is lost.
+    pub(crate) fn lose_primary(&mut self, id: GroupId) {
+        self.groups.get_mut(&id).unwrap().shard = None;
+    }
+
+    pub(crate) fn elect(&mut self, id: GroupId) {
+        let group = self.groups.get_mut(&id).unwrap();
+        group.term.0 += 1;
+        // Small turns, so that a few dozen documents take several pages.
+        let config = ShardConfig { rows_per_turn: 40, ..ShardConfig::default() };
+        group.shard = Some(Shard::open(&group.store, config, id, group.term, group.local(self.now)).unwrap());
+        for worker in self.workers.iter().flatten() {
+            worker.handle_message(self.now, node(id), group.leadership());
+        }
+    }
+
+    pub(crate) fn set_clock_ahead(&mut self, id: GroupId, lead: Duration) {
+        self.groups.get_mut(&id).unwrap().lead = lead;
+    }
+
+    pub(crate) fn kill_router(&mut self, router: usize) {
+        self.workers[router].take().unwrap().shut_down();
+    }
+
+    pub(crate) fn lose(&mut self, loss: impl FnMut(GroupId, &Request) -> Lose + 'static) {
+        self.loss = Box::new(loss);
+    }
+
+    pub(crate) fn heal(&mut self) {
+        self.lose(|_, _| Lose::Nothing);
+    }
+
+    pub(crate) fn worker(&self, router: usize) -> &Worker {
+        self.workers[router].as_ref().unwrap()
+    }
+
+    pub(crate) fn statuses(&self) -> impl Iterator<Item = ShardStatus> {
+        self.groups.values().filter_map(|group| Some(group.shard.as_ref()?.status()))
+    }
+
+    /// Whether no group holds anything of any transaction.
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.statuses().all(|status| status.open + status.prepared + status.outcomes + status.waiting == 0)
+    }
+
+    pub(crate) fn start<T: 'static>(
+        &mut self,
+        router: usize,
+        work: impl AsyncFnOnce(Client) -> T + 'static,
+    ) -> Pending<T> {
+        let output = Rc::new(RefCell::new(None));
+        let (slot, client) = (output.clone(), Client::new(self.worker(router).clone()));
+        let task = self.worker(router).spawn(async move {
+            let result = work(client).await;
+            *slot.borrow_mut() = Some(result);
+        });
+        Pending { task, output }
+    }
+
+    pub(crate) fn finish<T>(&mut self, pending: Pending<T>) -> T {
+        self.pass_until(|_| pending.is_done());
+        pending.output.take().unwrap()
+    }
+
+    pub(crate) fn run<T: 'static>(&mut self, router: usize, work: impl AsyncFnOnce(Client) -> T + 'static) -> T {
+        let pending = self.start(router, work);
+        self.finish(pending)
+    }
+
+    #[track_caller]
+    pub(crate) fn pass_until(&mut self, done: impl Fn(&Self) -> bool) {
+        let deadline = self.now.instant + Duration::from_secs(100);
+        while !done(self) {
+            assert!(self.now.instant < deadline, "still waiting after 100 seconds");
+            self.pass(1);
+        }
+    }
+
+    /// A round trip takes one millisecond.
+    pub(crate) fn pass(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            self.now = Now { instant: self.now.instant + STEP, wall: self.now.wall.after(STEP) };
+            (0..self.workers.len()).for_each(|router| self.run_router(router));
+            self.run_groups();
+        }
+    }
+
+    fn run_router(&mut self, router: usize) {
+        let Some(worker) = self.workers[router].clone() else { return };
+        let (mut dialled, mut sent) = (Vec::new(), Vec::new());
+        worker.run(self.now);
+        worker.drain_effects(|effect| match effect {
+            Effect::Dial { group, .. } => dialled.push(group),
+            Effect::Send { to, message } => sent.push((to.group, message.clone())),
+        });
+        for group in dialled.into_iter().filter(|group| self.groups.contains_key(group)) {
+            worker.handle_link_up(self.now, node(group));
+        }
+        for (to, message) in sent {
+            let group = self.groups.get_mut(&to).unwrap();
+            let (now, leadership) = (group.local(self.now), group.leadership());
+            let Some(shard) = &mut group.shard else { continue };
+            match &message {
+                RouterMessage::Ping { .. } => worker.handle_message(self.now, node(to), leadership),
+                RouterMessage::Request { id, request } => {
+                    match (self.loss)(to, request) {
+                        Lose::Request => continue,
+                        Lose::Reply => self.doomed_replies.push((router, *id)),
+                        Lose::Nothing => {}
+                    }
+                    self.requests.extend((to != GroupId::CATALOG).then(|| (to, request.clone())));
+                }
+                _ => {}
+            }
+            shard.handle_message(&group.store, now, LinkId(router as u64), message).unwrap();
+        }
+    }
+
+    fn run_groups(&mut self) {
+        for (&from, group) in &mut self.groups {
+            let now = group.local(self.now);
+            let Some(shard) = &mut group.shard else { continue };
+            shard.handle_timeout(&group.store, now).unwrap();
+            while let Some((number, entry)) = shard.take_entry(now) {
+                group.store.apply_entry(&entry).unwrap();
+                shard.handle_applied(number);
+            }
+            if let Some(round) = shard.take_confirmation() {
+                shard.handle_confirmed(round);
+            }
+            while let Some((LinkId(router), message)) = shard.poll_message() {
+                let router = router as usize;
+                if let NodeMessage::Reply { id, .. } = &message
+                    && let Some(place) = self.doomed_replies.iter().position(|doomed| *doomed == (router, *id))
+                {
+                    self.doomed_replies.swap_remove(place);
+                } else if let Some(worker) = &self.workers[router] {
+                    worker.handle_message(self.now, node(from), message);
+                }
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.workers.iter().flatten().for_each(Worker::shut_down);
+    }
+}
+
+impl Group {
+    fn local(&self, now: Now) -> Now {
+        Now { wall: now.wall.after(self.lead), ..now }
+    }
+
+    fn leadership(&self) -> NodeMessage {
+        NodeMessage::Leadership { term: self.term, primary: Some(MEMBER) }
+    }
+}
+
+fn node(group: GroupId) -> NodeId {
+    NodeId { group, member: MEMBER }
+}

@@ -1,0 +1,8 @@
+//! Routers against real shards, with every message under the test's control. Replication is the simulator's to test.
+
+mod catalog;
+mod client;
+mod cluster;
+mod reads;
+mod transactions;
+mod writes;

@@ -1,0 +1,133 @@
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{Image, Request};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+/// Could be in any group, and no longer matches the document that it has changed.
+fn take_any() -> WriteOp {
+    let update = bytes(rawdoc! { "u": { "$inc": { "count": 1 } } });
+    WriteOp::Update {
+        query: query(rawdoc! { "count": 0 }),
+        update,
+        upsert: false,
+        multi: false,
+        image: Some(Image::After),
+    }
+}
+
+#[test]
+fn a_write_without_an_id_applies_once_when_its_reply_dies_with_the_primary() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lose(|_, _| Lose::Reply);
+    let write = cluster.start(0, async |client| client.write(add(1, 1)).await);
+    cluster.pass(10);
+    cluster.heal();
+    cluster.elect(G1);
+    assert_eq!(cluster.finish(write).unwrap().modified, 1);
+    assert_eq!(cluster.counts(), [0, 1, 0]);
+}
+
+#[test]
+fn an_ordered_batch_stops_at_its_first_failure_and_an_unordered_one_does_not() {
+    for (ordered, counts, outcomes) in [(true, [1, 0, 0], 2), (false, [2, 0, 1], 4)] {
+        let mut cluster = Cluster::with_stock();
+        let writes = vec![add(0, 1), insert(rawdoc! { "_id": 1, "site": 1 }), add(2, 1), add(0, 1)];
+        let results = cluster.run(0, async move |client| client.write_all(writes, ordered).await).unwrap();
+        assert_eq!(results.iter().map(|outcome| outcome.index).collect::<Vec<_>>(), Vec::from_iter(0..outcomes));
+        assert_eq!(results[1].result.as_ref().unwrap_err().code, Code::DuplicateKey);
+        assert_eq!(cluster.counts(), counts);
+    }
+}
+
+#[test]
+fn a_retry_without_the_shard_key_applies_once_however_it_races_the_original() {
+    for head_start in 0..8 {
+        let mut cluster = Cluster::with_stock();
+        let original = cluster.start(0, async |client| client.retryable(id(1)).write(take_any()).await);
+        cluster.pass(head_start);
+        let retry = cluster.run(1, async |client| client.retryable(id(1)).write(take_any()).await).unwrap();
+        assert_eq!(cluster.finish(original).unwrap(), retry);
+        assert_eq!(cluster.counts().iter().sum::<i32>(), 1);
+        assert_eq!(cluster.status(2, id(1)), Status::Committed);
+        cluster.pass_until(Cluster::is_quiet);
+    }
+}
+
+#[test]
+fn a_retry_of_a_write_that_matched_nothing_still_matches_nothing() {
+    let mut cluster = Cluster::with_sites();
+    for router in [0, 1] {
+        let applied = cluster.run(router, async |client| client.retryable(id(1)).write(take_any()).await);
+        assert_eq!(applied.unwrap().matched, 0);
+        let document = insert(rawdoc! { "site": 1, "count": 0 });
+        cluster.run(0, async |client| client.write(document).await).unwrap();
+    }
+}
+
+#[test]
+fn rivals_without_the_shard_key_each_get_a_document_of_their_own() {
+    let mut cluster = Cluster::with_stock();
+    let rivals: Vec<_> = (0..5).map(|n| cluster.start(n % 3, async |client| client.write(take_any()).await)).collect();
+    assert_eq!(rivals.into_iter().map(|rival| cluster.finish(rival).unwrap().matched).sum::<u64>(), 3);
+    assert_eq!(cluster.counts(), [1, 1, 1]);
+}
+
+#[test]
+fn a_search_too_long_for_its_group_is_done_in_pages_and_applies_once() {
+    let mut cluster = Cluster::with_sites();
+    let documents = (0..200).map(|id| insert(rawdoc! { "_id": id, "site": 1, "rank": id, "count": 0 })).collect();
+    cluster.run(0, async |client| client.write_all(documents, true).await).unwrap();
+    let bump = |rank: i32| update(rawdoc! { "site": 1, "rank": rank }, rawdoc! { "$inc": { "count": 1 } }, true, false);
+    cluster.requests.clear();
+    for router in [0, 1] {
+        let writes = vec![bump(199), bump(500), bump(0)];
+        let outcomes = cluster.run(router, async |client| client.retryable(id(1)).write_all(writes, true).await);
+        let matched: Vec<_> = outcomes.unwrap().into_iter().map(|outcome| outcome.result.unwrap().matched).collect();
+        assert_eq!(matched, [1, 0, 1]);
+    }
+    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Seal(_))));
+    cluster.write_in(0, id(2), vec![bump(199), bump(500), bump(501)]).unwrap();
+    cluster.commit(0, id(2), None).unwrap();
+    let counts = cluster.counts();
+    assert_eq!((counts.len(), counts.iter().sum::<i32>()), (202, 6));
+}
+
+#[test]
+fn an_upsert_needs_the_shard_key_in_its_filter_or_its_replacement() {
+    let mut cluster = Cluster::with_sites();
+    let mut upsert =
+        |filter, change| cluster.run(0, async |client| client.write(update(filter, change, true, false)).await);
+    let keyless = upsert(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "site": 1 } });
+    assert_eq!(keyless.unwrap_err().cause.code, Code::ShardKeyNotFound);
+    assert!(upsert(rawdoc! { "site": 1 }, rawdoc! { "$set": { "site": 2 } }).is_err());
+    assert!(upsert(rawdoc! { "_id": 1 }, rawdoc! { "site": 2, "count": 1 }).unwrap().upserted_id.is_some());
+    assert_eq!(upsert(rawdoc! { "_id": 1 }, rawdoc! { "site": 2, "count": 2 }).unwrap().modified, 1);
+    assert_eq!(upsert(rawdoc! { "site": 2 }, rawdoc! { "$inc": { "count": 1 } }).unwrap().modified, 1);
+    assert_eq!(cluster.counts(), [3]);
+}
+
+#[test]
+fn racing_upserts_by_id_alone_insert_once_and_both_succeed() {
+    let mut cluster = Cluster::with_stock();
+    let replace = |count: i32| update(rawdoc! { "_id": 9 }, rawdoc! { "site": 2, "count": count }, true, false);
+    let rivals = [0, 1].map(|n| cluster.start(n, async move |client| client.write(replace(n as i32)).await));
+    let applied = rivals.map(|rival| cluster.finish(rival).unwrap());
+    assert_eq!(applied.iter().map(|applied| applied.matched).sum::<u64>(), 1);
+}
+
+#[test]
+fn update_many_in_a_transaction_meets_each_document_once_as_it_moves_along_an_index() {
+    let mut cluster = Cluster::with_sites();
+    let documents = (0..150).map(|id| insert(rawdoc! { "_id": id, "site": id % 2, "count": 0 })).collect();
+    cluster.run(0, async |client| client.write_all(documents, false).await).unwrap();
+    let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    let raise = update(rawdoc! { "count": { "$gte": 0 } }, rawdoc! { "$inc": { "count": 1 } }, false, true);
+    cluster.write_in(0, id(1), vec![raise]).unwrap();
+    assert_eq!(cluster.counts(), [0; 150]);
+    cluster.commit(0, id(1), None).unwrap();
+    assert_eq!(cluster.counts(), [1; 150]);
+}
