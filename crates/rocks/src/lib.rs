@@ -1,1 +1,43 @@
 //! The store, on RocksDB.
+//!
+//! RocksDB's own write-ahead log is off, since the group's log already holds every change. Each write carries the
+//! position of its last entry, and all tables are flushed together, so after a crash the store is exactly as it was at
+//! some entry and the node replays the rest.
+
+mod background;
+mod database;
+mod directories;
+mod options;
+mod rows;
+mod store;
+mod translate;
+mod upkeep;
+
+use std::io;
+
+use rust_rocksdb::ErrorKind;
+use waybill_storage::StoreError;
+
+pub use options::Budget;
+pub use store::RocksStore;
+
+/// RocksDB's C interface reports an error as text, with the system's own words at its end.
+fn store_error(error: rust_rocksdb::Error) -> StoreError {
+    let kind = error.kind();
+    let text = error.into_string();
+    let mentions = |causes: [&str; 2]| causes.iter().any(|cause| text.contains(cause));
+    if mentions(["No space left on device", "Disk quota exceeded"]) {
+        StoreError::Full
+    } else if kind == ErrorKind::Corruption || mentions(["No such file or directory", "Input/output error"]) {
+        StoreError::Damaged(text)
+    } else {
+        StoreError::Failed(text)
+    }
+}
+
+fn io_error(error: io::Error) -> StoreError {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
+        _ => StoreError::Failed(error.to_string()),
+    }
+}

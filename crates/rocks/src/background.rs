@@ -1,0 +1,90 @@
+//! What the node's thread shares with the threads that flush, compact and scrub.
+
+use std::ffi::CStr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use rust_rocksdb::CompactionDecision;
+use rust_rocksdb::compaction_filter::CompactionFilter;
+use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
+use rust_rocksdb::event_listener::{DBBackgroundErrorReason, EventListener, FlushJobInfo, MutableStatus};
+use waybill_protocol::Timestamp;
+use waybill_storage::{StoreError, Sweeper, Table};
+
+use crate::store_error;
+
+#[derive(Default)]
+pub(crate) struct Background {
+    horizon: AtomicU64,
+    failure: OnceLock<StoreError>,
+    is_full: AtomicBool,
+}
+
+impl Background {
+    /// Takes the value of the horizon's row, once that is in the store.
+    pub(crate) fn set_horizon(&self, row: &[u8]) {
+        self.horizon.store(row.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes)), Ordering::Relaxed);
+    }
+
+    pub(crate) fn report(&self, error: StoreError) {
+        tracing::error!(%error, "background work on the store failed");
+        match error {
+            StoreError::Full => self.is_full.store(true, Ordering::Relaxed),
+            _ => drop(self.failure.set(error)),
+        }
+    }
+
+    /// Fails for good once background work has, for any reason but a full disk.
+    pub(crate) fn check(&self) -> Result<(), StoreError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Whether flushes or compactions wait for space. RocksDB looks for it every five seconds.
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full.load(Ordering::Relaxed)
+    }
+}
+
+pub(crate) struct Listener(pub Arc<Background>);
+
+impl EventListener for Listener {
+    fn on_background_error(&self, _: DBBackgroundErrorReason, status: MutableStatus) {
+        if let Err(error) = status.result() {
+            self.0.report(store_error(error.clone()));
+        }
+    }
+
+    fn on_flush_completed(&self, _: &FlushJobInfo) {
+        self.0.is_full.store(false, Ordering::Relaxed);
+    }
+}
+
+/// Gives each compaction a `Sweeper` at the latest horizon.
+pub(crate) struct SweeperFactory {
+    pub table: Table,
+    pub background: Arc<Background>,
+}
+
+impl CompactionFilterFactory for SweeperFactory {
+    type Filter = SweeperFilter;
+
+    fn create(&mut self, _: CompactionFilterContext) -> SweeperFilter {
+        SweeperFilter(Sweeper::new(self.table, Timestamp(self.background.horizon.load(Ordering::Relaxed))))
+    }
+
+    fn name(&self) -> &CStr {
+        c"waybill.sweeper"
+    }
+}
+
+pub(crate) struct SweeperFilter(Sweeper);
+
+impl CompactionFilter for SweeperFilter {
+    fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
+        if self.0.is_garbage(key, value) { CompactionDecision::Remove } else { CompactionDecision::Keep }
+    }
+
+    fn name(&self) -> &CStr {
+        c"waybill.sweeper"
+    }
+}

@@ -1,0 +1,82 @@
+//! One open RocksDB: a column family for each table, and the default one for the applied position.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rust_rocksdb::{
+    ColumnFamily, DB, DEFAULT_COLUMN_FAMILY_NAME, ErrorKind, FlushOptions, ReadOptions, ReadTier, WriteBatch,
+    WriteOptions,
+};
+use waybill_protocol::decode;
+use waybill_storage::{HORIZON_KEY, LogPosition, StoreError, Table};
+
+use crate::background::Background;
+use crate::{Budget, options, store_error};
+
+pub(crate) const APPLIED_KEY: &[u8] = b"applied";
+
+pub(crate) struct Database {
+    pub rocks: DB,
+    pub background: Arc<Background>,
+}
+
+impl Database {
+    /// An empty or missing directory becomes an empty store.
+    pub(crate) fn open(path: &Path, budget: Budget) -> Result<Self, StoreError> {
+        let background = Arc::default();
+        let options = options::database(&background).map_err(store_error)?;
+        let rocks = DB::open_cf_descriptors(&options, path, options::families(budget, &background));
+        let database = Self { rocks: rocks.map_err(store_error)?, background };
+        database.applied(ReadTier::All)?;
+        if let Some(row) = database.rocks.get_cf(database.family(Table::Records), HORIZON_KEY).map_err(store_error)? {
+            database.background.set_horizon(&row);
+        }
+        Ok(database)
+    }
+
+    pub(crate) fn family(&self, table: Table) -> &ColumnFamily {
+        self.rocks.cf_handle(options::family_name(table)).expect("opening creates every family")
+    }
+
+    pub(crate) fn applied(&self, tier: ReadTier) -> Result<LogPosition, StoreError> {
+        self.background.check()?;
+        let mut options = ReadOptions::default();
+        options.set_read_tier(tier);
+        let Some(row) = self.rocks.get_pinned_opt(APPLIED_KEY, &options).map_err(store_error)? else {
+            return Ok(LogPosition::default());
+        };
+        decode(&row).map_err(|error| StoreError::Damaged(format!("the applied position: {error}")))
+    }
+
+    /// Waits out an ordinary backlog of flushes. RocksDB's own wait will not do: on a full disk it never ends.
+    pub(crate) fn write(&self, batch: &WriteBatch) -> Result<(), StoreError> {
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        options.set_no_slowdown(true);
+        loop {
+            self.background.check()?;
+            match self.rocks.write_opt(batch, &options) {
+                Err(error) if error.kind() != ErrorKind::Incomplete => return Err(store_error(error)),
+                Err(_) if self.background.is_full() => return Err(StoreError::Full),
+                Err(_) => std::thread::sleep(Duration::from_millis(1)),
+                Ok(()) => return Ok(()),
+            }
+        }
+    }
+
+    pub(crate) fn start_flush(&self) -> Result<(), StoreError> {
+        // Callers repeat themselves, and each flush that was started would make small files of its own.
+        let is_flushing = self.rocks.property_int_value(rust_rocksdb::properties::NUM_IMMUTABLE_MEM_TABLE);
+        if is_flushing.map_err(store_error)?.is_some_and(|count| count > 0) {
+            return Ok(());
+        }
+        let mut options = FlushOptions::default();
+        options.set_wait(false);
+        // Otherwise the call itself waits, until compactions have made room.
+        options.set_allow_write_stall(true);
+        let default = self.rocks.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("opening creates every family");
+        let families: Vec<_> = Table::ALL.map(|table| self.family(table)).into_iter().chain([default]).collect();
+        self.rocks.flush_cfs_opt(&families, &options).map_err(store_error)
+    }
+}

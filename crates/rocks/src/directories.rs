@@ -1,0 +1,146 @@
+//! The store's directories, and replacing the live one so that a crash leaves the old store or the new.
+//!
+//! ```text
+//! live/            the store
+//! staged/          a peer's checkpoint, as it arrives
+//! next/            the successor of `live`. Making it is the moment of replacement: whoever finds it finishes the job
+//! checkpoints/N/   a frozen copy of `live`, for a peer
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Component, Path, PathBuf};
+
+use waybill_storage::CheckpointFile;
+
+/// Unsynced bytes would otherwise pile up, for `install` or the log's next sync to wait on.
+const STAGED_SYNC_BYTES: u64 = 8 << 20;
+
+pub(crate) struct Directories {
+    root: PathBuf,
+}
+
+impl Directories {
+    pub(crate) fn open(root: &Path) -> io::Result<Self> {
+        let directories = Self { root: std::path::absolute(root)? };
+        remove(&directories.checkpoints())?;
+        fs::create_dir_all(directories.checkpoints())?;
+        directories.root.parent().map(sync).transpose()?;
+        directories.finish_replacing()?;
+        Ok(directories)
+    }
+
+    pub(crate) fn live(&self) -> PathBuf {
+        self.root.join("live")
+    }
+
+    pub(crate) fn staged(&self) -> PathBuf {
+        self.root.join("staged")
+    }
+
+    pub(crate) fn checkpoints(&self) -> PathBuf {
+        self.root.join("checkpoints")
+    }
+
+    fn next(&self) -> PathBuf {
+        self.root.join("next")
+    }
+
+    pub(crate) fn write_staged(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = self.open_staged(name)?;
+        file.write_all_at(bytes, offset)?;
+        if offset / STAGED_SYNC_BYTES != (offset + bytes.len() as u64) / STAGED_SYNC_BYTES {
+            file.sync_data()?;
+        }
+        Ok(())
+    }
+
+    /// Leaves exactly `files` staged, durably.
+    pub(crate) fn seal_staged(&self, files: &[CheckpointFile]) -> io::Result<()> {
+        fs::create_dir_all(self.staged())?;
+        for found in list(&self.staged())? {
+            if !files.iter().any(|file| file.name == found.name) {
+                fs::remove_file(self.staged().join(found.name))?;
+            }
+        }
+        for CheckpointFile { name, size_bytes } in files {
+            let file = self.open_staged(name)?;
+            file.set_len(*size_bytes)?;
+            file.sync_all()?;
+        }
+        sync(&self.staged())
+    }
+
+    /// The store must be closed, as for `replace_with_empty`.
+    pub(crate) fn replace_with_staged(&self) -> io::Result<()> {
+        fs::rename(self.staged(), self.next())?;
+        self.finish_replacing()
+    }
+
+    pub(crate) fn replace_with_empty(&self) -> io::Result<()> {
+        // Without this file there is no store, so removing it is the moment of replacement, and needs no free space.
+        match fs::remove_file(self.live().join("CURRENT")) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => sync(&self.live())?,
+        }
+        self.finish_replacing()
+    }
+
+    pub(crate) fn finish_replacing(&self) -> io::Result<()> {
+        if self.next().exists() {
+            sync(&self.root)?;
+            remove(&self.live())?;
+            fs::rename(self.next(), self.live())?;
+        } else if !self.live().join("CURRENT").exists() {
+            remove(&self.live())?;
+            fs::create_dir(self.live())?;
+        }
+        sync(&self.root)
+    }
+
+    fn open_staged(&self, name: &str) -> io::Result<File> {
+        fs::create_dir_all(self.staged())?;
+        File::options().write(true).create(true).truncate(false).open(file_in(&self.staged(), name)?)
+    }
+}
+
+/// Up to `length` bytes: fewer at the file's end, and none if it does not exist.
+pub(crate) fn read(directory: &Path, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let mut file = match File::open(file_in(directory, name)?) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        opened => opened?,
+    };
+    file.seek(SeekFrom::Start(offset))?;
+    let mut bytes = Vec::with_capacity(length.min(1 << 20));
+    file.take(length as u64).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+pub(crate) fn list(directory: &Path) -> io::Result<Vec<CheckpointFile>> {
+    let describe = |entry: fs::DirEntry| {
+        Ok(CheckpointFile { name: entry.file_name().to_string_lossy().into(), size_bytes: entry.metadata()?.len() })
+    };
+    let mut files = fs::read_dir(directory)?.map(|entry| describe(entry?)).collect::<io::Result<Vec<_>>>()?;
+    files.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(files)
+}
+
+pub(crate) fn remove(directory: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+/// Names come from peers, so one must not lead out of its directory.
+fn file_in(directory: &Path, name: &str) -> io::Result<PathBuf> {
+    match Path::new(name).components().collect::<Vec<_>>()[..] {
+        [Component::Normal(name)] => Ok(directory.join(name)),
+        _ => Err(io::Error::new(ErrorKind::InvalidInput, format!("{name:?} is not a file's name"))),
+    }
+}
+
+fn sync(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}

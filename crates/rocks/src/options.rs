@@ -1,0 +1,114 @@
+//! How RocksDB is set up. journal/rocksdb.md has the reasons and the measurements.
+
+use std::sync::Arc;
+
+use rust_rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env, Error, LogLevel,
+    Options, SliceTransform,
+};
+use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
+
+use crate::background::{Background, Listener, SweeperFactory};
+
+const MIB: usize = 1 << 20;
+
+/// The memory that a store may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub block_cache_bytes: usize,
+    /// Rows are flushed when they fill about this much. A crash replays them from the log.
+    pub write_buffer_bytes: usize,
+}
+
+pub(crate) fn family_name(table: Table) -> &'static str {
+    match table {
+        Table::Documents => "documents",
+        Table::Indexes => "indexes",
+        Table::Records => "records",
+    }
+}
+
+pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
+    let mut env = Env::new()?;
+    // Compactions yield to requests. Flushes do not: a starved flush would stall the writes that starve it.
+    env.lower_thread_pool_cpu_priority();
+
+    let mut options = Options::default();
+    options.set_env(&env);
+    options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    // With no write-ahead log, a crash falls back to the last flush, which must be one moment in every table.
+    options.set_atomic_flush(true);
+    // A store is closed only to be replaced; a stopping process just exits.
+    options.set_avoid_flush_during_shutdown(true);
+    options.set_max_background_jobs(3);
+    options.set_max_file_opening_threads(4);
+    // One thread writes.
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_enable_write_thread_adaptive_yield(false);
+    options.set_avoid_unnecessary_blocking_io(true);
+    // Writes files out as they grow, so that the log's syncs never queue behind one large one.
+    options.set_bytes_per_sync(MIB as u64);
+    // Otherwise each of a machine's many nodes reserves megabytes for files that stay small.
+    options.set_allow_fallocate(false);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options.set_callback_logger(LogLevel::Warn, |_, line| tracing::warn!(target: "rocksdb", "{}", line.trim_end()));
+    options.add_event_listener(Listener(background.clone()));
+    Ok(options)
+}
+
+pub(crate) fn families(budget: Budget, background: &Arc<Background>) -> [ColumnFamilyDescriptor; Table::ALL.len()] {
+    let cache = Cache::new_lru_cache(budget.block_cache_bytes);
+    Table::ALL.map(|table| ColumnFamilyDescriptor::new(family_name(table), family(table, budget, &cache, background)))
+}
+
+fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Background>) -> Options {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(cache);
+    // Indexes and filters live in the cache, in small pieces, so that memory does not grow with the data.
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_pin_top_level_index_and_filter(true);
+    blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+    let mut options = Options::default();
+    options.set_write_buffer_size(budget.write_buffer_bytes);
+    options.set_max_write_buffer_number(4);
+    options.set_compression_type(DBCompressionType::None);
+    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    // A stall would stop the thread that also sends heartbeats, so these sit far beyond any ordinary backlog.
+    options.set_level_zero_slowdown_writes_trigger(64);
+    options.set_level_zero_stop_writes_trigger(128);
+
+    match table {
+        Table::Documents => {
+            options.set_prefix_extractor(SliceTransform::create("waybill.document", document_of, Some(is_version)));
+            options.set_memtable_prefix_bloom_ratio(0.02);
+            blocks.set_whole_key_filtering(false);
+            blocks.set_bloom_filter(10.0, false);
+            blocks.set_partition_filters(true);
+            blocks.set_block_size(8 << 10);
+        }
+        Table::Indexes => {}
+        Table::Records => {
+            options.set_memtable_whole_key_filtering(true);
+            options.set_memtable_prefix_bloom_ratio(0.02);
+            blocks.set_bloom_filter(10.0, false);
+            blocks.set_partition_filters(true);
+        }
+    }
+    if table != Table::Records {
+        options.set_compaction_filter_factory(SweeperFactory { table, background: background.clone() });
+    }
+    options.set_block_based_table_factory(&blocks);
+    options
+}
+
+fn is_version(key: &[u8]) -> bool {
+    key.len() >= VERSION_SUFFIX_BYTES
+}
+
+pub(crate) fn document_of(version: &[u8]) -> &[u8] {
+    &version[..version.len().saturating_sub(VERSION_SUFFIX_BYTES)]
+}

@@ -1,0 +1,211 @@
+//! The two store traits.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+
+use bytes::Bytes;
+use rust_rocksdb::{ReadTier, WriteBatch};
+use waybill_protocol::{LogIndex, encode};
+use waybill_storage::{CheckpointFile, LogPosition, ReplicaStore, Rows, Scan, Store, StoreError, Table};
+
+use crate::database::{APPLIED_KEY, Database};
+use crate::directories::{self, Directories};
+use crate::rows::{FailedRows, RocksRows};
+use crate::translate::translate;
+use crate::upkeep::{Chore, Upkeep};
+use crate::{Budget, io_error, store_error};
+
+const KEPT_BATCH_BYTES_MAX: usize = 1 << 20;
+
+pub struct RocksStore {
+    directories: Directories,
+    budget: Budget,
+    /// After a replacement that failed part-way there is no database, only the reason why.
+    open: Result<Open, StoreError>,
+    batch: WriteBatch,
+    checkpoints_started: u64,
+}
+
+struct Open {
+    upkeep: Upkeep,
+    database: Arc<Database>,
+    checkpoint: Option<Checkpoint>,
+}
+
+struct Checkpoint {
+    path: PathBuf,
+    made: Receiver<Result<Vec<CheckpointFile>, StoreError>>,
+    files: Option<Vec<CheckpointFile>>,
+}
+
+impl RocksStore {
+    /// Opens the store in `directory`. One that is missing, or too damaged to open, becomes an empty one.
+    pub fn open(directory: &Path, budget: Budget) -> Result<Self, StoreError> {
+        let directories = Directories::open(directory).map_err(io_error)?;
+        let open = Open::at(&directories.live(), budget);
+        let mut store = Self { directories, budget, open, batch: WriteBatch::new(), checkpoints_started: 0 };
+        if let Err(error @ StoreError::Damaged(_)) = &store.open {
+            tracing::error!(%error, "starting from an empty store, to be refilled from the log or a peer");
+            store.wipe()?;
+        }
+        store.database()?;
+        Ok(store)
+    }
+
+    /// Compacts everything now, and waits for it. Ordinary running never needs this.
+    pub fn compact(&self) -> Result<(), StoreError> {
+        let database = self.database()?;
+        let mut options = rust_rocksdb::CompactOptions::default();
+        options.set_bottommost_level_compaction(rust_rocksdb::BottommostLevelCompaction::Force);
+        for table in Table::ALL {
+            database.rocks.compact_range_cf_opt(database.family(table), None::<&[u8]>, None::<&[u8]>, &options);
+        }
+        database.background.check()
+    }
+
+    /// One of RocksDB's integer properties, such as `rocksdb.live-sst-files-size`, summed over the tables.
+    pub fn property(&self, name: &str) -> u64 {
+        let of = |table| {
+            let database = self.database().ok()?;
+            database.rocks.property_int_value_cf(database.family(table), name).ok()?
+        };
+        Table::ALL.into_iter().filter_map(of).sum()
+    }
+
+    fn database(&self) -> Result<&Database, StoreError> {
+        self.open.as_ref().map(|open| &*open.database).map_err(Clone::clone)
+    }
+
+    fn replace(&mut self, swap: impl FnOnce(&Directories) -> std::io::Result<()>) -> Result<(), StoreError> {
+        self.drop_checkpoint()?;
+        self.open = Err(StoreError::Failed("it is being replaced".into()));
+        self.open =
+            swap(&self.directories).map_err(io_error).and_then(|()| Open::at(&self.directories.live(), self.budget));
+        self.database().map(drop)
+    }
+
+    /// Finishes a replacement that a full disk held up.
+    fn reopen_if_full(&mut self) {
+        if matches!(self.open, Err(StoreError::Full)) {
+            let finished = self.directories.finish_replacing().map_err(io_error);
+            self.open = finished.and_then(|()| Open::at(&self.directories.live(), self.budget));
+        }
+    }
+}
+
+impl Open {
+    fn at(path: &Path, budget: Budget) -> Result<Self, StoreError> {
+        let database = Arc::new(Database::open(path, budget)?);
+        Ok(Self { upkeep: Upkeep::start(database.clone())?, database, checkpoint: None })
+    }
+}
+
+impl Store for RocksStore {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        let database = self.database()?;
+        database.rocks.get_cf(database.family(table), key).map_err(store_error)
+    }
+
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        match self.database() {
+            Ok(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
+            Err(error) => Box::new(FailedRows(error)),
+        }
+    }
+}
+
+impl ReplicaStore for RocksStore {
+    fn applied(&self) -> Result<LogPosition, StoreError> {
+        self.database()?.applied(ReadTier::All)
+    }
+
+    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
+        self.reopen_if_full();
+        let database = &self.open.as_ref().map_err(Clone::clone)?.database;
+        let batch = &mut self.batch;
+        batch.clear();
+        let horizon = translate(entries, database, batch)?;
+        batch.put(APPLIED_KEY, encode(&through));
+        database.write(batch)?;
+
+        if let Some(row) = horizon {
+            database.background.set_horizon(row);
+        }
+        if batch.size_in_bytes() > KEPT_BATCH_BYTES_MAX {
+            *batch = WriteBatch::new();
+        }
+        Ok(())
+    }
+
+    fn persisted(&self) -> Result<LogIndex, StoreError> {
+        Ok(self.database()?.applied(ReadTier::Persisted)?.index)
+    }
+
+    fn request_flush(&mut self) -> Result<(), StoreError> {
+        self.database()?.start_flush()
+    }
+
+    fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError> {
+        let open = self.open.as_mut().map_err(|error| error.clone())?;
+        open.database.background.check()?;
+        if open.database.background.is_full() && open.checkpoint.is_none() {
+            // Making one waits for a flush.
+            return Err(StoreError::Full);
+        }
+        let checkpoint = open.checkpoint.get_or_insert_with(|| {
+            self.checkpoints_started += 1;
+            let path = self.directories.checkpoints().join(self.checkpoints_started.to_string());
+            let (reply, made) = mpsc::channel();
+            open.upkeep.request(Chore::Checkpoint(path.clone(), reply));
+            Checkpoint { path, made, files: None }
+        });
+        match checkpoint.made.try_recv() {
+            Ok(Ok(files)) => checkpoint.files = Some(files),
+            Ok(Err(error)) => return self.drop_checkpoint().and(Err(error)),
+            Err(_) => {}
+        }
+        Ok(checkpoint.files.clone())
+    }
+
+    fn read_checkpoint(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        let checkpoint = self.open.as_ref().map_err(Clone::clone)?.checkpoint.as_ref();
+        let checkpoint = checkpoint.ok_or_else(|| StoreError::Failed("it has no checkpoint".into()))?;
+        let bytes = directories::read(&checkpoint.path, name, offset, length).map_err(io_error)?;
+        if bytes.len() < length {
+            return Err(StoreError::Damaged(format!("the checkpoint's {name} has shrunk")));
+        }
+        Ok(bytes)
+    }
+
+    fn drop_checkpoint(&mut self) -> Result<(), StoreError> {
+        if let Ok(open) = &mut self.open
+            && let Some(checkpoint) = open.checkpoint.take()
+        {
+            open.upkeep.request(Chore::Remove(checkpoint.path));
+        }
+        Ok(())
+    }
+
+    fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        directories::read(&self.directories.staged(), name, offset, length).map_err(io_error)
+    }
+
+    fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
+        self.directories.write_staged(name, offset, bytes).map_err(io_error)
+    }
+
+    fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
+        self.directories.seal_staged(files).map_err(io_error)?;
+        self.replace(Directories::replace_with_staged)?;
+        // Without the file that lists the others, RocksDB sees no damage: only a new store.
+        if self.applied()? == LogPosition::default() {
+            return Err(StoreError::Damaged("the checkpoint holds nothing".into()));
+        }
+        Ok(())
+    }
+
+    fn wipe(&mut self) -> Result<(), StoreError> {
+        self.replace(Directories::replace_with_empty)
+    }
+}

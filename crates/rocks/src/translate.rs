@@ -1,0 +1,53 @@
+//! Log entries, as one RocksDB batch.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use rust_rocksdb::WriteBatch;
+use waybill_storage::{Batch, HORIZON_KEY, Mutation, Rows, Scan, StoreError, Table, versions_end};
+
+use crate::database::Database;
+use crate::options::document_of;
+use crate::rows::RocksRows;
+
+/// Adds every mutation to `batch`, and returns the last value that they give the horizon's row.
+pub(crate) fn translate<'a>(
+    entries: &'a [Bytes],
+    database: &Database,
+    batch: &mut WriteBatch,
+) -> Result<Option<&'a [u8]>, StoreError> {
+    let families = Table::ALL.map(|table| database.family(table));
+    let documents = families[Table::Documents as usize];
+    let mut horizon = None;
+    // The versions in the batch, which a scan cannot see yet. They are sorted only if some are to be deleted.
+    let (mut versions, mut sorted_versions) = (Vec::new(), BTreeSet::new());
+    for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
+        match mutation? {
+            Mutation::Put { table, key, value } => {
+                match table {
+                    Table::Documents => versions.push(key),
+                    Table::Records if key == HORIZON_KEY => horizon = Some(value),
+                    _ => {}
+                }
+                batch.put_cf(families[table as usize], key, value);
+            }
+            Mutation::Delete { table, key } => batch.delete_cf(families[table as usize], key),
+            // RocksDB rejects a range that ends before it starts, where our meaning is that it is empty.
+            Mutation::DeleteRange { start, end, .. } if start >= end => {}
+            Mutation::DeleteRange { table, start, end } => batch.delete_range_cf(families[table as usize], start, end),
+            Mutation::DeleteVersions { newest } => {
+                let end = &versions_end(document_of(newest))[..];
+                sorted_versions.extend(versions.drain(..));
+                for key in sorted_versions.range(newest..).take_while(|key| **key < end) {
+                    batch.delete_cf(documents, key);
+                }
+                let scan = Scan { table: Table::Documents, start: newest, end, reverse: false, one_document: true };
+                let mut stored = RocksRows::open(&database.rocks, documents, scan);
+                while stored.advance()? {
+                    batch.delete_cf(documents, stored.key());
+                }
+            }
+        }
+    }
+    Ok(horizon)
+}

@@ -1,0 +1,113 @@
+//! A thread for the slow calls that the node's own must not wait for. Between them it scrubs.
+//!
+//! A backup never reads its store, so damage could sit there unseen until it was the last copy. Scrubbing reads every
+//! row at a modest pace, after each start and then daily.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use rust_rocksdb::ReadOptions;
+use rust_rocksdb::checkpoint::Checkpoint;
+use waybill_storage::{CheckpointFile, StoreError, Table};
+
+use crate::database::Database;
+use crate::{directories, io_error, store_error};
+
+const SCRUB_SLICE_BYTES: usize = 1 << 20;
+const SCRUB_SLICE_PAUSE: Duration = Duration::from_millis(20);
+const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Dropping it waits for the thread, which then no longer holds the database open.
+pub(crate) struct Upkeep {
+    chores: Option<Sender<Chore>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+pub(crate) enum Chore {
+    Checkpoint(PathBuf, Sender<Result<Vec<CheckpointFile>, StoreError>>),
+    Remove(PathBuf),
+}
+
+impl Upkeep {
+    pub(crate) fn start(database: Arc<Database>) -> Result<Self, StoreError> {
+        let (chores, inbox) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("store-upkeep".into()).spawn(move || run(&database, &inbox));
+        Ok(Self { chores: Some(chores), thread: Some(thread.map_err(io_error)?) })
+    }
+
+    pub(crate) fn request(&self, chore: Chore) {
+        self.chores.as_ref().and_then(|chores| chores.send(chore).ok()).expect("the thread runs until it is dropped");
+    }
+}
+
+impl Drop for Upkeep {
+    fn drop(&mut self) {
+        self.chores = None;
+        // A panic there has already been reported.
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn run(database: &Database, inbox: &Receiver<Chore>) {
+    let mut scrub = Scrub::default();
+    let mut scrub_at = Instant::now();
+    loop {
+        match inbox.recv_timeout(scrub_at.saturating_duration_since(Instant::now())) {
+            Ok(Chore::Checkpoint(path, reply)) => {
+                let made = Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(&path));
+                // The node may have lost interest.
+                let _ = reply.send(made.map_err(store_error).and_then(|()| directories::list(&path).map_err(io_error)));
+            }
+            Ok(Chore::Remove(path)) => {
+                if let Err(error) = directories::remove(&path) {
+                    tracing::warn!(%error, "cannot remove {}; the next start will", path.display());
+                }
+            }
+            Err(RecvTimeoutError::Timeout) => match scrub.read_slice(database) {
+                Ok(true) => std::thread::sleep(SCRUB_SLICE_PAUSE),
+                outcome => {
+                    if let Err(error) = outcome {
+                        database.background.report(error);
+                    }
+                    (scrub, scrub_at) = (Scrub::default(), Instant::now() + SCRUB_EVERY);
+                }
+            },
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
+/// Where the next slice begins. Each has its own iterator, since one that stayed open would pin old files.
+#[derive(Default)]
+struct Scrub {
+    table: usize,
+    key: Vec<u8>,
+}
+
+impl Scrub {
+    /// Says whether there is more.
+    fn read_slice(&mut self, database: &Database) -> Result<bool, StoreError> {
+        let mut bytes = 0;
+        while let Some(table) = Table::ALL.get(self.table) {
+            let mut options = ReadOptions::default();
+            options.fill_cache(false);
+            options.set_total_order_seek(true);
+            let mut rows = database.rocks.raw_iterator_cf_opt(database.family(*table), options);
+            rows.seek(&self.key);
+            while let Some((key, value)) = rows.item() {
+                if bytes >= SCRUB_SLICE_BYTES {
+                    self.key = key.to_vec();
+                    return Ok(true);
+                }
+                bytes += key.len() + value.len();
+                rows.next();
+            }
+            rows.status().map_err(store_error)?;
+            *self = Self { table: self.table + 1, key: Vec::new() };
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,312 @@
+//! The store on real files, held against the one in memory.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_protocol::{LogIndex, Term, Timestamp};
+use waybill_rocks::{Budget, RocksStore};
+use waybill_storage::{
+    Batch, CheckpointFile, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Mutation, ReplicaStore, Scan, Store,
+    StoreError, Table, VersionKind, version_key,
+};
+
+const DOCUMENTS: u32 = 3000;
+
+fn open(directory: &Path) -> RocksStore {
+    RocksStore::open(directory, Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 256 << 10 }).unwrap()
+}
+
+fn position(index: u64) -> LogPosition {
+    LogPosition { term: Term(1), index: LogIndex(index) }
+}
+
+/// Keys of several lengths, none a prefix of another.
+fn document(number: u32) -> Vec<u8> {
+    format!("{number}.").into_bytes()
+}
+
+/// The same for one `index`, whoever asks.
+fn entry(index: u64) -> Bytes {
+    let mut random = SmallRng::seed_from_u64(index);
+    let mut batch = Batch::default();
+    for _ in 0..20 {
+        let key = document(random.random_range(0..DOCUMENTS));
+        let kind = [VersionKind::Whole, VersionKind::Delta, VersionKind::Deleted][random.random_range(0..3)];
+        let value: Vec<u8> = (0..random.random_range(0..400)).map(|_| random.random()).collect();
+        batch.push(Mutation::Put {
+            table: Table::Documents,
+            key: &version_key(&key, Timestamp(index), kind),
+            value: &value,
+        });
+        if random.random_ratio(1, 5) {
+            let newest = version_key(&key, Timestamp(index - random.random_range(0..2)), VersionKind::Whole);
+            batch.push(Mutation::DeleteVersions { newest: &newest });
+        }
+        let state = if random.random() { IndexEntry::Live } else { IndexEntry::DeadSince(Timestamp(index)) };
+        batch.push(Mutation::Put { table: Table::Indexes, key: &key, value: &state.encode() });
+        batch.push(match random.random_range(0..3) {
+            0 => Mutation::Delete { table: Table::Records, key: &key },
+            _ => Mutation::Put { table: Table::Records, key: &key, value: &value },
+        });
+    }
+    if index.is_multiple_of(50) {
+        // Half of these end before they start.
+        let [start, end] = [(); 2].map(|()| format!("2{}", random.random_range(0..10)).into_bytes());
+        batch.push(Mutation::DeleteRange { table: Table::ALL[random.random_range(0..3)], start: &start, end: &end });
+    }
+    batch.into_entry()
+}
+
+fn fill(store: &mut RocksStore, through: u64) {
+    for index in store.applied().unwrap().index.0 + 1..=through {
+        store.apply(&[entry(index)], position(index)).unwrap();
+    }
+}
+
+fn model(through: u64) -> MemoryStore {
+    let mut model = MemoryStore::default();
+    (1..=through).for_each(|index| model.apply_entry(&entry(index)).unwrap());
+    model
+}
+
+type Row = (Vec<u8>, Vec<u8>);
+
+fn rows(store: &impl Store, scan: Scan<'_>) -> Result<Vec<Row>, StoreError> {
+    let (mut rows, mut found) = (store.scan(scan), Vec::new());
+    while rows.advance()? {
+        found.push((rows.key().to_vec(), rows.value().to_vec()));
+    }
+    Ok(found)
+}
+
+fn whole(table: Table) -> Scan<'static> {
+    Scan { table, start: b"", end: b"\xff", reverse: false, one_document: false }
+}
+
+fn assert_same(store: &RocksStore, model: &MemoryStore) {
+    let check = |scan: Scan<'_>| assert!(rows(store, scan).unwrap() == rows(model, scan).unwrap(), "{scan:?}");
+    for (table, reverse) in Table::ALL.into_iter().flat_map(|table| [(table, false), (table, true)]) {
+        check(Scan { reverse, ..whole(table) });
+        for (start, end) in [("1", "2"), ("15", "1500.and more than nine bytes"), ("150000000000", "16"), ("7", "3")] {
+            check(Scan { start: start.as_bytes(), end: end.as_bytes(), reverse, ..whole(table) });
+        }
+    }
+    for key in (0..DOCUMENTS + 10).map(document) {
+        let end = [&key[..], &[0xff; 9]].concat();
+        for time in [Timestamp::MAX, Timestamp(200)] {
+            let start = version_key(&key, time, VersionKind::Whole);
+            check(Scan { start: &start, end: &end, one_document: true, ..whole(Table::Documents) });
+        }
+        assert_eq!(store.get(Table::Records, &key).unwrap(), model.get(Table::Records, &key).unwrap());
+    }
+}
+
+fn eventually<T>(mut condition: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = condition() {
+            return value;
+        }
+        assert!(started.elapsed() < Duration::from_secs(120), "gave up waiting");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+fn persist(store: &mut RocksStore) {
+    eventually(|| {
+        store.request_flush().unwrap();
+        (store.persisted().unwrap() == store.applied().unwrap().index).then_some(())
+    });
+}
+
+fn copy_checkpoint(source: &mut RocksStore, target: &mut RocksStore) -> Vec<CheckpointFile> {
+    let files = eventually(|| source.checkpoint().unwrap());
+    for file in files.iter().filter(|file| file.size_bytes > 0) {
+        let bytes = source.read_checkpoint(&file.name, 0, file.size_bytes as usize).unwrap();
+        target.write_staged(&file.name, 0, &bytes).unwrap();
+        assert!(target.read_staged(&file.name, 0, bytes.len() + 1).unwrap().starts_with(&bytes));
+    }
+    files
+}
+
+fn largest_file(directory: &Path) -> PathBuf {
+    let files = std::fs::read_dir(directory.join("live")).unwrap().map(|entry| entry.unwrap().path());
+    files.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+}
+
+#[test]
+fn reads_agree_with_the_model_across_flushes_and_compactions() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    for through in [5, 300, 1000] {
+        fill(&mut store, through);
+        assert_same(&store, &model(through));
+    }
+    store.compact().unwrap();
+    assert_same(&store, &model(1000));
+}
+
+#[test]
+fn compaction_sweeps_to_the_applied_horizon_also_after_a_restart() {
+    for restart in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut store, mut model) = (open(directory.path()), model(600));
+        fill(&mut store, 600);
+        let mut batch = Batch::default();
+        batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &400u64.to_be_bytes() });
+        let horizon = batch.into_entry();
+        model.apply_entry(&horizon).unwrap();
+        store.apply(&[horizon], position(601)).unwrap();
+        if restart {
+            persist(&mut store);
+            drop(store);
+            store = open(directory.path());
+        }
+        let unswept = model.clone();
+        model.compact();
+        assert!(model != unswept);
+        store.compact().unwrap();
+        assert_same(&store, &model);
+    }
+}
+
+#[test]
+fn a_crash_takes_rows_and_position_back_together_but_not_past_persisted() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    for through in [3, 200, 450] {
+        fill(&mut store, through - 1);
+        if through == 200 {
+            persist(&mut store);
+        }
+        fill(&mut store, through);
+        let persisted = store.persisted().unwrap();
+        // Closing flushes nothing, so it loses what a crash would.
+        drop(store);
+        store = open(directory.path());
+        let survived = store.applied().unwrap().index;
+        assert!(persisted <= survived && survived.0 < through, "{persisted}, {survived}, {through}");
+        assert_same(&store, &model(survived.0));
+    }
+}
+
+#[test]
+fn a_checkpoint_is_frozen_and_installs_durably_over_whatever_was_there() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut source, mut target] = [0, 1].map(|index| open(directories[index].path()));
+    fill(&mut source, 300);
+    fill(&mut target, 40);
+    eventually(|| source.checkpoint().unwrap());
+    fill(&mut source, 500);
+    source.compact().unwrap();
+
+    target.write_staged("CURRENT", 0, &[7; 1000]).unwrap();
+    target.write_staged("MANIFEST-999999", 0, b"from an earlier attempt").unwrap();
+    assert!(target.write_staged("../live/CURRENT", 0, b"escaped").is_err());
+    let files = copy_checkpoint(&mut source, &mut target);
+    target.install(&files).unwrap();
+    drop(target);
+    let mut target = open(directories[1].path());
+    assert_eq!(target.applied().unwrap(), position(300));
+    assert_same(&target, &model(300));
+
+    source.drop_checkpoint().unwrap();
+    let files = copy_checkpoint(&mut source, &mut target);
+    target.install(&files).unwrap();
+    assert_eq!(target.applied().unwrap(), position(500));
+}
+
+#[test]
+fn a_bad_copy_is_damage_and_a_wipe_recovers() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut source, mut target] = [0, 1].map(|index| open(directories[index].path()));
+    fill(&mut source, 100);
+    for lost in [".sst", "MANIFEST", "CURRENT"] {
+        let mut files = copy_checkpoint(&mut source, &mut target);
+        files.retain(|file| !file.name.contains(lost));
+        assert!(matches!(target.install(&files), Err(StoreError::Damaged(_))), "without {lost}");
+        target.wipe().unwrap();
+        assert_same(&target, &model(0));
+    }
+}
+
+#[test]
+fn a_damaged_block_is_never_served_and_is_found_without_a_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    fill(&mut store, 300);
+    store.compact().unwrap();
+    drop(store);
+    let file = std::fs::File::options().write(true).open(largest_file(directory.path())).unwrap();
+    file.write_all_at(b"rot", file.metadata().unwrap().len() / 2).unwrap();
+
+    let mut store = open(directory.path());
+    assert!(matches!(eventually(|| store.persisted().err()), StoreError::Damaged(_)));
+    assert!(matches!(store.apply(&[entry(301)], position(301)), Err(StoreError::Damaged(_))));
+    assert!(matches!(rows(&store, whole(Table::Documents)), Err(StoreError::Damaged(_))));
+    store.wipe().unwrap();
+    fill(&mut store, 10);
+    assert_same(&store, &model(10));
+}
+
+#[test]
+fn a_store_too_damaged_to_open_becomes_empty() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    fill(&mut store, 300);
+    store.compact().unwrap();
+    drop(store);
+    std::fs::remove_file(largest_file(directory.path())).unwrap();
+    let store = open(directory.path());
+    assert_eq!(store.applied().unwrap(), LogPosition::default());
+    assert_same(&store, &model(0));
+}
+
+/// A small file system, which only root can make.
+struct SmallDisk(tempfile::TempDir);
+
+impl SmallDisk {
+    fn mount() -> Option<Self> {
+        let directory = tempfile::tempdir().unwrap();
+        let mount =
+            Command::new("mount").args(["-t", "tmpfs", "-o", "size=64m", "tmpfs"]).arg(directory.path()).output();
+        mount.is_ok_and(|output| output.status.success()).then(|| Self(directory))
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        Command::new("umount").arg("--lazy").arg(self.0.path()).status().unwrap();
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_writes_keeps_reads_and_recovers() {
+    let Some(disk) = SmallDisk::mount() else { return eprintln!("skipped: cannot mount a tmpfs") };
+    let mut store = open(&disk.0.path().join("store"));
+    fill(&mut store, 100);
+    let filler = disk.0.path().join("filler");
+    std::fs::write(&filler, vec![1; 64 << 20]).unwrap_err();
+
+    let refused = (101..5000).find_map(|index| store.apply(&[entry(index)], position(index)).err());
+    assert!(matches!(refused, Some(StoreError::Full)), "{refused:?}");
+    let applied = store.applied().unwrap().index.0;
+    assert_same(&store, &model(applied));
+    assert!(matches!(store.request_flush(), Ok(()) | Err(StoreError::Full)));
+
+    std::fs::remove_file(filler).unwrap();
+    eventually(|| match store.apply(&[entry(applied + 1)], position(applied + 1)) {
+        Err(StoreError::Full) => None,
+        outcome => Some(outcome),
+    })
+    .unwrap();
+    fill(&mut store, applied + 200);
+    persist(&mut store);
+    drop(store);
+    assert_same(&open(&disk.0.path().join("store")), &model(applied + 200));
+}

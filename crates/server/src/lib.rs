@@ -1,0 +1,20 @@
+//! Sockets, threads, files and signals around the cores. journal/threads.md explains the shape.
+//!
+//! Each core is owned by one thread with an event loop, which takes in all that is ready, runs the core once, and
+//! then writes once to each socket. So batches grow with the load, and nothing waits for one to fill.
+
+mod config;
+mod http;
+mod mailbox;
+mod metrics;
+mod net;
+mod node;
+mod process;
+mod router;
+mod settings;
+
+pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
+pub use http::CLUSTER_HEADER;
+pub use node::{NodeState, NodeStatus};
+pub use router::RouterStatus;
+pub use settings::{LogFormat, Setting, Settings};

@@ -1,0 +1,81 @@
+//! The framing of links: a length, a checksum, then one message. Both numbers are 32 bits, little-endian.
+
+use std::io::{self, ErrorKind};
+
+use serde::{Deserialize, Serialize};
+use waybill_protocol::encode_into;
+
+const HEADER_BYTES: usize = 8;
+
+pub(crate) fn append(message: &impl Serialize, output: &mut Vec<u8>) {
+    let start = output.len();
+    output.extend_from_slice(&[0; HEADER_BYTES]);
+    encode_into(message, output);
+    let (header, payload) = output[start..].split_at_mut(HEADER_BYTES);
+    let length = u32::try_from(payload.len()).expect("no message nears 4 GiB");
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..].copy_from_slice(&crc32c::crc32c(payload).to_le_bytes());
+}
+
+/// Takes the first frame off `input` and returns its payload, if all of it is there.
+pub(crate) fn take<'a>(input: &mut &'a [u8], payload_bytes_max: usize) -> io::Result<Option<&'a [u8]>> {
+    let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > payload_bytes_max {
+        return Err(invalid(format!("a frame of {length} bytes is too long; is the other end a Waybill process?")));
+    }
+    let Some((checksum, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    if crc32c::crc32c(payload) != u32::from_le_bytes(*checksum) {
+        return Err(invalid("a frame failed its checksum"));
+    }
+    *input = rest;
+    Ok(Some(payload))
+}
+
+pub(crate) fn decode<'a, T: Deserialize<'a>>(payload: &'a [u8]) -> io::Result<T> {
+    waybill_protocol::decode(payload).map_err(invalid)
+}
+
+pub(crate) fn invalid(reason: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn framed(text: &str) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        append(&text, &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn a_frame_is_taken_only_when_whole() {
+        let bytes = [framed("pallet"), framed("invoice")].concat();
+        for cut in 0..framed("pallet").len() {
+            assert!(take(&mut &bytes[..cut], 100).unwrap().is_none());
+        }
+        let mut input = &bytes[..];
+        for expected in ["pallet", "invoice"] {
+            assert_eq!(decode::<&str>(take(&mut input, 100).unwrap().unwrap()).unwrap(), expected);
+        }
+        assert!(input.is_empty());
+    }
+
+    #[test]
+    fn no_flipped_bit_yields_a_message() {
+        let bytes = framed("pallet");
+        for bit in 0..bytes.len() * 8 {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(!matches!(take(&mut &damaged[..], 100), Ok(Some(_))), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn an_overlong_frame_is_refused_before_it_arrives() {
+        assert!(take(&mut &b"GET / HTTP/1.1"[..], 100).is_err());
+    }
+}

@@ -1,0 +1,333 @@
+//! One thread's links to other processes of the cluster.
+//!
+//! A link is announced `Up` before its first message and `Down` after its last, and its id is never used again.
+//! Sending never blocks and never grows memory without bound: a message that does not fit is dropped, which the
+//! protocol allows for. A dialled link that fails is dialled again.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Registry, Token};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use waybill_protocol::{FORMAT_VERSION, LinkId};
+
+use super::dial::{self, Destination};
+use super::greeting::{Answer, Greeting, Party};
+use super::{Source, Stream, frame};
+use crate::metrics::LinkMetrics;
+
+const UNSENT_BYTES_MAX: usize = 64 << 20;
+const MESSAGE_BYTES_MAX: usize = 1 << 30;
+const GREETING_BYTES_MAX: usize = 4 << 10;
+const KEPT_BYTES_MAX: usize = 1 << 20;
+/// A fresh attempt is quicker than TCP's own retries, which back off.
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
+/// Long enough for a busy caller; it only keeps strangers from holding sockets for ever.
+const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
+const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(10);
+const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(160);
+
+pub(crate) struct Links {
+    cluster: String,
+    own: Party,
+    own_ip: IpAddr,
+    registry: Registry,
+    metrics: LinkMetrics,
+    links: FxHashMap<LinkId, Link>,
+    calls: BTreeMap<Party, Call>,
+    last_id: u64,
+    /// Links to read, or that have failed.
+    ready: Vec<LinkId>,
+    /// Links with output that `flush` has not tried to send.
+    dirty: Vec<LinkId>,
+    /// Nothing needs dialling or giving up before this.
+    due: Option<Instant>,
+}
+
+pub(crate) enum LinkEvent<'a> {
+    Up,
+    Message(&'a [u8]),
+    Down,
+}
+
+struct Link {
+    stream: Stream,
+    stage: Stage,
+    give_up_at: Option<Instant>,
+    failure: Option<io::Error>,
+    is_ready: bool,
+    is_dirty: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Accepted,
+    Dialled(Party),
+    Up(Party),
+}
+
+/// A standing wish for a link to one node.
+struct Call {
+    destination: Destination,
+    link: Option<LinkId>,
+    dial_at: Instant,
+    pause: Duration,
+    /// The last failure logged, so that a dead node costs one line.
+    complaint: String,
+}
+
+impl Links {
+    pub(crate) fn new(cluster: &str, own: Party, own_ip: IpAddr, registry: Registry, metrics: LinkMetrics) -> Self {
+        let (links, calls, ready, dirty) = Default::default();
+        Self {
+            cluster: cluster.into(),
+            own,
+            own_ip,
+            registry,
+            metrics,
+            links,
+            calls,
+            last_id: 0,
+            ready,
+            dirty,
+            due: None,
+        }
+    }
+
+    /// Keeps a link to `callee` from now on.
+    pub(crate) fn call(&mut self, now: Instant, callee: Party, address: &str) {
+        let destination = Destination::new(address, now);
+        let call = Call { destination, link: None, dial_at: now, pause: REDIAL_PAUSE_MIN, complaint: String::new() };
+        self.calls.entry(callee).or_insert(call);
+        self.wake_at(now);
+    }
+
+    pub(crate) fn adopt(&mut self, now: Instant, socket: TcpStream) {
+        if let Err(error) = self.insert(socket, Stage::Accepted, now + GREETING_TIME_MAX) {
+            tracing::warn!(%error, "cannot take a link");
+        }
+    }
+
+    pub(crate) fn note(&mut self, id: LinkId, event: &Event) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.stream.note(event);
+        if event.is_writable() && matches!(link.stage, Stage::Dialled(_)) {
+            // Connected. A paused node may answer as late as it likes: the kernel watches the link from here on.
+            link.give_up_at = None;
+        }
+        if link.stream.is_readable() {
+            enlist(id, &mut link.is_ready, &mut self.ready);
+        }
+        if link.stream.unsent_bytes() > 0 {
+            enlist(id, &mut link.is_dirty, &mut self.dirty);
+        }
+    }
+
+    /// Reads each ready link once, and dials what is due. An error from `handle` ends that link.
+    pub(crate) fn receive(
+        &mut self,
+        now: Instant,
+        scratch: &mut [u8],
+        mut handle: impl FnMut(LinkId, Party, LinkEvent<'_>) -> io::Result<()>,
+    ) {
+        let count = self.ready.len();
+        for index in 0..count {
+            let id = self.ready[index];
+            if let Err(error) = self.read(id, scratch, &mut handle) {
+                if let Some(Link { stage: Stage::Up(party), .. }) = self.links.get(&id) {
+                    self.metrics.open.dec();
+                    // The link is ending whatever this returns.
+                    let _ = handle(id, *party, LinkEvent::Down);
+                }
+                self.remove(now, id, &error);
+            }
+        }
+        self.ready.drain(..count);
+        if self.due.is_some_and(|due| due <= now) {
+            self.run_timers(now);
+        }
+    }
+
+    pub(crate) fn send(&mut self, id: LinkId, message: &impl Serialize) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.stream.unsent_bytes() > UNSENT_BYTES_MAX {
+            self.metrics.dropped_messages.inc();
+            return;
+        }
+        frame::append(message, link.stream.output());
+        enlist(id, &mut link.is_dirty, &mut self.dirty);
+    }
+
+    /// One write for each link that has something to say.
+    pub(crate) fn flush(&mut self) {
+        while let Some(id) = self.dirty.pop() {
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            link.is_dirty = false;
+            if let Err(error) = link.stream.flush() {
+                self.fail(id, error);
+            }
+        }
+    }
+
+    /// When `receive` must next be called, events or not.
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.ready.is_empty() { self.due } else { Some(now) }
+    }
+
+    fn read(
+        &mut self,
+        id: LinkId,
+        scratch: &mut [u8],
+        handle: &mut impl FnMut(LinkId, Party, LinkEvent<'_>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        link.is_ready = false;
+        if let Some(error) = link.failure.take() {
+            return Err(error);
+        }
+        let mut answer = None;
+        let received = link.stream.receive(scratch, |bytes| {
+            let mut rest = bytes;
+            loop {
+                let limit = if matches!(link.stage, Stage::Up(_)) { MESSAGE_BYTES_MAX } else { GREETING_BYTES_MAX };
+                let Some(payload) = frame::take(&mut rest, limit)? else { return Ok(bytes.len() - rest.len()) };
+                let party = match link.stage {
+                    Stage::Up(party) => {
+                        handle(id, party, LinkEvent::Message(payload))?;
+                        continue;
+                    }
+                    Stage::Accepted => {
+                        let greeting: Greeting = frame::decode(payload)?;
+                        answer.insert(greeting.answer(&self.cluster, self.own)).clone().map_err(frame::invalid)?;
+                        greeting.caller
+                    }
+                    Stage::Dialled(callee) => {
+                        frame::decode::<Answer>(payload)?.map_err(frame::invalid)?;
+                        callee
+                    }
+                };
+                (link.stage, link.give_up_at) = (Stage::Up(party), None);
+                self.metrics.open.inc();
+                if let Some(call) = self.calls.get_mut(&party) {
+                    call.succeed(party);
+                }
+                handle(id, party, LinkEvent::Up)?;
+            }
+        });
+        if let Some(answer) = answer {
+            // At once, since a refusal is followed by closing.
+            frame::append(&answer, link.stream.output());
+            link.stream.flush()?;
+        }
+        if link.stream.is_readable() {
+            enlist(id, &mut link.is_ready, &mut self.ready);
+        }
+        received
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        let late = self.links.iter().filter(|(_, link)| link.give_up_at.is_some_and(|limit| limit <= now));
+        for id in late.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.remove(now, id, &ErrorKind::TimedOut.into());
+        }
+        let due = self.calls.iter().filter(|(_, call)| call.link.is_none() && call.dial_at <= now);
+        for callee in due.map(|(callee, _)| *callee).collect::<Vec<_>>() {
+            let dialled = self.dial(now, callee);
+            let call = self.calls.get_mut(&callee).expect("dialling removes no call");
+            match dialled {
+                Ok(Some(id)) => call.link = Some(id),
+                Ok(None) => call.back_off(now),
+                Err(error) => call.fail(now, callee, &error),
+            }
+        }
+        let dials = self.calls.values().filter(|call| call.link.is_none()).map(|call| call.dial_at);
+        self.due = dials.chain(self.links.values().filter_map(|link| link.give_up_at)).min();
+    }
+
+    fn dial(&mut self, now: Instant, callee: Party) -> io::Result<Option<LinkId>> {
+        let call = self.calls.get_mut(&callee).expect("only calls are dialled");
+        let Some(address) = call.destination.next_address(now)? else { return Ok(None) };
+        let id = self.insert(dial::connect(self.own_ip, address)?, Stage::Dialled(callee), now + CONNECT_TIME_MAX)?;
+        let cluster = self.cluster.clone();
+        self.send(id, &Greeting { format_version: FORMAT_VERSION, cluster, caller: self.own, callee });
+        Ok(Some(id))
+    }
+
+    fn insert(&mut self, socket: TcpStream, stage: Stage, give_up_at: Instant) -> io::Result<LinkId> {
+        self.last_id += 1;
+        let id = LinkId(self.last_id);
+        dial::fail_when_silent(&socket)?;
+        let stream = Stream::register(socket, &self.registry, Token::from(Source::Link(id)), KEPT_BYTES_MAX)?;
+        let link =
+            Link { stream, stage, give_up_at: Some(give_up_at), failure: None, is_ready: false, is_dirty: false };
+        self.links.insert(id, link);
+        self.wake_at(give_up_at);
+        Ok(id)
+    }
+
+    /// Ends a link in the next `receive`, which is where `Down` can be announced.
+    pub(crate) fn fail(&mut self, id: LinkId, error: io::Error) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.failure.get_or_insert(error);
+        enlist(id, &mut link.is_ready, &mut self.ready);
+    }
+
+    fn remove(&mut self, now: Instant, id: LinkId, error: &io::Error) {
+        let Some(link) = self.links.remove(&id) else { return };
+        match link.stage {
+            Stage::Accepted if error.kind() == ErrorKind::InvalidData => tracing::warn!(%error, "refused a link"),
+            Stage::Accepted => {}
+            Stage::Dialled(party) | Stage::Up(party) => match self.calls.get_mut(&party) {
+                Some(call) if call.link == Some(id) => {
+                    call.fail(now, party, error);
+                    let dial_at = call.dial_at;
+                    self.wake_at(dial_at);
+                }
+                _ => tracing::info!(%error, "lost a link with {party}"),
+            },
+        }
+    }
+
+    fn wake_at(&mut self, time: Instant) {
+        self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+}
+
+impl Call {
+    fn succeed(&mut self, callee: Party) {
+        self.pause = REDIAL_PAUSE_MIN;
+        if !std::mem::take(&mut self.complaint).is_empty() {
+            tracing::info!(address = self.destination.name(), "reached {callee}");
+        }
+    }
+
+    fn fail(&mut self, now: Instant, callee: Party, error: &io::Error) {
+        self.link = None;
+        self.back_off(now);
+        let complaint = error.to_string();
+        if complaint != self.complaint {
+            tracing::warn!(address = self.destination.name(), %error, "cannot reach {callee}; still trying");
+            self.complaint = complaint;
+        }
+        if error.kind() == ErrorKind::InvalidData {
+            // Only an operator can mend a refusal, and the other side logs each one.
+            self.dial_at = now + CONNECT_TIME_MAX;
+        }
+    }
+
+    fn back_off(&mut self, now: Instant) {
+        self.dial_at = now + self.pause;
+        self.pause = (self.pause * 2).min(REDIAL_PAUSE_MAX);
+    }
+}
+
+fn enlist(id: LinkId, is_listed: &mut bool, list: &mut Vec<LinkId>) {
+    if !std::mem::replace(is_listed, true) {
+        list.push(id);
+    }
+}

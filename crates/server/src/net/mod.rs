@@ -1,0 +1,62 @@
+//! Sockets, for threads that each run one event loop.
+
+mod dial;
+mod frame;
+mod greeting;
+mod links;
+mod listener;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::io::ErrorKind;
+use std::time::Instant;
+
+use mio::{Events, Poll, Token};
+use waybill_protocol::LinkId;
+
+pub(crate) use frame::{decode, invalid};
+pub(crate) use greeting::Party;
+pub(crate) use links::{LinkEvent, Links};
+pub(crate) use listener::{Listener, bind};
+pub(crate) use stream::{SCRATCH_BYTES, Stream};
+
+/// What an event is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Waker,
+    Listener,
+    Link(LinkId),
+    Client(u64),
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Token {
+        Token(match source {
+            Source::Waker => 0,
+            Source::Listener => 1,
+            Source::Link(LinkId(id)) => (id as usize) << 2 | 2,
+            Source::Client(id) => (id as usize) << 2 | 3,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Source {
+        match token & 3 {
+            0 => Source::Waker,
+            1 => Source::Listener,
+            2 => Source::Link(LinkId(token as u64 >> 2)),
+            _ => Source::Client(token as u64 >> 2),
+        }
+    }
+}
+
+/// Sleeps until there are events, or until the earliest of `deadlines`.
+pub(crate) fn wait(poll: &mut Poll, events: &mut Events, deadlines: &[Option<Instant>]) {
+    let timeout = deadlines.iter().flatten().min().map(|deadline| deadline.saturating_duration_since(Instant::now()));
+    match poll.poll(events, timeout) {
+        Err(error) if error.kind() != ErrorKind::Interrupted => panic!("cannot wait for events: {error}"),
+        _ => {}
+    }
+}

@@ -1,0 +1,131 @@
+//! A non-blocking socket with the bytes that it could not yet use or send.
+//!
+//! An idle stream holds almost no memory: reads go through a buffer that the whole thread shares, and only an
+//! incomplete message is kept here.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+/// The size of a thread's shared read buffer, and so the most that one stream is read in one turn of the loop.
+pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
+
+pub(crate) struct Stream {
+    socket: TcpStream,
+    incomplete: Vec<u8>,
+    output: Vec<u8>,
+    /// How much of `output` the kernel has taken.
+    sent: usize,
+    /// An empty buffer larger than this is given back.
+    kept_bytes_max: usize,
+    /// Readiness is edge-triggered, so it is remembered until a call uses it up.
+    readable: bool,
+    writable: bool,
+    closing: bool,
+}
+
+impl Stream {
+    pub(crate) fn register(
+        mut socket: TcpStream,
+        registry: &Registry,
+        token: Token,
+        kept_bytes_max: usize,
+    ) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let (incomplete, output) = (Vec::new(), Vec::new());
+        Ok(Self {
+            socket,
+            incomplete,
+            output,
+            sent: 0,
+            kept_bytes_max,
+            readable: false,
+            writable: false,
+            closing: false,
+        })
+    }
+
+    pub(crate) fn note(&mut self, event: &Event) {
+        self.closing |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.closing;
+        self.writable |= event.is_writable() || event.is_error();
+    }
+
+    /// Whether `receive` may find more without another event.
+    pub(crate) fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    /// Reads once, and offers all unused bytes to `consume`, which says how many of them it used.
+    pub(crate) fn receive(
+        &mut self,
+        scratch: &mut [u8],
+        consume: impl FnOnce(&[u8]) -> io::Result<usize>,
+    ) -> io::Result<()> {
+        if !self.readable {
+            return Ok(());
+        }
+        let count = match self.socket.read(scratch) {
+            Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end")),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readable = false;
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
+        // A short read emptied the socket, so asking again would only waste a system call. The end of the stream is
+        // the exception: it brings no further event.
+        self.readable = count == scratch.len() || self.closing;
+
+        let fresh = &scratch[..count];
+        if self.incomplete.is_empty() {
+            let used = consume(fresh)?;
+            self.incomplete.extend_from_slice(&fresh[used..]);
+        } else {
+            self.incomplete.extend_from_slice(fresh);
+            let used = consume(&self.incomplete)?;
+            self.incomplete.drain(..used);
+            release(&mut self.incomplete, self.kept_bytes_max);
+        }
+        Ok(())
+    }
+
+    /// Bytes appended here go out with the next `flush`.
+    pub(crate) fn output(&mut self) -> &mut Vec<u8> {
+        &mut self.output
+    }
+
+    pub(crate) fn unsent_bytes(&self) -> usize {
+        self.output.len() - self.sent
+    }
+
+    /// Writes what the kernel will take. The rest waits for an event that says there is room.
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
+        while self.writable && self.unsent_bytes() > 0 {
+            match self.socket.write(&self.output[self.sent..]) {
+                Ok(count) => self.sent += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        // Moving the rest only once it is the smaller half keeps the copying linear.
+        if self.sent >= self.unsent_bytes() {
+            self.output.drain(..self.sent);
+            self.sent = 0;
+            release(&mut self.output, self.kept_bytes_max);
+        }
+        Ok(())
+    }
+}
+
+fn release(buffer: &mut Vec<u8>, kept_bytes_max: usize) {
+    if buffer.is_empty() && buffer.capacity() > kept_bytes_max {
+        *buffer = Vec::new();
+    }
+}

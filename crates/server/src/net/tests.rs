@@ -1,0 +1,127 @@
+//! Links between two event loops, on real sockets.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+use waybill_protocol::{GroupId, LinkId, MemberId};
+
+use super::*;
+use crate::metrics::LinkMetrics;
+
+const NODE: Party = Party::Node(GroupId(0), MemberId(1));
+
+struct End {
+    poll: Poll,
+    listener: Listener,
+    links: Links,
+    metrics: LinkMetrics,
+    link: Option<LinkId>,
+    heard: Vec<String>,
+    callers: Vec<SocketAddr>,
+}
+
+impl End {
+    fn new(cluster: &str, own: Party, address: SocketAddr) -> Self {
+        let poll = Poll::new().unwrap();
+        let listener = Listener::register(address, poll.registry(), Source::Listener.into()).unwrap();
+        let metrics = LinkMetrics::default();
+        let links = Links::new(cluster, own, address.ip(), poll.registry().try_clone().unwrap(), metrics.clone());
+        Self { poll, listener, links, metrics, link: None, heard: Vec::new(), callers: Vec::new() }
+    }
+
+    fn node(cluster: &str) -> Self {
+        Self::new(cluster, NODE, (Ipv4Addr::LOCALHOST, 0).into())
+    }
+
+    fn router(calling: Party, address: &str) -> Self {
+        let mut router = Self::new("larkspur", Party::Router, ([127, 0, 0, 9], 0).into());
+        router.links.call(Instant::now(), calling, address);
+        router
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(16);
+        let now = Instant::now();
+        wait(&mut self.poll, &mut events, &[self.links.deadline(now), Some(now + Duration::from_millis(1))]);
+        for event in &events {
+            if let Source::Link(id) = event.token().into() {
+                self.links.note(id, event);
+            }
+        }
+        while let Some(socket) = self.listener.accept(now) {
+            self.callers.push(socket.peer_addr().unwrap());
+            self.links.adopt(now, socket);
+        }
+        self.links.receive(now, &mut vec![0; SCRATCH_BYTES], |id, _, event| {
+            self.link = Some(id);
+            self.heard.push(match event {
+                LinkEvent::Up => "up".into(),
+                LinkEvent::Message(payload) => decode(payload)?,
+                LinkEvent::Down => "down".into(),
+            });
+            Ok(())
+        });
+        self.links.flush();
+    }
+
+    fn say(&mut self, text: &str) {
+        self.links.send(self.link.unwrap(), &text);
+    }
+}
+
+fn run_until(router: &mut End, node: &mut End, done: impl Fn(&End, &End) -> bool) {
+    let started = Instant::now();
+    while !done(router, node) {
+        assert!(started.elapsed() < Duration::from_secs(60), "stuck after {} events", router.heard.len());
+        router.turn();
+        node.turn();
+    }
+}
+
+fn linked() -> (End, End) {
+    let mut node = End::node("larkspur");
+    let mut router = End::router(NODE, &format!("localhost:{}", node.listener.address().port()));
+    run_until(&mut router, &mut node, |router, _| router.heard == ["up"]);
+    (router, node)
+}
+
+#[test]
+fn messages_of_any_size_arrive_in_order_from_the_callers_own_address() {
+    let (mut router, mut node) = linked();
+    let messages = ["first".into(), "x".repeat(20 << 20), "last".into()];
+    messages.iter().for_each(|message| router.say(message));
+    run_until(&mut router, &mut node, |_, node| node.heard.len() == 4);
+    assert!(node.heard[1..] == messages);
+    assert_eq!(node.callers[0].ip(), Ipv4Addr::new(127, 0, 0, 9));
+}
+
+#[test]
+fn a_restarted_node_is_dialled_again_on_a_new_link() {
+    let (mut router, node) = linked();
+    let (first, address) = (router.link, node.listener.address());
+    drop(node);
+    let mut node = End::new("larkspur", NODE, address);
+    run_until(&mut router, &mut node, |router, _| router.heard == ["up", "down", "up"]);
+    assert_ne!(router.link, first);
+}
+
+#[test]
+fn a_node_that_does_not_read_costs_messages_and_not_memory() {
+    let (mut router, _paused) = linked();
+    let message = "x".repeat(1 << 20);
+    (0..200).for_each(|_| router.say(&message));
+    assert_eq!(router.metrics.dropped_messages.get(), 200 - 64);
+    let mut bystander = End::node("larkspur");
+    run_until(&mut router, &mut bystander, |router, _| router.heard == ["up", "down"]);
+}
+
+#[test]
+fn a_call_for_another_cluster_or_member_is_refused() {
+    for (cluster, callee) in [("other", NODE), ("larkspur", Party::Node(GroupId(0), MemberId(2)))] {
+        let mut node = End::node(cluster);
+        let mut router = End::router(callee, &node.listener.address().to_string());
+        run_until(&mut router, &mut node, |router, node| node.callers.len() == 2 || !router.heard.is_empty());
+        assert!(router.heard.is_empty() && node.heard.is_empty());
+    }
+}

@@ -1,0 +1,93 @@
+//! A node's claim on its data directory and its mark, which no two processes may share.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use waybill_rocks::{Budget, RocksStore};
+use waybill_storage::{LogDirectory, StoreError, TmpfsMark};
+
+use crate::config::NodeConfig;
+use crate::{Settings, mark_file, process};
+
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+const OWNER_PREFIX: &str = "cluster.";
+
+pub(super) struct Disk {
+    data_dir: PathBuf,
+    mark_file: PathBuf,
+    /// The kernel releases both locks when the process ends, however it ends.
+    locked_data_dir: File,
+    _locked_mark: File,
+}
+
+impl Disk {
+    pub(super) fn claim(config: &NodeConfig) -> anyhow::Result<Self> {
+        let NodeConfig { data_dir, mark_dir, .. } = config;
+        // Creating the log's directory also makes those above it durable.
+        LogDirectory::open(data_dir.join("log")).with_context(|| format!("cannot create {}", data_dir.display()))?;
+        let locked_data_dir = lock(File::open(data_dir)?, data_dir)?;
+        check_owner(data_dir, &config.cluster)?;
+
+        let mark_file = mark_file(mark_dir, &config.cluster, config.group.0, config.member);
+        let create = || {
+            fs::create_dir_all(mark_dir)?;
+            File::options().append(true).create(true).open(&mark_file)
+        };
+        let mark = create().with_context(|| format!("cannot create {}; see --mark-dir", mark_file.display()))?;
+        // A mark that a power loss can turn back, or a backup can restore, would pass an old disk as current.
+        let is_in_memory = rustix::fs::fstatfs(&mark)?.f_type as u64 == TMPFS_MAGIC;
+        ensure!(is_in_memory, "{} is not on tmpfs; give --mark-dir a directory that is", mark_dir.display());
+        let _locked_mark = lock(mark, &mark_file)?;
+        Ok(Self { data_dir: data_dir.clone(), mark_file, locked_data_dir, _locked_mark })
+    }
+
+    /// Waits while the disk is too full to open it.
+    pub(super) fn open_store(&self, settings: &Settings) -> anyhow::Result<RocksStore> {
+        let block_cache_bytes = settings.half_cache_bytes();
+        let write_buffer_bytes = (block_cache_bytes / 2).clamp(4 << 20, 64 << 20);
+        let budget = Budget { block_cache_bytes, write_buffer_bytes };
+        let path = self.data_dir.join("store");
+        loop {
+            match RocksStore::open(&path, budget) {
+                Err(StoreError::Full) => tracing::error!("waiting for free space in {}", path.display()),
+                opened => return opened.with_context(|| format!("cannot open {}", path.display())),
+            }
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    }
+
+    pub(super) fn open_log(&self) -> anyhow::Result<LogDirectory> {
+        Ok(LogDirectory::open(self.data_dir.join("log"))?)
+    }
+
+    pub(super) fn open_mark(&self) -> anyhow::Result<TmpfsMark> {
+        Ok(TmpfsMark::open(&self.mark_file)?)
+    }
+
+    pub(super) fn free_bytes(&self) -> Option<u64> {
+        rustix::fs::fstatvfs(&self.locked_data_dir).ok().map(|space| space.f_bavail.saturating_mul(space.f_frsize))
+    }
+}
+
+fn lock(file: File, path: &Path) -> anyhow::Result<File> {
+    match process::wait_for_predecessor(|| file.try_lock(), |error| matches!(error, TryLockError::WouldBlock)) {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!("another process is using {}; stop it first", path.display()),
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
+    }
+}
+
+/// The log knows its group and member, but every cluster has a g0. The cluster is the name of an empty file, which
+/// has no contents to be torn or to rot.
+fn check_owner(data_dir: &Path, cluster: &str) -> anyhow::Result<()> {
+    for entry in fs::read_dir(data_dir)? {
+        if let Some(owner) = entry?.file_name().to_string_lossy().strip_prefix(OWNER_PREFIX) {
+            ensure!(owner == cluster, "{} belongs to cluster {owner:?}, not {cluster:?}", data_dir.display());
+            return Ok(());
+        }
+    }
+    File::create(data_dir.join(format!("{OWNER_PREFIX}{cluster}")))?;
+    Ok(File::open(data_dir)?.sync_all()?)
+}

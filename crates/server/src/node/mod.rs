@@ -1,0 +1,98 @@
+//! A node's process. One thread owns the sockets and the core; another writes and syncs the log, so that requests
+//! keep being executed, and gathered into the next sync, while the disk works.
+
+mod admin;
+mod disk;
+mod event_loop;
+
+use std::sync::mpsc::{self, Sender};
+
+use anyhow::Context;
+use mio::Poll;
+use waybill_node::{Node, ReplicaConfig};
+use waybill_protocol::MemberId;
+use waybill_rocks::RocksStore;
+use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
+
+pub use admin::{NodeState, NodeStatus};
+
+use crate::config::NodeConfig;
+use crate::mailbox::Mailbox;
+use crate::metrics::LinkMetrics;
+use crate::net::{Links, Listener, Party, Source};
+use crate::process::{self, Clocks};
+use crate::{Settings, http};
+use admin::Admin;
+use disk::Disk;
+use event_loop::EventLoop;
+
+type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
+
+/// Runs on the core's thread, for an operator.
+type Visit = Box<dyn FnOnce(&mut Core, waybill_protocol::Now) + Send>;
+
+enum Mail {
+    LogDone(Result<(), LogError>),
+    Visit(Visit),
+    Stop,
+}
+
+pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()> {
+    process::prepare(settings.log_format)?;
+    let (group, member) = (config.group.0, config.member);
+    let disk = Disk::claim(&config)?;
+    let poll = Poll::new()?;
+    let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
+    let (mailbox, inbox) = Mailbox::register(poll.registry())?;
+    let metrics = LinkMetrics::default();
+    let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone());
+    let opened = admin.opened();
+    http::serve(config.http, move |request| admin.respond(&request))?;
+
+    let clocks = Clocks::start();
+    let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark()?);
+    let core = Node::open(core_config(&config, settings), store, log, mark, clocks.read().1)
+        .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
+    let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone())?;
+    process::on_termination(move || mailbox.post(Mail::Stop))?;
+    opened.store(true, std::sync::atomic::Ordering::Relaxed);
+
+    let own = Party::Node(group, member);
+    let mut links = Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics);
+    // One link serves each pair in both directions, so that TCP's acknowledgements ride on the replies.
+    for (peer, address) in (1..).map(MemberId).zip(&config.members).filter(|(peer, _)| *peer > member) {
+        links.call(clocks.read().0, Party::Node(group, peer), address);
+    }
+    tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as {own}");
+
+    let peers = Default::default();
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, inbox, log_jobs }).run() {
+        Ok(()) => {
+            tracing::info!("stopped");
+            process::exit(0)
+        }
+        Err(fatal) => {
+            tracing::error!("stopping, because it is not safe to go on: {fatal}");
+            process::exit(1)
+        }
+    }
+}
+
+fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeConfig {
+    let mut core = waybill_node::NodeConfig::new(ReplicaConfig {
+        bootstrap: config.new_group,
+        log_retention_bytes: settings.log_retention_mib << 20,
+        disk_reserve_bytes: settings.disk_reserve_mib << 20,
+        resync_bytes_per_second: settings.resync_mib_per_s << 20,
+        election_timeout: std::time::Duration::from_millis(settings.election_timeout_ms),
+        ..ReplicaConfig::new(config.group.0, config.member, process::random())
+    });
+    core.shard.cache_bytes = settings.half_cache_bytes();
+    core
+}
+
+fn start_log_writer(mut files: LogDirectory, mailbox: Mailbox<Mail>) -> std::io::Result<Sender<LogJob>> {
+    let (jobs, inbox) = mpsc::channel::<LogJob>();
+    process::spawn("log", move || inbox.iter().for_each(|job| mailbox.post(Mail::LogDone(job.run(&mut files)))))?;
+    Ok(jobs)
+}

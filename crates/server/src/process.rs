@@ -1,0 +1,105 @@
+//! What every Waybill process does about logs, panics, signals and limits.
+
+use std::io::{self, IsTerminal};
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+use waybill_protocol::{Now, Timestamp};
+
+use crate::LogFormat;
+
+/// Call this once, before starting any thread.
+pub(crate) fn prepare(log_format: LogFormat) -> anyhow::Result<()> {
+    let levels = match std::env::var("WAYBILL_LOG") {
+        Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("WAYBILL_LOG: {error}; try `debug`"))?,
+        Err(_) => Targets::new().with_default(LevelFilter::INFO),
+    };
+    // A full disk must not turn a log line into a panic.
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = match log_format {
+        LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().boxed(),
+    };
+    tracing_subscriber::registry().with(lines).with(levels).try_init()?;
+
+    // A node that has lost a thread could look alive and never sync again. Its peers cope better with a dead one.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, limit = limit.current, "cannot raise the limit on open files");
+    }
+    Ok(())
+}
+
+/// Calls `stop` on SIGTERM or SIGINT. A second signal ends the process at once.
+pub(crate) fn on_termination(stop: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    spawn("signals", move || {
+        let mut signals = signals.forever();
+        signals.next();
+        stop();
+        signals.next();
+        exit(1);
+    })
+}
+
+/// Ends the process without running the destructors of C++ statics, which RocksDB's threads may be using.
+pub(crate) fn exit(code: i32) -> ! {
+    signal_hook::low_level::exit(code)
+}
+
+pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+}
+
+/// A process that was just killed keeps its ports and locks until its last thread is gone, so its successor waits.
+pub(crate) fn wait_for_predecessor<T, E>(
+    mut claim: impl FnMut() -> Result<T, E>,
+    is_taken: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    let give_up_at = Instant::now() + Duration::from_secs(2);
+    loop {
+        match claim() {
+            Err(error) if is_taken(&error) && Instant::now() < give_up_at => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+pub(crate) fn random() -> u64 {
+    getrandom::u64().expect("the kernel supplies randomness")
+}
+
+/// Translates between the machine's clocks and a core's.
+#[derive(Clone, Copy)]
+pub(crate) struct Clocks {
+    started: Instant,
+}
+
+impl Clocks {
+    pub(crate) fn start() -> Self {
+        Self { started: Instant::now() }
+    }
+
+    pub(crate) fn read(self) -> (Instant, Now) {
+        let instant = Instant::now();
+        let wall = Timestamp::from_unix(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        (instant, Now { instant: waybill_protocol::Instant(instant - self.started), wall })
+    }
+
+    /// `None` for a deadline so far off that it never comes.
+    pub(crate) fn to_machine(self, deadline: waybill_protocol::Instant) -> Option<Instant> {
+        self.started.checked_add(deadline.0)
+    }
+}

@@ -1,0 +1,88 @@
+//! A router's process. The main thread accepts clients and deals them out. Each worker thread owns its clients and
+//! its own link to every node, so a request never crosses threads.
+
+mod admin;
+mod clients;
+mod event_loop;
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Events, Poll};
+use prometheus_client::metrics::gauge::Gauge;
+use waybill_router::{Config, Router};
+use waybill_wire::Service;
+
+pub use admin::RouterStatus;
+
+use crate::config::RouterConfig;
+use crate::mailbox::Mailbox;
+use crate::metrics::LinkMetrics;
+use crate::net::{self, Links, Listener, Party, Source};
+use crate::process::{self, Clocks};
+use crate::{Settings, http};
+use admin::Admin;
+use event_loop::EventLoop;
+
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+struct WorkerThread {
+    mailbox: Mailbox<TcpStream>,
+    connections: Gauge,
+}
+
+pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
+    process::prepare(settings.log_format)?;
+    let poll = Poll::new()?;
+    let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
+    let core_config = Config { test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
+    let router = Router::new(core_config, process::random());
+    let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
+    let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+
+    let mut workers = Vec::new();
+    for number in 0..settings.router_threads {
+        let poll = Poll::new()?;
+        let (mailbox, inbox) = Mailbox::register(poll.registry())?;
+        let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone());
+        let (router, service, connections) = (router.clone(), service.clone(), Gauge::default());
+        workers.push(WorkerThread { mailbox, connections: connections.clone() });
+        process::spawn(&format!("worker-{number}"), move || {
+            EventLoop::new(&router, &service, clocks, poll, links, inbox, connections).run()
+        })?;
+    }
+
+    let connections = workers.iter().map(|worker| worker.connections.clone()).collect();
+    let admin = Admin { router, links, connections };
+    http::serve(config.http, move |request| admin.respond(&request))?;
+    // A router has nothing to hand over. Its links close, and the groups settle what it had begun.
+    process::on_termination(|| {
+        tracing::info!("stopped");
+        process::exit(0)
+    })?;
+    tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as a router");
+    deal(poll, listener, &workers, settings.connections_max)
+}
+
+/// Gives each new client to the worker that has fewest.
+fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
+    let mut events = Events::with_capacity(1);
+    let mut complain_at = Instant::now();
+    loop {
+        net::wait(&mut poll, &mut events, &[listener.retry_at()]);
+        let now = Instant::now();
+        while let Some(socket) = listener.accept(now) {
+            if workers.iter().map(|worker| worker.connections.get()).sum::<i64>() < connections_max as i64 {
+                let worker = workers.iter().min_by_key(|worker| worker.connections.get()).expect("there is a worker");
+                worker.connections.inc();
+                worker.mailbox.post(socket);
+            } else if complain_at <= now {
+                complain_at = now + COMPLAIN_EVERY;
+                tracing::error!(
+                    "turning clients away: {connections_max} are connected; see the setting connections_max"
+                );
+            }
+        }
+    }
+}

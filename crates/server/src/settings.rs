@@ -1,0 +1,106 @@
+//! Tuning that nodes and routers share one list of, so that a whole cluster can be given the same one.
+
+use std::str::FromStr;
+
+use anyhow::{anyhow, ensure};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub cache_mib: u64,
+    pub log_retention_mib: u64,
+    pub disk_reserve_mib: u64,
+    pub resync_mib_per_s: u64,
+    pub election_timeout_ms: u64,
+    pub router_threads: usize,
+    pub connections_max: usize,
+    pub log_format: LogFormat,
+    pub test_commands: bool,
+    /// Known only so that asking for it is refused by name.
+    auth: bool,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            cache_mib: 1024,
+            log_retention_mib: 1024,
+            disk_reserve_mib: 256,
+            resync_mib_per_s: 64,
+            election_timeout_ms: 1000,
+            // Each thread batches only its own requests, so more threads cost more CPU for each.
+            router_threads: (cores / 8).clamp(1, 4),
+            connections_max: 65_536,
+            log_format: LogFormat::Text,
+            test_commands: false,
+            auth: false,
+        }
+    }
+}
+
+impl Settings {
+    pub const HELP: &str = "\
+A setting. No setting can cost a right answer. Repeat the flag for more than one:
+
+cache_mib            a node's memory for caching its store [1024; `cluster up` shares out the machine]
+log_retention_mib    log kept for a member that is away, before it must resync [1024; likewise]
+disk_reserve_mib     free space below which a group refuses writes [256]
+resync_mib_per_s     the pace of copying a store to another member [64]
+election_timeout_ms  silence after which a backup stands for election [1000]
+router_threads       threads that serve a router's clients [one for each 8 cores, from 1 to 4]
+connections_max      clients of one router [65536]
+log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
+test_commands        allow fail points; never in production [false]";
+
+    /// A primary's cache of latest documents has one half, and the store's blocks the other.
+    pub(crate) fn half_cache_bytes(&self) -> usize {
+        (self.cache_mib << 19) as usize
+    }
+
+    pub fn from_table(table: toml::Table) -> anyhow::Result<Self> {
+        let settings: Self =
+            table.try_into().map_err(|error| anyhow!("{}", error.to_string().trim().replace('\n', " ")))?;
+        ensure!(!settings.auth, "authentication is not supported yet; keep the cluster on a network that you trust");
+        let ranges = [
+            ("cache_mib", settings.cache_mib, 1..=1 << 24),
+            ("log_retention_mib", settings.log_retention_mib, 1..=1 << 24),
+            ("disk_reserve_mib", settings.disk_reserve_mib, 0..=1 << 24),
+            ("resync_mib_per_s", settings.resync_mib_per_s, 1..=1 << 24),
+            ("election_timeout_ms", settings.election_timeout_ms, 300..=60_000),
+            ("router_threads", settings.router_threads as u64, 1..=256),
+            ("connections_max", settings.connections_max as u64, 1..=1 << 24),
+        ];
+        for (name, value, range) in ranges {
+            ensure!(range.contains(&value), "{name} must be from {} to {}", range.start(), range.end());
+        }
+        Ok(settings)
+    }
+}
+
+/// One `KEY=VALUE`, known to be valid.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    pub key: String,
+    pub value: toml::Value,
+}
+
+impl FromStr for Setting {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (key, value) =
+            text.split_once('=').ok_or_else(|| anyhow!("write it as KEY=VALUE, such as cache_mib=512"))?;
+        let (key, value) = (key.to_owned(), value.parse().unwrap_or_else(|_| toml::Value::from(value)));
+        Settings::from_table([(key.clone(), value.clone())].into_iter().collect())?;
+        Ok(Self { key, value })
+    }
+}

@@ -1,0 +1,122 @@
+//! Starting and stopping a cluster's processes. Nothing supervises them: a pid file is all that ties one to us.
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use procfs::process::Stat;
+use rustix::process::{Pid, Signal, kill_process};
+use waybill_protocol::GroupId;
+use waybill_server::{GroupName, NODE_PORT};
+
+use super::layout::{Kind, Layout, Process};
+use super::sizing;
+
+/// Time for a node to hand over and flush.
+const STOP_TIME_MAX: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Start {
+    /// The groups are being formed.
+    First,
+    Again,
+}
+
+/// `waybill node` or `waybill router`, with everything that this process needs to know.
+fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    match process.kind {
+        Kind::Node { group, member } => command
+            .args(["node", "--group", &GroupName(group).to_string(), "--member", &member.to_string()])
+            .args(["--listen", &format!("{}:{NODE_PORT}", process.ip)])
+            .args(["--members", &layout.member_addresses(group).join(",")])
+            .args((start == Start::First).then_some("--new-group"))
+            .arg("--data-dir")
+            .arg(layout.data_dir(process)),
+        Kind::Router { port } => command
+            .args(["router", "--listen", &format!("127.0.0.1:{port}"), "--dial-from", &process.ip.to_string()])
+            .args(["--catalog", &layout.member_addresses(GroupId::CATALOG).join(",")]),
+    };
+    command.args(["--cluster", &layout.name, "--http", &process.http().to_string()]);
+    for (key, value) in sizing::shares(layout).into_iter().chain(layout.settings.clone()) {
+        command.args(["--set", &format!("{key}={value}")]);
+    }
+    command.stdin(Stdio::null());
+    Ok(command)
+}
+
+pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<Child> {
+    let (log_file, pid_file) = (layout.log_file(process), layout.pid_file(process));
+    for dir in [&log_file, &pid_file].into_iter().filter_map(|file| file.parent()) {
+        std::fs::create_dir_all(dir)?;
+    }
+    let log = File::options().create(true).append(true).open(&log_file)?;
+    // In a process group of its own, so that a Ctrl-C meant for its starter does not reach it.
+    let child = command(layout, process, start)?.stdout(log.try_clone()?).stderr(log).process_group(0).spawn();
+    let mut child = child.with_context(|| format!("cannot start {}", process.name))?;
+
+    let started = stat(child.id() as i32).map_or(0, |stat| stat.starttime);
+    if let Err(error) = std::fs::write(&pid_file, format!("{}\n{started}\n", child.id())) {
+        child.kill()?;
+        bail!("cannot write {}: {error}", pid_file.display());
+    }
+    Ok(child)
+}
+
+/// The process's pid, while it runs.
+pub(crate) fn pid(layout: &Layout, process: &Process) -> Option<i32> {
+    let recorded = std::fs::read_to_string(layout.pid_file(process)).ok()?;
+    let (pid, started) = recorded.trim_end().split_once('\n')?;
+    let stat = stat(pid.parse().ok()?)?;
+    // A killed process shows as a zombie while its other threads still hold its files.
+    let is_gone = matches!(stat.state, 'Z' | 'X') && stat.num_threads <= 1;
+    // The start time tells it from a stranger that was later given the same pid.
+    (!is_gone && started.parse() == Ok(stat.starttime)).then_some(stat.pid)
+}
+
+/// Asks each process to stop, and kills those that do not.
+pub(crate) fn stop(layout: &Layout, processes: &[Process]) -> anyhow::Result<()> {
+    // A paused process must wake to see the request.
+    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+        for pid in processes.iter().filter_map(|process| pid(layout, process).and_then(Pid::from_raw)) {
+            // It may have just exited; one that stays is reported below.
+            signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
+        }
+        if wait_until_gone(layout, processes, STOP_TIME_MAX) {
+            return Ok(());
+        }
+    }
+    let left = processes.iter().filter(|process| pid(layout, process).is_some()).map(|process| process.name.as_str());
+    bail!("cannot stop {}; were they started by another user?", left.collect::<Vec<_>>().join(", "))
+}
+
+pub(crate) fn wait_until_gone(layout: &Layout, processes: &[Process], limit: Duration) -> bool {
+    let give_up_at = Instant::now() + limit;
+    while processes.iter().any(|process| pid(layout, process).is_some()) {
+        if Instant::now() > give_up_at {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    true
+}
+
+pub(crate) fn kill(layout: &Layout, process: &Process) -> anyhow::Result<()> {
+    let pid = pid(layout, process).and_then(Pid::from_raw).with_context(|| format!("{} has gone", process.name))?;
+    Ok(kill_process(pid, Signal::KILL)?)
+}
+
+/// What to tell someone whose process has exited unasked.
+pub(crate) fn last_words(layout: &Layout, process: &Process) -> String {
+    let path = layout.log_file(process);
+    let log = std::fs::read_to_string(&path).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    let last = lines[lines.len().saturating_sub(5)..].join("\n  ");
+    format!("{} has exited. The end of {}:\n  {last}", process.name, path.display())
+}
+
+fn stat(pid: i32) -> Option<Stat> {
+    procfs::process::Process::new(pid).and_then(|process| process.stat()).ok()
+}

@@ -1,0 +1,190 @@
+//! Which processes a cluster on one machine has, and the addresses and files of each.
+//!
+//! ```text
+//! DIR/cluster.toml    the cluster's name, shape and settings
+//! DIR/g0-a/           a node's data, and nothing else: it may be swapped or deleted
+//! DIR/logs/g0-a.log
+//! DIR/run/g0-a.pid
+//! ```
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use waybill_protocol::{GroupId, MemberId};
+use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, mark_file};
+
+const FILE_NAME: &str = "cluster.toml";
+const MEMBER_LETTERS: [char; 3] = ['a', 'b', 'c'];
+const ADDRESSES_PER_PORT: u32 = 254;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Layout {
+    #[serde(skip)]
+    pub dir: PathBuf,
+    /// Random, so that a cluster never mistakes an earlier one's processes or marks for its own.
+    pub name: String,
+    pub port: u16,
+    pub groups: u32,
+    pub routers: u16,
+    /// Only those that were asked for.
+    pub settings: toml::Table,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Process {
+    pub name: String,
+    pub ip: Ipv4Addr,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Node { group: GroupId, member: MemberId },
+    Router { port: u16 },
+}
+
+impl Layout {
+    pub(crate) fn exists(dir: &Path) -> bool {
+        dir.join(FILE_NAME).exists()
+    }
+
+    pub(crate) fn load(dir: &Path) -> anyhow::Result<Self> {
+        let shown = dir.display();
+        ensure!(Self::exists(dir), "{shown} holds no cluster; make one with `waybill cluster up --dir {shown}`");
+        let path = dir.join(FILE_NAME);
+        let read = || anyhow::Ok(toml::from_str::<Self>(&std::fs::read_to_string(&path)?)?);
+        let layout = read().with_context(|| format!("cannot read {}", path.display()))?;
+        layout.check()?;
+        Ok(Self { dir: std::path::absolute(dir)?, ..layout })
+    }
+
+    pub(crate) fn save(&self) -> anyhow::Result<()> {
+        let draft = self.dir.join("cluster.toml.new");
+        std::fs::write(&draft, toml::to_string(self)?)?;
+        std::fs::File::open(&draft)?.sync_all()?;
+        std::fs::rename(&draft, self.file())?;
+        Ok(std::fs::File::open(&self.dir)?.sync_all()?)
+    }
+
+    /// Removes all but the logs of a cluster that has stopped.
+    pub(crate) fn erase(&self) -> anyhow::Result<()> {
+        for process in self.processes() {
+            let Kind::Node { group, member } = process.kind else { continue };
+            Some(self.data_dir(&process)).filter(|dir| dir.exists()).map(std::fs::remove_dir_all).transpose()?;
+            Some(self.mark_file(group, member)).filter(|file| file.exists()).map(std::fs::remove_file).transpose()?;
+        }
+        Ok(std::fs::remove_file(self.file())?)
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let Self { port, groups, routers, .. } = *self;
+        ensure!(port > 0 && groups > 0 && routers > 0, "--port, --groups and --routers must be at least 1");
+        ensure!(port.checked_add(routers - 1).is_some(), "{routers} routers do not fit above port {port}");
+        let needed = (3 * (u64::from(groups) + 1)).div_ceil(u64::from(ADDRESSES_PER_PORT) - 1);
+        ensure!(needed <= routers.into(), "{groups} groups need the addresses of more ports: use --routers {needed}");
+        Ok(())
+    }
+
+    pub(crate) fn uri(&self) -> String {
+        let routers: Vec<_> = self.router_ports().map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST)).collect();
+        format!("mongodb://{}/", routers.join(","))
+    }
+
+    pub(crate) fn router_ports(&self) -> impl Iterator<Item = u16> + use<> {
+        self.port..=self.port + (self.routers - 1)
+    }
+
+    pub(crate) fn data_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
+        (0..self.groups).map(GroupId)
+    }
+
+    pub(crate) fn processes(&self) -> Vec<Process> {
+        let nodes = self.data_groups().chain([GroupId::CATALOG]).flat_map(|group| self.members(group));
+        let routers = self.router_ports().zip(0..).map(|(port, index)| Process {
+            name: format!("router-{index}"),
+            ip: self.ip(index),
+            kind: Kind::Router { port },
+        });
+        nodes.chain(routers).collect()
+    }
+
+    pub(crate) fn process(&self, name: &str) -> anyhow::Result<Process> {
+        let found = self.processes().into_iter().find(|process| process.name == name);
+        found.with_context(|| format!("this cluster has no process {name:?}; `waybill cluster status` lists them"))
+    }
+
+    pub(crate) fn members(&self, group: GroupId) -> [Process; 3] {
+        let first = u32::from(self.routers) + if group == GroupId::CATALOG { 0 } else { 3 * (group.0 + 1) };
+        std::array::from_fn(|index| Process {
+            name: format!("{}-{}", GroupName(group), MEMBER_LETTERS[index]),
+            ip: self.ip(first + index as u32),
+            kind: Kind::Node { group, member: MemberId(index as u64 + 1) },
+        })
+    }
+
+    pub(crate) fn member_addresses(&self, group: GroupId) -> Vec<String> {
+        self.members(group).iter().map(|member| format!("{}:{NODE_PORT}", member.ip)).collect()
+    }
+
+    /// Each router's port owns the addresses 127.PORT.x. Two running clusters share no port, and so no address.
+    fn ip(&self, index: u32) -> Ipv4Addr {
+        let [high, low] = (self.port + (index / ADDRESSES_PER_PORT) as u16).to_be_bytes();
+        Ipv4Addr::new(127, high, low, (index % ADDRESSES_PER_PORT) as u8 + 1)
+    }
+
+    pub(crate) fn file(&self) -> PathBuf {
+        self.dir.join(FILE_NAME)
+    }
+
+    pub(crate) fn data_dir(&self, process: &Process) -> PathBuf {
+        self.dir.join(&process.name)
+    }
+
+    pub(crate) fn mark_file(&self, group: GroupId, member: MemberId) -> PathBuf {
+        mark_file(MARK_DIR.as_ref(), &self.name, group, member)
+    }
+
+    pub(crate) fn log_file(&self, process: &Process) -> PathBuf {
+        self.dir.join(format!("logs/{}.log", process.name))
+    }
+
+    pub(crate) fn pid_file(&self, process: &Process) -> PathBuf {
+        self.dir.join(format!("run/{}.pid", process.name))
+    }
+}
+
+impl Process {
+    pub(crate) fn http(&self) -> SocketAddr {
+        (self.ip, HTTP_PORT).into()
+    }
+
+    pub(crate) fn group(&self) -> Option<GroupId> {
+        match self.kind {
+            Kind::Node { group, .. } => Some(group),
+            Kind::Router { .. } => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn layout(port: u16, groups: u32, routers: u16) -> Layout {
+        Layout { dir: PathBuf::new(), name: String::new(), port, groups, routers, settings: toml::Table::new() }
+    }
+
+    #[test]
+    fn neighbouring_clusters_of_the_largest_size_share_no_address() {
+        let clusters = [layout(27017, 167, 2), layout(27019, 83, 1), layout(65532, 336, 4)];
+        clusters.iter().for_each(|cluster| cluster.check().unwrap());
+        let addresses: Vec<_> = clusters.iter().flat_map(Layout::processes).map(|process| process.ip).collect();
+        assert_eq!(addresses.iter().collect::<BTreeSet<_>>().len(), addresses.len());
+        assert!(layout(27017, 168, 2).check().unwrap_err().to_string().contains("--routers 3"));
+    }
+}

@@ -1,0 +1,109 @@
+//! `waybill cluster`: a whole cluster on one machine, each node and router in a process of its own.
+
+pub(crate) mod launch;
+pub(crate) mod layout;
+mod register;
+mod sizing;
+pub(crate) mod status;
+pub(crate) mod up;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use waybill_server::CLUSTER_HEADER;
+
+use layout::Layout;
+use status::ClusterStatus;
+
+const VOUCH_RISK: &str = "\
+After its machine reboots, a node cannot tell whether its disk is current, so it waits to hear from both of its peers. \
+Vouching tells it to trust its disk instead, so that its group can serve while a peer is gone.
+
+THE RISK: if the disk is not the very one that the node last ran on (it was restored from a backup or a snapshot, or \
+it lost writes that it had reported as synced), the group can lose acknowledged writes for good, and transactions \
+that touched it can be left half applied. If the missing peer can be brought back, do that instead.";
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Start a cluster, or restart the one in --dir, and print its connection string
+    Up(up::Args),
+    /// Show the state of every process
+    Status {
+        #[command(flatten)]
+        cluster: Existing,
+        /// Print JSON, for scripts
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start one stopped process again, on whatever its data directory holds
+    Start {
+        #[command(flatten)]
+        cluster: Existing,
+        /// As `status` shows it, such as g0-a or router-1
+        name: String,
+    },
+    /// Stop every process, and keep the data
+    Down {
+        #[command(flatten)]
+        cluster: Existing,
+    },
+    /// Tell a waiting node that its disk is current. This can lose acknowledged writes
+    #[command(after_help = VOUCH_RISK)]
+    Vouch {
+        #[command(flatten)]
+        cluster: Existing,
+        /// The node, such as g0-a
+        name: String,
+        /// Confirm that you have read the risk below
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Existing {
+    /// The directory that `cluster up` was given
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+pub(crate) fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Up(args) => up::run(&args),
+        Command::Status { cluster, json } => {
+            let status = ClusterStatus::gather(&Layout::load(&cluster.dir)?);
+            let text = if json { serde_json::to_string(&status)? } else { status.table() };
+            Ok(std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?)
+        }
+        Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
+        Command::Down { cluster } => {
+            let layout = Layout::load(&cluster.dir)?;
+            launch::stop(&layout, &layout.processes())
+        }
+        Command::Vouch { cluster, name, accept_data_loss } => {
+            ensure!(accept_data_loss, "nothing was done.\n\n{VOUCH_RISK}\n\nTo go ahead, add --accept-data-loss.");
+            vouch(&Layout::load(&cluster.dir)?, &name)
+        }
+    }
+}
+
+pub(crate) fn start(layout: &Layout, name: &str) -> anyhow::Result<()> {
+    let process = layout.process(name)?;
+    // One that was signalled a moment ago may still be on its way out.
+    let is_gone = launch::wait_until_gone(layout, std::slice::from_ref(&process), Duration::from_secs(5));
+    ensure!(is_gone, "{name} is already running");
+    launch::start(layout, &process, launch::Start::Again).map(drop)
+}
+
+fn vouch(layout: &Layout, name: &str) -> anyhow::Result<()> {
+    let process = layout.process(name)?;
+    ensure!(process.group().is_some(), "{name} is a router, and has no disk to vouch for");
+    let request = status::agent(Duration::from_secs(10)).post(format!("http://{}/vouch", process.http()));
+    let response = request.header(CLUSTER_HEADER, &layout.name).send_empty();
+    let mut response = response.with_context(|| format!("cannot reach {name}; is it running?"))?;
+    let answer = response.body_mut().read_to_string()?;
+    ensure!(response.status().is_success(), "{name} refused: {}", answer.trim_end());
+    print!("{answer}");
+    Ok(())
+}

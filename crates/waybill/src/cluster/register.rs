@@ -1,0 +1,45 @@
+//! Telling the catalog about the groups, with the same `addShard` that an operator would send.
+
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bson::{Document, doc};
+use waybill_server::GroupName;
+
+use super::layout::Layout;
+
+const OP_MSG: u32 = 2013;
+/// A message's header, its flags, and the kind of its one section.
+const PREFIX_BYTES: usize = 21;
+
+/// Adds the groups that the catalog lacks, so that an interrupted first start is finished by the next.
+pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
+    let mut router = TcpStream::connect((Ipv4Addr::LOCALHOST, layout.port))?;
+    router.set_read_timeout(Some(Duration::from_secs(60)))?;
+    let listed = run(&mut router, doc! { "listShards": 1 }).context("cannot list the groups")?;
+    let known: Vec<_> =
+        listed.get_array("shards")?.iter().filter_map(|shard| shard.as_document()?.get_str("_id").ok()).collect();
+    for group in layout.data_groups() {
+        let name = GroupName(group).to_string();
+        if !known.contains(&name.as_str()) {
+            let members = layout.member_addresses(group).join(",");
+            run(&mut router, doc! { "addShard": format!("{name}/{members}") })
+                .with_context(|| format!("cannot add {name} to the catalog"))?;
+        }
+    }
+    Ok(())
+}
+
+fn run(router: &mut TcpStream, mut command: Document) -> anyhow::Result<Document> {
+    command.insert("$db", "admin");
+    let body = command.to_vec()?;
+    let header = [(PREFIX_BYTES + body.len()) as u32, 1, 0, OP_MSG, 0].map(u32::to_le_bytes);
+    router.write_all(&[header.as_flattened(), &[0], &body].concat())?;
+
+    router.read_exact(&mut [0; PREFIX_BYTES])?;
+    let reply = Document::from_reader(router)?;
+    ensure!(!reply.contains_key("errmsg"), "{}", reply.get_str("errmsg")?);
+    Ok(reply)
+}

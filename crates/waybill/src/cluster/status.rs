@@ -1,0 +1,136 @@
+//! What each process says of itself. All are asked at once, so that the silent ones cost one time-out together.
+
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::Serialize;
+use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus};
+
+use super::launch;
+use super::layout::{Kind, Layout, Process};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Serialize)]
+pub(crate) struct ClusterStatus {
+    pub uri: String,
+    pub processes: Vec<ProcessStatus>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct ProcessStatus {
+    #[serde(skip)]
+    pub process: Process,
+    name: String,
+    pub pid: Option<i32>,
+    ip: Ipv4Addr,
+    http: String,
+    log_file: PathBuf,
+    #[serde(flatten)]
+    detail: Detail,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "lowercase")]
+enum Detail {
+    Node {
+        group: String,
+        data_dir: PathBuf,
+        mark_file: PathBuf,
+        #[serde(flatten)]
+        status: NodeStatus,
+    },
+    Router {
+        port: u16,
+        state: &'static str,
+        connections: Option<i64>,
+    },
+}
+
+impl ClusterStatus {
+    pub(crate) fn gather(layout: &Layout) -> Self {
+        let processes = std::thread::scope(|scope| {
+            let asked =
+                layout.processes().into_iter().map(|process| scope.spawn(|| ProcessStatus::ask(layout, process)));
+            asked.collect::<Vec<_>>().into_iter().map(|answer| answer.join().expect("asking cannot panic")).collect()
+        });
+        Self { uri: layout.uri(), processes }
+    }
+
+    pub(crate) fn table(&self) -> String {
+        let header = ["NAME", "STATE", "PID", "ADDRESS", "TERM", "PREPARED", "ROLLED BACK", "RESYNCS", "WAITING FOR"];
+        let rows: Vec<_> = [header.map(String::from)].into_iter().chain(self.processes.iter().map(row)).collect();
+        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0) + 2;
+        let widths: Vec<_> = (0..header.len()).map(width).collect();
+        let line = |row: &[String; 9]| -> String {
+            row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect()
+        };
+        let lines: Vec<_> = rows.iter().map(|row| line(row).trim_end().to_owned()).collect();
+        format!("{}\n\n{}", lines.join("\n"), self.uri)
+    }
+}
+
+impl ProcessStatus {
+    pub(crate) fn ask(layout: &Layout, process: Process) -> Self {
+        let pid = launch::pid(layout, &process);
+        let http = format!("http://{}", process.http());
+        let fetch = |_| agent(PATIENCE).get(format!("{http}/status")).call().ok()?.body_mut().read_to_string().ok();
+        let answer = pid.and_then(fetch).unwrap_or_default();
+        let detail = match process.kind {
+            Kind::Node { group, member } => Detail::Node {
+                group: GroupName(group).to_string(),
+                data_dir: layout.data_dir(&process),
+                mark_file: layout.mark_file(group, member),
+                status: serde_json::from_str(&answer).unwrap_or_default(),
+            },
+            Kind::Router { port } => {
+                let connections = serde_json::from_str(&answer).ok().map(|status: RouterStatus| status.connections);
+                Detail::Router { port, state: if connections.is_some() { "up" } else { "unreachable" }, connections }
+            }
+        };
+        let (name, ip, log_file) = (process.name.clone(), process.ip, layout.log_file(&process));
+        Self { process, name, pid, ip, http, log_file, detail }
+    }
+
+    pub(crate) fn node(&self) -> Option<&NodeStatus> {
+        match &self.detail {
+            Detail::Node { status, .. } => Some(status),
+            Detail::Router { .. } => None,
+        }
+    }
+
+    pub(crate) fn is_primary(&self) -> bool {
+        self.node().is_some_and(|node| node.state == NodeState::Primary)
+    }
+
+    pub(crate) fn is_healthy(&self) -> bool {
+        match &self.detail {
+            Detail::Node { status, .. } => matches!(status.state, NodeState::Primary | NodeState::Backup),
+            Detail::Router { connections, .. } => connections.is_some(),
+        }
+    }
+}
+
+/// An HTTP client for a cluster's own processes.
+pub(crate) fn agent(patience: Duration) -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(patience)).build().into()
+}
+
+fn row(status: &ProcessStatus) -> [String; 9] {
+    let mut row: [String; 9] = Default::default();
+    let (state, address) = match &status.detail {
+        Detail::Node { status: node, .. } => {
+            if node.state != NodeState::Unreachable {
+                let numbers = [node.term, node.prepared, node.rolled_back_ops, node.resyncs];
+                row[4..8].clone_from_slice(&numbers.map(|number| number.to_string()));
+                row[8] = node.waiting_for.clone().unwrap_or_default();
+            }
+            (node.state.name(), status.ip.to_string())
+        }
+        Detail::Router { port, state, .. } => (*state, format!("127.0.0.1:{port}")),
+    };
+    let pid = status.pid.map_or("-".into(), |pid| pid.to_string());
+    row[..4].clone_from_slice(&[status.name.clone(), state.into(), pid, address]);
+    row
+}

@@ -1,0 +1,183 @@
+//! `waybill cluster up`.
+//!
+//! Groups are formed only by the start that creates the cluster's own file. After that an empty data directory means
+//! a lost disk, and treating it as new would let a node vote that has forgotten what it acknowledged.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::PathBuf;
+use std::process::Child;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use waybill_protocol::GroupId;
+use waybill_server::{GroupName, Setting, Settings};
+
+use super::launch::Start;
+use super::layout::{Layout, Process};
+use super::status::{ClusterStatus, ProcessStatus};
+use super::{launch, register};
+
+const SERVING_TIME_MAX: Duration = Duration::from_secs(120);
+/// Once every group has a primary, how long to wait for the last backups too.
+const STRAGGLER_TIME_MAX: Duration = Duration::from_secs(5);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Holds the cluster's data and logs
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Replica groups of three, beside the catalog's [default: 3]
+    #[arg(long, value_name = "N")]
+    pub groups: Option<u32>,
+    /// Routers, which drivers connect to [default: 2]
+    #[arg(long, value_name = "R")]
+    pub routers: Option<u16>,
+    /// The first router's port on 127.0.0.1; the others follow it [default: 27017]
+    #[arg(long, value_name = "P")]
+    pub port: Option<u16>,
+    /// Return once the cluster serves, and leave it running. Nothing restarts a process that dies
+    #[arg(long)]
+    pub detach: bool,
+    /// A setting for every process, remembered for later starts
+    #[arg(long = "set", value_name = "KEY=VALUE", long_help = Settings::HELP)]
+    pub settings: Vec<Setting>,
+}
+
+pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let interrupted = watch_for_interruption()?;
+    let (layout, mut children) = bring_up(args, &interrupted)?;
+    println!("{}", layout.uri());
+    if args.detach {
+        return Ok(());
+    }
+    eprintln!("Serving. Logs are in {}. Ctrl-C stops the cluster.", layout.dir.join("logs").display());
+    let processes = layout.processes();
+    while !interrupted.load(Ordering::Relaxed) && !launch::wait_until_gone(&layout, &processes, 2 * CHECK_EVERY) {
+        for (process, _) in children.extract_if(.., |(_, child)| !matches!(child.try_wait(), Ok(None))) {
+            eprintln!(
+                "{0} has exited. `waybill cluster start --dir {1} {0}` restarts it.",
+                process.name,
+                args.dir.display()
+            );
+        }
+    }
+    launch::stop(&layout, &processes)
+}
+
+pub(crate) fn watch_for_interruption() -> anyhow::Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    Ok(interrupted)
+}
+
+/// Starts whatever is not running, and returns once the cluster serves. On failure it stops what it started.
+pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<(Layout, Vec<(Process, Child)>)> {
+    std::fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    let lock = File::open(&args.dir)?;
+    ensure!(lock.try_lock().is_ok(), "another `waybill cluster up` is starting {}", args.dir.display());
+
+    let is_new = !Layout::exists(&args.dir);
+    let mut layout = if is_new { plan(args)? } else { reload(args)? };
+    layout.settings.extend(args.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
+    Settings::from_table(layout.settings.clone())?;
+    layout.save()?;
+
+    let stopped: Vec<_> = layout.processes().into_iter().filter(|one| launch::pid(&layout, one).is_none()).collect();
+    let start = if is_new { Start::First } else { Start::Again };
+    let serve = || {
+        let children = stopped.iter().map(|process| Ok((process.clone(), launch::start(&layout, process, start)?)));
+        let children = children.collect::<anyhow::Result<_>>()?;
+        wait_until_serving(&layout, interrupted)?;
+        register::groups(&layout)?;
+        anyhow::Ok(children)
+    };
+    match serve() {
+        Ok(children) => Ok((layout, children)),
+        // Nobody was given the address, so nothing is lost, and the next start can be a first start too.
+        Err(error) if is_new => launch::stop(&layout, &stopped).and_then(|()| layout.erase()).and(Err(error)),
+        // The operator may want to look at groups that are waiting, or vouch for a member.
+        Err(error) if error.is::<NotServing>() => {
+            Err(error.context("the cluster was left running, but is not serving"))
+        }
+        Err(error) => launch::stop(&layout, &stopped).and(Err(error)),
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct NotServing(String);
+
+fn plan(args: &Args) -> anyhow::Result<Layout> {
+    let layout = Layout {
+        dir: std::path::absolute(&args.dir)?,
+        name: format!("local-{:016x}", getrandom::u64()?),
+        port: args.port.unwrap_or(27017),
+        groups: args.groups.unwrap_or(3),
+        routers: args.routers.unwrap_or(2),
+        settings: toml::Table::new(),
+    };
+    layout.check()?;
+    if let Some(used) = layout.processes().iter().map(|process| layout.data_dir(process)).find(|dir| dir.exists()) {
+        bail!(
+            "{} exists, but {} does not; restore that file, or use an empty --dir",
+            used.display(),
+            layout.file().display()
+        );
+    }
+    for port in layout.router_ports() {
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+            .with_context(|| format!("cannot use port {port}; choose another with --port"))?;
+    }
+    Ok(layout)
+}
+
+fn reload(args: &Args) -> anyhow::Result<Layout> {
+    let layout = Layout::load(&args.dir)?;
+    let shape = [
+        ("--groups", args.groups, layout.groups),
+        ("--routers", args.routers.map(u32::from), layout.routers.into()),
+        ("--port", args.port.map(u32::from), layout.port.into()),
+    ];
+    for (flag, asked, made_with) in shape {
+        ensure!(
+            asked.is_none_or(|asked| asked == made_with),
+            "the cluster in {} was made with {flag} {made_with}; leave {flag} out, or use another --dir",
+            args.dir.display()
+        );
+    }
+    Ok(layout)
+}
+
+fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Result<()> {
+    let started = Instant::now();
+    let mut serving_since = None;
+    loop {
+        let status = ClusterStatus::gather(layout);
+        if let Some(gone) = status.processes.iter().find(|process| process.pid.is_none()) {
+            bail!(launch::last_words(layout, &gone.process));
+        }
+        let has_primary =
+            |group| status.processes.iter().any(|one| one.is_primary() && one.process.group() == Some(group));
+        let leaderless = layout.data_groups().chain([GroupId::CATALOG]).find(|group| !has_primary(*group));
+        let routers_are_up = status.processes.iter().all(|one| one.node().is_some() || one.is_healthy());
+        if leaderless.is_none() && routers_are_up {
+            let waited = serving_since.get_or_insert_with(Instant::now).elapsed();
+            if waited > STRAGGLER_TIME_MAX || status.processes.iter().all(ProcessStatus::is_healthy) {
+                return Ok(());
+            }
+        } else if started.elapsed() > SERVING_TIME_MAX {
+            let cause =
+                leaderless.map_or("A router is silent".into(), |group| format!("{} has no primary", GroupName(group)));
+            bail!(NotServing(format!("{cause}.\n{}", status.table())));
+        }
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+        std::thread::sleep(CHECK_EVERY);
+    }
+}

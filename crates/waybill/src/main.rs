@@ -1,0 +1,50 @@
+//! The command line.
+
+mod cluster;
+mod demo;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// It replaces `malloc` too, so RocksDB uses it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated document store for MongoDB's drivers, whose transactions survive any failover.
+#[derive(Parser)]
+#[command(name = "waybill", version, after_help = "To try it: `waybill demo`, or `waybill cluster up --dir data`.")]
+enum Command {
+    /// Run a whole cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Run one member of a replica group, in the foreground
+    Node(waybill_server::NodeArgs),
+    /// Run one router, which drivers connect to, in the foreground
+    Router(waybill_server::RouterArgs),
+    /// Load any MongoDB-compatible server, check every answer, and audit the result
+    Bench(waybill_bench::Args),
+    /// Move pallets on a throwaway cluster, kill a primary under them, and audit
+    Demo(demo::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
+        Command::Node(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Router(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Bench(args) => bench(args),
+        Command::Demo(args) => demo::run(&args),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn bench(args: waybill_bench::Args) -> anyhow::Result<ExitCode> {
+    let json = args.json;
+    let report = waybill_bench::run(args)?;
+    report.print(json);
+    Ok(report.exit_code())
+}
