@@ -1,0 +1,180 @@
+//! The frontend on a real router core that has no groups to reach: framing, ordering, back-pressure and hostile input.
+
+use std::time::Duration;
+
+use bson::{RawDocumentBuf, rawdoc};
+use bytes::Bytes;
+use proptest::prelude::*;
+use waybill_protocol::{Instant, Now, Timestamp};
+use waybill_router::{Config, Router, Worker};
+use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Service, frame_length};
+
+const CLIENT: ConnectionId = ConnectionId(1);
+const OP_COMPRESSED: i32 = 2012;
+const OP_MSG: i32 = 2013;
+const EXHAUST_ALLOWED: i32 = 1 << 16;
+
+struct Rig {
+    worker: Worker,
+    frontend: Frontend,
+    now: Now,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
+        let worker = Router::new(Config::new(vec!["catalog:1".into()]), 1).worker(now);
+        let mut frontend = Frontend::new(&Service::default(), worker.clone());
+        frontend.handle_opened(CLIENT);
+        Self { worker, frontend, now }
+    }
+
+    fn send(&mut self, frame: Vec<u8>) -> bool {
+        self.frontend.handle_frame(CLIENT, Bytes::from(frame))
+    }
+
+    fn run_for(&mut self, span: Duration) -> Vec<Effect> {
+        self.worker.run(self.now);
+        self.now.instant = self.now.instant + span;
+        self.worker.run(self.now);
+        let mut effects = Vec::new();
+        self.frontend.drain_effects(|_, effect| effects.push(effect));
+        effects
+    }
+
+    fn command(&mut self, body: &RawDocumentBuf) -> RawDocumentBuf {
+        assert!(self.send(message(0, body)));
+        document(&self.run_for(Duration::ZERO)[0])
+    }
+
+    /// A `hello` that the router holds for a second.
+    fn awaiting_hello(&mut self) -> RawDocumentBuf {
+        let hello = self.command(&rawdoc! { "hello": 1, "$db": "admin" });
+        let version = hello.get_document("topologyVersion").unwrap().to_owned();
+        rawdoc! { "hello": 1, "topologyVersion": version, "maxAwaitTimeMS": 1000, "$db": "admin" }
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        self.worker.shut_down();
+    }
+}
+
+fn frame(opcode: i32, payload: &[u8]) -> Vec<u8> {
+    [[16 + payload.len() as i32, 7, 0, opcode].map(i32::to_le_bytes).as_flattened(), payload].concat()
+}
+
+fn message(flags: i32, body: &RawDocumentBuf) -> Vec<u8> {
+    frame(OP_MSG, &[&flags.to_le_bytes()[..], &[0], body.as_bytes()].concat())
+}
+
+fn document(effect: &Effect) -> RawDocumentBuf {
+    let Effect::Send { frame, .. } = effect else { panic!("expected a reply, not {effect:?}") };
+    assert_eq!(frame_length(frame), Ok(Some(frame.len())));
+    waybill_document::validate(&frame[21..]).unwrap().to_owned()
+}
+
+fn ping() -> Vec<u8> {
+    message(0, &rawdoc! { "ping": 1, "$db": "admin" })
+}
+
+#[test]
+fn a_frames_length_is_bounded() {
+    assert_eq!(frame_length(&[16, 0, 0]), Ok(None));
+    assert_eq!(frame_length(&16_i32.to_le_bytes()), Ok(Some(16)));
+    for length in [-1, 0, 15, MESSAGE_BYTES_MAX as i32 + 1] {
+        assert!(frame_length(&length.to_le_bytes()).is_err(), "{length}");
+    }
+}
+
+#[test]
+fn a_client_that_runs_ahead_is_paused_and_answered_in_order() {
+    let mut rig = Rig::new();
+    let hello = rig.awaiting_hello();
+    assert!(rig.send(message(0, &hello)));
+    assert!(rig.run_for(Duration::ZERO).is_empty());
+    let pings = (1..1000).find(|_| !rig.send(ping())).expect("the backlog has a bound");
+    assert!(rig.run_for(Duration::from_millis(999)).is_empty());
+
+    let effects = rig.run_for(Duration::from_millis(10));
+    let (resumes, replies): (Vec<_>, Vec<_>) =
+        effects.iter().partition(|effect| matches!(effect, Effect::Resume { .. }));
+    assert_eq!((resumes.len(), replies.len()), (1, 1 + pings));
+    assert_eq!(document(replies[0]).get_str("msg").unwrap(), "isdbgrid");
+    assert!(rig.send(ping()));
+}
+
+#[test]
+fn a_stream_ends_with_its_connection() {
+    let mut rig = Rig::new();
+    let hello = rig.awaiting_hello();
+    assert!(rig.send(message(EXHAUST_ALLOWED, &hello)));
+    for _ in 0..3 {
+        assert_eq!(rig.run_for(Duration::from_millis(1010)).len(), 1);
+    }
+    rig.frontend.handle_closed(CLIENT);
+    assert!(rig.run_for(Duration::from_secs(5)).is_empty());
+}
+
+#[test]
+fn transaction_fields_must_make_sense_together() {
+    let lsid = || rawdoc! { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) };
+    let mut rig = Rig::new();
+    for body in [
+        rawdoc! { "find": "c", "txnNumber": 1_i64, "autocommit": false, "$db": "d" },
+        rawdoc! { "find": "c", "lsid": lsid(), "autocommit": false, "$db": "d" },
+        rawdoc! { "find": "c", "lsid": lsid(), "txnNumber": 1_i64, "startTransaction": true, "$db": "d" },
+        rawdoc! { "find": "c", "lsid": lsid(), "txnNumber": 1_i64, "autocommit": true, "$db": "d" },
+        rawdoc! { "commitTransaction": 1, "lsid": lsid(), "txnNumber": 1_i64, "$db": "admin" },
+    ] {
+        assert_eq!(rig.command(&body).get_i32("code").unwrap(), 72, "{body:?}");
+    }
+}
+
+fn sound_frames() -> Vec<Vec<u8>> {
+    let update = rawdoc! {
+        "update": "c",
+        "updates": [{ "q": { "_id": 1 }, "u": { "$inc": { "n": 1 } }, "hint": "n_1", "upsert": true }],
+        "writeConcern": { "w": 1 },
+        "readConcern": { "level": "local" },
+        "maxTimeMS": 100,
+        "$db": "d",
+    };
+    let plain = message(0, &update);
+    let payload = &plain[16..];
+    let compressed = |id: u8, packed: Vec<u8>| {
+        frame(
+            OP_COMPRESSED,
+            &[[OP_MSG, payload.len() as i32].map(i32::to_le_bytes).as_flattened(), &[id], &packed].concat(),
+        )
+    };
+    let sequence = [&[1, 19, 0, 0, 0][..], b"documents\0", rawdoc! {}.as_bytes()].concat();
+    let insert = message(0, &rawdoc! { "insert": "c", "$db": "d" });
+    vec![
+        compressed(1, snap::raw::Encoder::new().compress_vec(payload).unwrap()),
+        compressed(3, zstd::bulk::compress(payload, 1).unwrap()),
+        frame(OP_MSG, &[&insert[16..], &sequence].concat()),
+        frame(2004, &[&[0; 4][..], b"admin.$cmd\0", &[0; 8], rawdoc! { "isMaster": 1 }.as_bytes()].concat()),
+        plain,
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 5000, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_damaged_frame_harms_no_other_connection(
+        mut frame in prop::sample::select(sound_frames()),
+        damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        for (place, byte) in damage {
+            *place.get_mut(&mut frame) = byte;
+        }
+        let mut rig = Rig::new();
+        rig.frontend.handle_opened(ConnectionId(2));
+        let _ = rig.frontend.handle_frame(ConnectionId(2), frame.into());
+        prop_assert!(rig.run_for(Duration::from_secs(600)).len() <= 1);
+        prop_assert_eq!(rig.command(&rawdoc! { "ping": 1, "$db": "admin" }).get_f64("ok").unwrap(), 1.0);
+    }
+}
