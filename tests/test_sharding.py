@@ -57,7 +57,7 @@ def test_writes_without_the_shard_key_find_their_document(db):
 def test_a_changed_shard_key_never_strands_a_document(db):
     stock = shard(db.stock, {"warehouse": "hashed"})
     stock.insert_one({"_id": 1, "warehouse": "oslo"})
-    with fails(66):
+    with fails(238, mentioning="shard key"):
         stock.update_one({"warehouse": "oslo"}, {"$set": {"warehouse": "riga"}})
     assert ids(stock.find({"warehouse": "oslo"})) == [1]
 
