@@ -132,10 +132,6 @@ impl Operation {
         if let Yield::Projected(projection) = &plan.yields {
             Projection::parse(trusted(projection))?;
         }
-        if let Some(transaction) = self.transaction_mut() {
-            // The collection may exist by a later snapshot, and no group could be asked whether it does.
-            transaction.note_uncheckable_read();
-        }
         self.read_time = match &self.scope {
             Scope::Snapshot(Some(at)) => *at,
             Scope::Transaction(transaction) => transaction.snapshot,

@@ -58,6 +58,7 @@ impl Operation {
             self.check_history(namespace, route.entry().placed_at)?;
         }
         let route = route.filter(|route| is_served(route));
+        // The collection may exist by a later snapshot, and no group could be asked whether it does.
         if route.is_none()
             && let Some(transaction) = self.transaction_mut()
         {

@@ -70,9 +70,6 @@ impl Operation {
             match self.route(namespace, create).await? {
                 Some(route) => self.step(&mut batch, &route, id).await?,
                 None => {
-                    if let Some(transaction) = self.transaction_mut() {
-                        transaction.note_uncheckable_read();
-                    }
                     batch.take(index);
                     batch.record(index, batch.writes[index].check().map(|()| Applied::default()))?;
                 }
