@@ -53,7 +53,12 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     options.set_allow_fallocate(false);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    options.set_callback_logger(LogLevel::Warn, |_, line| tracing::warn!(target: "rocksdb", "{}", line.trim_end()));
+    options.set_callback_logger(LogLevel::Warn, |level, line| {
+        // It lists all its options at every start, whatever the level.
+        if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal) {
+            tracing::warn!(target: "rocksdb", "{}", line.trim_end());
+        }
+    });
     options.add_event_listener(Listener(background.clone()));
     Ok(options)
 }

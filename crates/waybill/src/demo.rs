@@ -48,8 +48,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let gap_ms = report.longest_gap_ms;
     ensure!(gap_ms < PROMISED_RECOVERY.as_millis() as f64, "a group took no writes for {gap_ms:.0} ms");
     say(&format!(
-        "A primary died under load. Its group paused for {gap_ms:.0} ms, no client saw an error, and the audit found \
-         every acknowledged write exactly once."
+        "A primary died under load. No group went more than {gap_ms:.0} ms without a write, no client saw an error, \
+         and the audit found every acknowledged write exactly once."
     ));
     Ok(ExitCode::SUCCESS)
 }

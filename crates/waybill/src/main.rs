@@ -1,15 +1,12 @@
 //! The command line.
 
+mod allocator;
 mod cluster;
 mod demo;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// It replaces `malloc` too, so RocksDB uses it.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded, replicated document store for MongoDB's drivers, whose transactions survive any failover.
 #[derive(Parser)]
