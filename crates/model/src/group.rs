@@ -1,0 +1,312 @@
+//! One group's elections, replication and rollback, with members that restart on old or empty disks.
+//!
+//! A vote or an acknowledgement is counted in a later step than it is given, so it may outlive the disk that it rested
+//! on. Each primary logs one entry, so a log is a set of terms.
+
+use stateright::{Model, Property};
+
+const MEMBERS: usize = 3;
+
+#[derive(Debug)]
+pub(crate) struct Group {
+    pub(crate) term_max: u8,
+    /// Of one member, or of all at once.
+    pub(crate) restarts_max: u8,
+    pub(crate) disk_losses_max: u8,
+    pub(crate) without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rule {
+    Gate,
+    HearEveryPeer,
+    AdoptTerm,
+    NeverVoteInAdoptedTerm,
+    Floor,
+}
+
+/// Bit `t` is set if the log has the entry of term `t`.
+type Log = u8;
+
+/// The term of a log's last entry, which here also fixes its length.
+fn end(log: Log) -> u8 {
+    log.checked_ilog2().unwrap_or(0) as u8
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Disk {
+    term: u8,
+    voted: bool,
+    log: Log,
+    /// It supports no candidate whose log ends before this, itself included.
+    floor: u8,
+    /// It knows that it lost data, and votes for nobody until it has reached its floor.
+    learner: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Role {
+    AtGate,
+    Backup,
+    /// With whether a vote for it is on its way.
+    Candidate(bool),
+    /// With whether an acknowledgement of its log is on its way.
+    Primary(bool),
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(crate) struct State {
+    disks: [Disk; MEMBERS],
+    roles: [Role; MEMBERS],
+    /// Each member's latest answer from each peer, since it started: a term and a log end.
+    reports: [[Option<(u8, u8)>; MEMBERS]; MEMBERS],
+    /// A copy of one member's disk, which may later be put back.
+    copy: Option<(usize, Disk)>,
+    /// The member that has lost its disk and not yet caught up.
+    recovering: Option<usize>,
+    restarts: u8,
+    disk_losses: u8,
+    terms_with_primary: u8,
+    acknowledged: Log,
+    two_primaries: bool,
+    rolled_back: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Action {
+    Campaign(usize),
+    Vote {
+        voter: usize,
+        candidate: usize,
+    },
+    Append {
+        primary: usize,
+        backup: usize,
+    },
+    /// A vote or an acknowledgement arrives. With its own, the member has a majority.
+    Count(usize),
+    Probe {
+        asker: usize,
+        peer: usize,
+    },
+    CopyDisk(usize),
+    /// On its own disk, which its mark proves current.
+    Restart(usize),
+    /// On its own disk, with no mark.
+    Reboot(usize),
+    RebootAll,
+    /// It notices an empty disk, but an old one only if it still has its mark.
+    LoseDisk {
+        member: usize,
+        to_copy: bool,
+        noticed: bool,
+    },
+}
+
+impl Group {
+    fn holds(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn unproven(&self) -> Role {
+        if self.holds(Rule::Gate) { Role::AtGate } else { Role::Backup }
+    }
+
+    fn probe(&self, state: &mut State, asker: usize, peer: usize) -> Option<()> {
+        let claim = |disk: Disk| end(disk.log).max(if disk.learner { disk.floor } else { 0 });
+        state.reports[asker][peer] = Some((state.disks[peer].term, claim(state.disks[peer])));
+        let reports = state.reports[asker].iter().flatten();
+        if reports.clone().count() < MEMBERS - 1 && self.holds(Rule::HearEveryPeer) {
+            return Some(());
+        }
+        let disk = &mut state.disks[asker];
+        let (term, latest) = (reports.clone().map(|it| it.0).max()?, reports.map(|it| it.1).max()?.max(claim(*disk)));
+        if state.roles[asker] != Role::AtGate {
+            // A floor that was only a precaution is lowered if the entries have since gone from the peer that had them.
+            disk.floor = disk.floor.min(latest);
+            return Some(());
+        }
+        if self.holds(Rule::AdoptTerm) {
+            disk.voted = self.holds(Rule::NeverVoteInAdoptedTerm) || (disk.voted && disk.term >= term);
+            disk.term = disk.term.max(term);
+        }
+        if self.holds(Rule::Floor) {
+            disk.floor = latest;
+        }
+        state.roles[asker] = Role::Backup;
+        Some(())
+    }
+}
+
+impl State {
+    fn is_open(&self, member: usize) -> bool {
+        !matches!(self.roles[member], Role::AtGate)
+    }
+
+    /// Whether `member` takes a message of `term`, which it then adopts.
+    fn admits(&mut self, member: usize, term: u8) -> bool {
+        if self.is_open(member) && self.disks[member].term < term {
+            (self.disks[member].term, self.disks[member].voted, self.roles[member]) = (term, false, Role::Backup);
+        }
+        self.is_open(member) && self.disks[member].term == term
+    }
+
+    fn wants_reports(&self, member: usize) -> bool {
+        !self.is_open(member) || (self.disks[member].floor > 0 && !self.disks[member].learner)
+    }
+
+    fn restart(&mut self, member: usize, role: Role) {
+        self.reports[member] = Default::default();
+        self.roles[member] = if self.is_open(member) { role } else { Role::AtGate };
+    }
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            disks: Default::default(),
+            roles: [Role::Backup; MEMBERS],
+            reports: Default::default(),
+            copy: None,
+            recovering: None,
+            restarts: 0,
+            disk_losses: 0,
+            terms_with_primary: 0,
+            acknowledged: 0,
+            two_primaries: false,
+            rolled_back: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for member in 0..MEMBERS {
+            for other in (0..MEMBERS).filter(|&other| other != member) {
+                actions.extend(match state.roles[member] {
+                    Role::AtGate | Role::Backup => {
+                        state.wants_reports(member).then_some(Action::Probe { asker: member, peer: other })
+                    }
+                    Role::Candidate(_) => Some(Action::Vote { voter: other, candidate: member }),
+                    Role::Primary(_) => Some(Action::Append { primary: member, backup: other }),
+                });
+            }
+            if matches!(state.roles[member], Role::Candidate(true) | Role::Primary(true)) {
+                actions.push(Action::Count(member));
+            }
+            let disk = state.disks[member];
+            if state.is_open(member) && disk.floor == 0 && disk.term < self.term_max {
+                actions.push(Action::Campaign(member));
+            }
+            if state.restarts < self.restarts_max {
+                actions.extend([Action::Restart(member), Action::Reboot(member)]);
+            }
+            // Members are alike, so the first disk to be lost may as well be the first member's.
+            if state.disk_losses < self.disk_losses_max && (member == 0 || state.disk_losses > 0) {
+                actions.extend(state.copy.is_none().then_some(Action::CopyDisk(member)));
+                if state.recovering.is_none_or(|recovering| recovering == member) {
+                    actions.extend(
+                        [(false, true), (true, true), (true, false)].map(|(to_copy, noticed)| Action::LoseDisk {
+                            member,
+                            to_copy,
+                            noticed,
+                        }),
+                    );
+                }
+            }
+        }
+        actions.extend((state.restarts < self.restarts_max).then_some(Action::RebootAll));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Campaign(member) => {
+                state.disks[member].term += 1;
+                (state.disks[member].voted, state.roles[member]) = (true, Role::Candidate(false));
+            }
+            Action::Vote { voter, candidate } => {
+                let Disk { term, log, .. } = state.disks[candidate];
+                let admitted = state.admits(voter, term);
+                let disk = &mut state.disks[voter];
+                if admitted && !disk.voted && !disk.learner && end(log) >= end(disk.log).max(disk.floor) {
+                    disk.voted = true;
+                    state.roles[candidate] = Role::Candidate(true);
+                }
+            }
+            Action::Count(member) => {
+                let disk = &mut state.disks[member];
+                if std::mem::replace(&mut state.roles[member], Role::Primary(false)) == Role::Candidate(true) {
+                    disk.log |= 1 << disk.term;
+                    state.two_primaries |= state.terms_with_primary & 1 << disk.term != 0;
+                    state.terms_with_primary |= 1 << disk.term;
+                } else {
+                    state.acknowledged |= disk.log;
+                }
+            }
+            Action::Append { primary, backup } => {
+                let Disk { term, log, .. } = state.disks[primary];
+                state.admits(backup, term).then_some(())?;
+                state.rolled_back |= state.disks[backup].log & !log != 0;
+                (state.disks[backup].log, state.roles[backup]) = (log, Role::Backup);
+                state.roles[primary] = Role::Primary(true);
+            }
+            Action::Probe { asker, peer } => self.probe(&mut state, asker, peer)?,
+            Action::CopyDisk(member) => state.copy = Some((member, state.disks[member])),
+            Action::Restart(member) => state.restart(member, Role::Backup),
+            Action::Reboot(member) => state.restart(member, self.unproven()),
+            Action::RebootAll => (0..MEMBERS).for_each(|member| state.restart(member, self.unproven())),
+            Action::LoseDisk { member, to_copy, noticed } => {
+                let copy = state.copy.take().filter(|&(of, _)| of == member);
+                state.disks[member] = if to_copy { copy?.1 } else { Disk::default() };
+                state.disks[member].learner |= noticed;
+                state.restart(member, self.unproven());
+                state.recovering = Some(member);
+                state.disk_losses += 1;
+            }
+        }
+        state.restarts += u8::from(matches!(action, Action::Restart(_) | Action::Reboot(_) | Action::RebootAll));
+        for member in 0..MEMBERS {
+            if state.is_open(member) && state.disks[member].floor <= end(state.disks[member].log) {
+                (state.disks[member].floor, state.disks[member].learner) = (0, false);
+            }
+            if !state.wants_reports(member) {
+                state.reports[member] = Default::default();
+            }
+        }
+        state.recovering = state.recovering.filter(|&member| !state.is_open(member) || state.disks[member].floor > 0);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a term has one primary", |_, state: &State| !state.two_primaries),
+            Property::always("a primary holds all that was acknowledged in earlier terms", |_, state: &State| {
+                let mut primaries =
+                    state.disks.iter().zip(state.roles).filter(|(_, role)| matches!(role, Role::Primary(_)));
+                primaries.all(|(disk, _)| state.acknowledged & ((1 << disk.term) - 1) & !disk.log == 0)
+            }),
+            Property::always("some disk holds all that was acknowledged", |_, state: &State| {
+                state.disks.iter().any(|disk| state.acknowledged & !disk.log == 0)
+            }),
+            Property::sometimes("rolls back", |_, state: &State| state.rolled_back),
+            Property::sometimes("takes writes again after a lost disk and a restart", |model: &Self, state: &State| {
+                let whole = state.disks.iter().all(|disk| disk.log == state.acknowledged);
+                state.disk_losses > 0 && state.restarts > 0 && whole && end(state.acknowledged) == model.term_max
+            }),
+        ]
+    }
+}
+
+#[test]
+fn nothing_acknowledged_is_lost() {
+    crate::report(Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, without: None });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for rule in [Rule::Gate, Rule::HearEveryPeer, Rule::AdoptTerm, Rule::NeverVoteInAdoptedTerm, Rule::Floor] {
+        crate::assert_breaks(Group { term_max: 2, restarts_max: 1, disk_losses_max: 1, without: Some(rule) });
+    }
+}

@@ -1,0 +1,67 @@
+//! The protocol, abstracted and checked exhaustively with stateright. It shares no code with the server.
+//!
+//! The models are layered. `group` shows that three members with failing disks keep one growing, majority-committed
+//! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
+//! coordinators. `escrow` assumes that in turn, and checks increments that share a document.
+//!
+//! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
+
+mod commit;
+mod escrow;
+mod group;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, Model};
+
+fn main() {
+    report(commit::Commit { groups: 2, elections_max: 3, without: None });
+    report(commit::Commit { groups: 3, elections_max: 2, without: None });
+    report(escrow::Escrow { transactions: 4, without: None });
+    report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, without: None });
+    report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, without: None });
+    report(group::Group { term_max: 2, restarts_max: 1, disk_losses_max: 2, without: None });
+}
+
+fn report<M: Checkable>(model: M) {
+    let description = format!("{model:?}");
+    let (states, broken) = check(model);
+    assert_eq!(broken, None, "{description}");
+    println!("{description}: {states} states, every property holds");
+}
+
+trait Checkable:
+    Model<State: Hash + Send + Sync + Debug + Clone + PartialEq, Action: Debug + Clone + PartialEq>
+    + Debug
+    + Send
+    + Sync
+    + 'static
+{
+}
+impl Checkable for commit::Commit {}
+impl Checkable for escrow::Escrow {}
+impl Checkable for group::Group {}
+
+/// Returns how many states there are, and a property that fails: an invariant with the steps that break it, or else an
+/// interesting state that is never reached.
+fn check<M: Checkable>(model: M) -> (usize, Option<String>) {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let checker =
+        model.checker().threads(threads).finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let properties = checker.model().properties();
+    let (invariants, sought): (Vec<_>, Vec<_>) =
+        properties.iter().partition(|it| it.expectation == Expectation::Always);
+    let broken =
+        invariants.iter().find_map(|it| Some(format!("{}: {:?}", it.name, checker.discovery(it.name)?.into_actions())));
+    let unreached =
+        sought.iter().find(|it| checker.discovery(it.name).is_none()).map(|it| format!("never {}", it.name));
+    (checker.unique_state_count(), broken.or(unreached))
+}
+
+#[cfg(test)]
+fn assert_breaks<M: Checkable>(model: M) {
+    let description = format!("{model:?}");
+    let broken = check(model).1.filter(|broken| !broken.starts_with("never"));
+    println!("{description}\n  {}", broken.unwrap_or_else(|| panic!("{description} breaks no invariant")));
+}
