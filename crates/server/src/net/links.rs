@@ -99,11 +99,13 @@ impl Links {
         }
     }
 
-    /// Keeps a link to `callee` from now on.
+    /// Keeps a link to `callee` from now on, in place of any that was asked for before.
     pub(crate) fn call(&mut self, now: Instant, callee: Party, address: &str) {
         let destination = Destination::new(address, now);
         let call = Call { destination, link: None, dial_at: now, pause: REDIAL_PAUSE_MIN, complaint: String::new() };
-        self.calls.entry(callee).or_insert(call);
+        if let Some(Call { link: Some(id), .. }) = self.calls.insert(callee, call) {
+            self.fail(id, io::Error::other("its address was given again"));
+        }
         self.wake_at(now);
     }
 
