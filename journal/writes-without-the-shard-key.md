@@ -22,8 +22,11 @@ groups that own ranges now would let a move send the retry to a group that never
 again. In a transaction all the ids are read first, since the scan would otherwise meet its own updates further along an
 index.
 
-An upsert needs the whole shard key, in its filter or in its replacement. Otherwise two with the same filter could each
-insert in a different group.
+An upsert that lacks the shard key searches every group, and if nothing matches, the router makes the document and
+inserts it where its key says. At first such upserts were refused, because two with the same filter can each insert, in
+different groups. But that refused `updateOne({email}, ..., {upsert: true})` on any collection sharded by `_id`, and two
+of the first tests through a driver met it. MongoDB allows these since 7.1, and has the same race wherever no unique
+index covers the filter. Upserts that name the shard key meet in one group, and insert once.
 
 ## Bugs found
 

@@ -237,7 +237,7 @@ def test_large_documents_and_batches(collection):
     assert [found["blob"][-1] for found in collection.find(sort=[("_id", 1)])] == [0, 1, 2]
     with pytest.raises(Exception, match="(?i)large|size"):
         collection.update_one({"_id": 0}, {"$set": {"more": bytes(2 << 20)}})
-    collection.insert_many({"_id": key} for key in range(10, 5010))
+    collection.insert_many(({"_id": key} for key in range(10, 5010)), ordered=False)
     assert collection.count_documents({}) == 5003
 
 

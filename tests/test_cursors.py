@@ -60,6 +60,6 @@ def test_a_cursor_belongs_to_its_session(cluster, numbers):
     with cluster.router(0) as client, client.start_session() as owner, client.start_session() as stranger:
         db = client[numbers.database.name]
         cursor_id = db.command("find", numbers.name, batchSize=2, session=owner)["cursor"]["id"]
-        with fails(13):
+        with fails(50738):
             db.command("getMore", cursor_id, collection=numbers.name, session=stranger)
         assert db.command("getMore", cursor_id, collection=numbers.name, session=owner)["cursor"]["nextBatch"]

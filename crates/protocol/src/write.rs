@@ -103,7 +103,6 @@ pub enum StatementResult {
     /// The statement had no effect and left no receipt.
     Failed(Error),
     /// Finding the target would hold the group up. Nothing was done, and no later statement ran: the router must
-    /// find the document with a `Read`, and name it in `Target::only`. (With `upsert` and no match, `only` names an
-    /// `_id` that no document has.)
+    /// find the document with a `Read`, and name it in `Target::only`.
     SearchTooLong,
 }

@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use bson::RawDocumentBuf;
 use bson::oid::ObjectId;
+use bson::{RawDocumentBuf, cstr};
 use waybill_catalog::Route;
-use waybill_document::{Code, Filter, Update, UpdateContext, storable, trusted};
+use waybill_document::{Code, Filter, Update, UpdateContext, field, storable, trusted};
 use waybill_protocol::{Change, Document, GroupId, Image, Query, StatementResult, Target};
 
 use crate::Worker;
@@ -101,26 +101,34 @@ impl WriteOp {
                 }
                 return Ok(Path::Direct(route.owner(trusted(document))?));
             }
-            WriteOp::Update { query, update, upsert: true, multi, .. } if route.shard_key().is_some() => {
-                let upsert = Upsert::parse(query, update, route)?;
-                let targets = route.targets_of(&upsert.filter);
-                return Ok(match targets[..] {
-                    _ if *multi => Path::Many,
-                    [group] if upsert.names_shard_key => Path::Direct(group),
-                    _ => Path::Search,
-                });
-            }
             WriteOp::Update { multi: true, .. } | WriteOp::Delete { multi: true, .. } => return Ok(Path::Many),
+            WriteOp::Update { query, upsert: true, .. } if route.shard_key().is_some() => {
+                let filter = Filter::parse(trusted(&query.filter))?;
+                // Otherwise the new document may belong to a group other than those that could hold a match.
+                if route.shard_key().is_some_and(|key| key.paths().any(|path| filter.equality(path).is_none())) {
+                    return Ok(Path::Search);
+                }
+                route.targets_of(&filter)
+            }
             WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => route.targets(trusted(&query.filter))?,
         };
         Ok(if let [group] = targets[..] { Path::Direct(group) } else { Path::Search })
     }
 
-    /// The group in which this upsert would insert, if it is one.
-    pub(super) fn upsert_group(&self, worker: &Worker, route: &Route, id: [u8; 12]) -> Result<Option<GroupId>, Cause> {
-        let WriteOp::Update { query, update, upsert: true, .. } = self else { return Ok(None) };
-        let upsert = Upsert::parse(query, update, route)?;
-        route.owner(&upsert.document(worker, id)?).map(Some)
+    /// If this is an upsert, the document that it makes when nothing matches, and the result to give for that.
+    ///
+    /// The router makes it, since its shard key may come from the clock, and a group's copy could then belong elsewhere.
+    pub(super) fn upsert(&self, worker: &Worker) -> Result<Option<(Document, StatementResult)>, Cause> {
+        let WriteOp::Update { query, update, upsert: true, image, .. } = self else { return Ok(None) };
+        let (filter, update) = (Filter::parse(trusted(&query.filter))?, Update::parse(trusted(update))?);
+        let wall = worker.now().wall;
+        let timestamp = bson::Timestamp { time: wall.seconds(), increment: wall.increment() };
+        let context = UpdateContext { now: worker.date(), timestamp };
+        let document = update.upsert(&filter, &context, ObjectId::from_bytes(worker.object_id()))?;
+        let document = Document::from(document.into_bytes());
+        let image = (*image == Some(Image::After)).then(|| document.clone());
+        let upserted_id = Some(id_of(&document)?);
+        Ok(Some((document, StatementResult::Done { matched: false, modified: false, upserted_id, image })))
     }
 
     /// With `only`, the search has been done, so its sort and hint are left out.
@@ -151,29 +159,8 @@ impl Applied {
     }
 }
 
-struct Upsert {
-    filter: Filter,
-    update: Update,
-    names_shard_key: bool,
-}
-
-impl Upsert {
-    /// Two upserts with one filter must meet in one group, or each could insert a document.
-    fn parse(query: &Query, update: &Document, route: &Route) -> Result<Self, Cause> {
-        let (filter, update) = (Filter::parse(trusted(&query.filter))?, Update::parse(trusted(update))?);
-        let missing = route.shard_key().and_then(|key| key.paths().find(|path| filter.equality(path).is_none()));
-        if let Some(path) = missing.filter(|_| !update.is_replacement()) {
-            let namespace = &route.entry().namespace;
-            let message =
-                format!("an upsert on {namespace} must match its whole shard key exactly, and lacks `{path}`");
-            return Err(Cause::new(Code::ShardKeyNotFound, message));
-        }
-        Ok(Self { names_shard_key: missing.is_none(), filter, update })
-    }
-
-    fn document(&self, worker: &Worker, id: [u8; 12]) -> Result<RawDocumentBuf, Cause> {
-        let wall = worker.now().wall;
-        let timestamp = bson::Timestamp { time: wall.seconds(), increment: wall.increment() };
-        self.update.upsert(&self.filter, &UpdateContext { now: worker.date(), timestamp }, ObjectId::from_bytes(id))
-    }
+/// `{_id}`.
+pub(super) fn id_of(document: &Document) -> Result<Document, Cause> {
+    let id = field(trusted(document), "_id").ok_or_else(unexpected_reply)?;
+    Ok(RawDocumentBuf::from_iter([(cstr!("_id"), id)]).into_bytes().into())
 }

@@ -7,15 +7,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bson::oid::ObjectId;
-use bson::{RawDocumentBuf, cstr, rawdoc};
 use futures::channel::oneshot;
 use waybill_catalog::Route;
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Document, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId, Yield,
+    Change, Document, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId, Yield,
 };
 
+use super::op::id_of;
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
@@ -149,9 +148,7 @@ impl Operation {
         let mut scan =
             Scan::open(self, route.clone(), ScanPlan { query, yields, limit: Some(1), first_page: 1 }).await?;
         let Some((group, document)) = scan.next(self).await? else { return Ok(None) };
-        let mut only = RawDocumentBuf::new();
-        only.append(cstr!("_id"), field(trusted(&document), "_id").ok_or_else(unexpected_reply)?);
-        Ok(Some((group, only.into_bytes().into())))
+        Ok(Some((group, id_of(&document)?)))
     }
 
     /// `None` if the document had changed by the time that it was locked, and no longer matches.
@@ -161,18 +158,18 @@ impl Operation {
         write: &WriteOp,
         found: Option<(GroupId, Document)>,
     ) -> Result<Option<StatementResult>, Fault> {
-        let (group, change) = match found {
-            Some((group, only)) => (group, write.change(Some(only), None)),
-            None => {
-                write.check()?;
-                let id = self.worker.object_id();
-                let Some(group) = write.upsert_group(&self.worker, route, id)? else { return Ok(Some(NO_MATCH)) };
-                let nothing = rawdoc! { "_id": ObjectId::from_bytes(id) };
-                (group, write.change(Some(nothing.into_bytes().into()), Some(id)))
-            }
-        };
-        let result = self.write_one(route, group, Statement { number: 0, change }).await?;
-        Ok((result != NO_MATCH).then_some(result))
+        if let Some((group, only)) = found {
+            let change = write.change(Some(only), None);
+            let result = self.write_one(route, group, Statement { number: 0, change }).await?;
+            return Ok((result != NO_MATCH).then_some(result));
+        }
+        write.check()?;
+        let Some((document, upserted)) = write.upsert(&self.worker)? else { return Ok(Some(NO_MATCH)) };
+        let group = route.owner(trusted(&document))?;
+        match self.write_one(route, group, Statement { number: 0, change: Change::Insert(document) }).await? {
+            StatementResult::Done { .. } => Ok(Some(upserted)),
+            failed => Ok(Some(failed)),
+        }
     }
 
     async fn recall(&self, home: Home) -> Result<Option<StatementResult>, Cause> {

@@ -96,17 +96,20 @@ fn a_search_too_long_for_its_group_is_done_in_pages_and_applies_once() {
 }
 
 #[test]
-fn an_upsert_needs_the_shard_key_in_its_filter_or_its_replacement() {
+fn an_upsert_puts_its_document_where_its_shard_key_says() {
     let mut cluster = Cluster::with_sites();
     let mut upsert =
         |filter, change| cluster.run(0, async |client| client.write(update(filter, change, true, false)).await);
-    let keyless = upsert(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "site": 1 } });
-    assert_eq!(keyless.unwrap_err().cause.code, Code::ShardKeyNotFound);
+    for site in 10..20 {
+        let keyless = upsert(rawdoc! { "_id": site }, rawdoc! { "$set": { "site": site, "count": 0 } });
+        assert_eq!(keyless.unwrap().upserted_id.unwrap(), rawdoc! { "_id": site }.as_bytes());
+        assert_eq!(upsert(rawdoc! { "site": site }, rawdoc! { "$inc": { "count": 3 } }).unwrap().modified, 1);
+    }
     assert!(upsert(rawdoc! { "site": 1 }, rawdoc! { "$set": { "site": 2 } }).is_err());
     assert!(upsert(rawdoc! { "_id": 1 }, rawdoc! { "site": 2, "count": 1 }).unwrap().upserted_id.is_some());
     assert_eq!(upsert(rawdoc! { "_id": 1 }, rawdoc! { "site": 2, "count": 2 }).unwrap().modified, 1);
     assert_eq!(upsert(rawdoc! { "site": 2 }, rawdoc! { "$inc": { "count": 1 } }).unwrap().modified, 1);
-    assert_eq!(cluster.counts(), [3]);
+    assert_eq!(cluster.counts(), [3; 11]);
 }
 
 #[test]
