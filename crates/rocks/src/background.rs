@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 use rust_rocksdb::CompactionDecision;
 use rust_rocksdb::compaction_filter::CompactionFilter;
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
-use rust_rocksdb::event_listener::{DBBackgroundErrorReason, EventListener, FlushJobInfo, MutableStatus};
+use rust_rocksdb::event_listener::{
+    BackgroundErrorRecoveryInfo, DBBackgroundErrorReason, EventListener, MutableStatus,
+};
 use waybill_protocol::Timestamp;
 use waybill_storage::{StoreError, Sweeper, Table};
 
@@ -54,8 +56,10 @@ impl EventListener for Listener {
         }
     }
 
-    fn on_flush_completed(&self, _: &FlushJobInfo) {
-        self.0.is_full.store(false, Ordering::Relaxed);
+    fn on_error_recovery_end(&self, recovery: &BackgroundErrorRecoveryInfo) {
+        if recovery.new_bg_error().result().is_ok() {
+            self.0.is_full.store(false, Ordering::Relaxed);
+        }
     }
 }
 

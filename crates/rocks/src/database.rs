@@ -77,6 +77,9 @@ impl Database {
         options.set_allow_write_stall(true);
         let default = self.rocks.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("opening creates every family");
         let families: Vec<_> = Table::ALL.map(|table| self.family(table)).into_iter().chain([default]).collect();
-        self.rocks.flush_cfs_opt(&families, &options).map_err(store_error)
+        match self.rocks.flush_cfs_opt(&families, &options) {
+            Err(error) if error.kind() != ErrorKind::TryAgain => Err(store_error(error)),
+            _ => Ok(()),
+        }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env, Error, LogLevel,
-    Options, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType,
+    DEFAULT_COLUMN_FAMILY_NAME, Env, Error, LogLevel, Options, SliceTransform,
 };
 use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
@@ -63,9 +63,15 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     Ok(options)
 }
 
-pub(crate) fn families(budget: Budget, background: &Arc<Background>) -> [ColumnFamilyDescriptor; Table::ALL.len()] {
+pub(crate) fn families(budget: Budget, background: &Arc<Background>) -> Vec<ColumnFamilyDescriptor> {
     let cache = Cache::new_lru_cache(budget.block_cache_bytes);
-    Table::ALL.map(|table| ColumnFamilyDescriptor::new(family_name(table), family(table, budget, &cache, background)))
+    // The applied position is kept like a record. Left with RocksDB's defaults, its family would have a cache of its
+    // own, and a buffer size that RocksDB also takes for the free space needed to resume after a full disk.
+    let named = Table::ALL
+        .map(|table| (family_name(table), table))
+        .into_iter()
+        .chain([(DEFAULT_COLUMN_FAMILY_NAME, Table::Records)]);
+    named.map(|(name, table)| ColumnFamilyDescriptor::new(name, family(table, budget, &cache, background))).collect()
 }
 
 fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Background>) -> Options {

@@ -305,6 +305,7 @@ fn a_full_disk_refuses_writes_keeps_reads_and_recovers() {
         outcome => Some(outcome),
     })
     .unwrap();
+    eventually(|| store.checkpoint().ok().flatten());
     fill(&mut store, applied + 200);
     persist(&mut store);
     drop(store);
