@@ -171,6 +171,16 @@ def test_status_is_the_same_from_every_router_for_ever(cluster, sharded, keys, s
             assert [(identity, status(router, identity)) for identity, _ in outcomes] == outcomes
 
 
+@pytest.mark.parametrize("name", ["sharded", "missing"])
+@pytest.mark.parametrize("write", ["update_one", "update_many"])
+def test_a_write_that_matches_nothing_anywhere_still_commits_for_good(cluster, sharded, session, name, write):
+    with session.start_transaction():
+        getattr(sharded.database[name], write)({"nobody": "has this"}, {"$set": {"a": 1}}, session=session)
+    for number in range(2):
+        with cluster.router(number) as router:
+            assert status(router, transaction_id(session)) == "committed"
+
+
 @pytest.mark.parametrize("asked", [0, 1])
 def test_asking_for_its_status_settles_an_open_transaction(cluster, sharded, keys, asked):
     with cluster.router(0) as owner, cluster.router(asked) as other, owner.start_session() as session:

@@ -15,7 +15,7 @@ use crate::{CursorId, RecoveryToken, Worker};
 const READINGS_MAX: usize = 64;
 
 pub(crate) struct Transaction {
-    pub(super) id: TransactionId,
+    pub(crate) id: TransactionId,
     pub(super) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
     pub(super) age: Timestamp,
@@ -25,6 +25,8 @@ pub(crate) struct Transaction {
     /// All that the client has been shown, other than documents that it has locked. Absent if that is not known in
     /// full, or if the client chose the snapshot: then the snapshot cannot move.
     pub(super) readings: Option<Vec<Reading>>,
+    /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
+    pub(crate) witness: Option<GroupId>,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
     pub(super) namespaces: Vec<String>,
@@ -53,6 +55,7 @@ impl Transaction {
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             participants: SmallVec::new(),
             readings: Some(Vec::new()),
+            witness: None,
             cursors: Vec::new(),
             namespaces: Vec::new(),
         })
@@ -145,10 +148,16 @@ impl Transaction {
         self.participants.iter().map(|participant| participant.group).collect()
     }
 
-    /// The groups that have answered a write. They, and only they, will vote.
+    pub(crate) fn lacks_voter(&self) -> bool {
+        self.voters().is_empty()
+    }
+
+    /// The groups that have answered a write, and the witness. They will all vote.
     pub(super) fn voters(&self) -> Groups {
         let answered = self.participants.iter().filter(|participant| participant.sequence > 0);
-        answered.map(|participant| participant.group).collect()
+        let mut voters: Groups = answered.map(|participant| participant.group).collect();
+        voters.extend(self.witness.filter(|witness| !voters.contains(witness)));
+        voters
     }
 
     pub(crate) fn token(&self) -> RecoveryToken {

@@ -16,6 +16,7 @@ use super::op::Path;
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::{Scope, perform};
+use crate::transaction::Transaction;
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 struct Batch {
@@ -66,14 +67,22 @@ impl Operation {
         // One id for every round, since a statement that is planned again may have run under its first plan.
         let lent = matches!(self.scope, Scope::Plain).then(|| self.worker.lend_id());
         let id = self.retryable_id().or(lent.as_ref().map(|lent| lent.id));
+        let mut routed_by = None;
         while let Some((index, _)) = batch.peek() {
             match self.route(namespace, create).await? {
-                Some(route) => self.step(&mut batch, &route, id).await?,
+                Some(route) => {
+                    self.step(&mut batch, &route, id).await?;
+                    routed_by = Some(route);
+                }
                 None => {
                     batch.take(index);
                     batch.record(index, batch.writes[index].check().map(|()| Applied::default()))?;
                 }
             }
+        }
+
+        if self.transaction().is_some_and(Transaction::lacks_voter) {
+            Box::pin(self.appoint_witness(routed_by)).await?;
         }
 
         let mut outcomes = batch.outcomes;
@@ -85,6 +94,16 @@ impl Operation {
             }
         }
         Ok(outcomes)
+    }
+
+    /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".
+    async fn appoint_witness(&mut self, route: Option<Arc<Route>>) -> Result<(), Cause> {
+        let any_group =
+            if route.is_none() { self.worker.load_groups().await?.first().map(|group| group.id) } else { None };
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.witness = route.map(|route| route.receipt_group(transaction.id.session)).or(any_group);
+        }
+        Ok(())
     }
 
     /// Sends as many of the next writes as can go together, or runs the next one alone.
