@@ -32,8 +32,8 @@ class Cluster:
     @classmethod
     @contextlib.contextmanager
     def running(cls, groups, test_commands=True):
-        with tempfile.TemporaryDirectory(prefix="waybill-test-") as directory:
-            cluster = cls(Path(directory), free_ports())
+        with tempfile.TemporaryDirectory(prefix="waybill-test-") as directory, free_ports() as port:
+            cluster = cls(Path(directory), port)
             settings = ["--set", "cache_mib=64", "--set", f"test_commands={str(test_commands).lower()}"]
             try:
                 cluster.run(
@@ -84,14 +84,23 @@ class Cluster:
         return next(process for process in self.processes() if process["name"] == name)
 
 
+@contextlib.contextmanager
 def free_ports():
-    """The first of some free, consecutive ports, beneath those that the kernel hands out by itself."""
+    """The first of some free, consecutive ports, beneath those that the kernel hands out by itself.
+
+    They are reserved under a name, so that tests running side by side do not pick the same ones.
+    """
     low, high = map(int, os.environ.get("WAYBILL_TEST_PORTS", "20000-26999").split("-"))
     for port in random.sample(range(low, high, ROUTERS), (high - low) // ROUTERS):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
-            for router in range(ROUTERS):
-                sockets.enter_context(socket.create_server(("127.0.0.1", port + router)))
-            return port
+        with socket.socket(socket.AF_UNIX) as reservation:
+            try:
+                reservation.bind(f"\0waybill-test-{port}")
+                for router in range(ROUTERS):
+                    socket.create_server(("127.0.0.1", port + router)).close()
+            except OSError:
+                continue
+            yield port
+            return
     raise RuntimeError(f"no free ports between {low} and {high}")
 
 

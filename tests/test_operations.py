@@ -53,9 +53,22 @@ def metric(process, name):
 def test_mistakes_are_explained_and_leave_nothing_behind(tmp_path):
     assert "cache_mib" in refusal("cluster", "up", "--dir", tmp_path, "--set", "cache=1")
     assert "cluster up" in refusal("cluster", "status", "--dir", tmp_path)
-    with socket.create_server(("127.0.0.1", port := free_ports())):
+    with free_ports() as port, socket.create_server(("127.0.0.1", port)):
         assert "--port" in refusal("cluster", "up", "--dir", tmp_path, "--port", port)
     assert not list(tmp_path.iterdir())
+
+
+def test_of_clusters_started_at_once_on_one_port_exactly_one_comes_up(tmp_path):
+    with free_ports() as port:
+        clusters = [Cluster(tmp_path / str(number), port) for number in range(4)]
+        up = [WAYBILL, "cluster", "up", "--detach", "--groups", "1", "--port", str(port), "--dir"]
+        starts = [subprocess.Popen([*up, cluster.directory]) for cluster in clusters]
+        started = [cluster for cluster, start in zip(clusters, starts) if start.wait() == 0]
+        try:
+            assert [all(process["pid"] for process in cluster.processes()) for cluster in started] == [True]
+        finally:
+            for cluster in started:
+                cluster.run("down")
 
 
 def test_a_running_node_is_not_started_twice(own):

@@ -120,6 +120,13 @@ def test_a_refused_statement_aborts_too(sharded, keys, session, command, code):
     assert balances(sharded, keys) == [100, 100, 100]
 
 
+def test_an_index_on_existing_documents_is_refused_in_a_transaction(sharded, keys, session):
+    session.start_transaction()
+    with fails(263):
+        sharded.create_index("n", session=session)
+    assert "n_1" not in sharded.index_information()
+
+
 def test_a_commit_may_be_repeated(sharded, keys, session):
     session.start_transaction()
     add(sharded, keys[0], 1, session)

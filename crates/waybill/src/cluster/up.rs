@@ -5,6 +5,8 @@
 
 use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::path::PathBuf;
 use std::process::Child;
 use std::sync::Arc;
@@ -20,6 +22,8 @@ use super::launch::Start;
 use super::layout::{Layout, Process};
 use super::status::{ClusterStatus, ProcessStatus};
 use super::{launch, register};
+
+const DEFAULT_PORT: u16 = 27017;
 
 const SERVING_TIME_MAX: Duration = Duration::from_secs(120);
 /// Once every group has a primary, how long to wait for the last backups too.
@@ -84,6 +88,7 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     ensure!(lock.try_lock().is_ok(), "another `waybill cluster up` is starting {}", args.dir.display());
 
     let is_new = !Layout::exists(&args.dir);
+    let _claim = is_new.then(|| claim_port(args.port.unwrap_or(DEFAULT_PORT))).transpose()?;
     let mut layout = if is_new { plan(args)? } else { reload(args)? };
     layout.settings.extend(args.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
     Settings::from_table(layout.settings.clone())?;
@@ -114,11 +119,18 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
 #[error("{0}")]
 struct NotServing(String);
 
+/// Two clusters that start at once on one port would both find it free, and then share one set of addresses. One could
+/// take the other's processes for its own, and report success. The claim leaves no file, and ends with this process.
+fn claim_port(port: u16) -> anyhow::Result<UnixListener> {
+    UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("waybill-cluster-up-{port}"))?)
+        .with_context(|| format!("another cluster is starting on port {port}; choose another with --port"))
+}
+
 fn plan(args: &Args) -> anyhow::Result<Layout> {
     let layout = Layout {
         dir: std::path::absolute(&args.dir)?,
         name: format!("local-{:016x}", getrandom::u64()?),
-        port: args.port.unwrap_or(27017),
+        port: args.port.unwrap_or(DEFAULT_PORT),
         groups: args.groups.unwrap_or(3),
         routers: args.routers.unwrap_or(2),
         settings: toml::Table::new(),

@@ -10,7 +10,8 @@ use crate::call::{Call, check_database};
 use crate::reply;
 use crate::writer::Writer;
 
-/// As in MongoDB since 7.0, making a collection that is there already succeeds.
+/// As in MongoDB since 7.0, making a collection that is there already succeeds. Unlike there, it does in a
+/// transaction too: one that aborts leaves its new collection behind, and must still be able to run again.
 pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     call.finish_arguments()?;

@@ -116,5 +116,6 @@ fn stages(plan: &GroupPlan) -> RawDocumentBuf {
             scan.append(to, value);
         }
     }
+    scan.append(cstr!("isPartial"), field(trusted(index), "partialFilterExpression").is_some());
     rawdoc! { "stage": "FETCH", "inputStage": scan }
 }
