@@ -83,7 +83,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         })
     }
 
-    /// A link is known from its first message.
+    /// Lets this node tell the router at once if it is elected. A link is otherwise known from its first message.
+    pub fn handle_link_opened(&mut self, link: LinkId) {
+        self.links.insert(link);
+    }
+
     pub fn handle_router_message(&mut self, now: Now, link: LinkId, message: RouterMessage) {
         self.links.insert(link);
         self.drop_deposed_primary();

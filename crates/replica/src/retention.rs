@@ -28,11 +28,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn trim_log(&mut self) {
-        let retention = self.config.log_retention_bytes;
-        let damaged = self.log().damaged_through();
-        if self.store_need().is_some() || self.log().bytes() <= retention.min(LEVEL_BYTES) && damaged.is_none() {
+        if self.store_need().is_some() {
             return;
         }
+        let (retention, damaged) = (self.config.log_retention_bytes, self.log().damaged_through());
+        // Asked even when there is nothing to drop: it is how an idle member hears of damage found in the background.
         let persisted = self.store.persisted();
         let Some(persisted) = self.check(persisted).map(|persisted| persisted.min(self.applied())) else { return };
 

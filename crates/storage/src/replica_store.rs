@@ -18,8 +18,7 @@ pub trait ReplicaStore: Store {
     /// `StoreError::Full` nothing has changed, and the call is made again later.
     fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError>;
 
-    /// An applied index that would survive a power loss. The log is kept from here on. Asked a few times a second
-    /// while the log has something to drop.
+    /// An applied index that would survive a power loss. The log is kept from here on. Asked a few times a second.
     fn persisted(&self) -> Result<LogIndex, StoreError>;
 
     /// Starts making all that is applied durable, without waiting. May be called again before it has finished.

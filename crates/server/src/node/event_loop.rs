@@ -90,7 +90,7 @@ impl EventLoop {
         let mut replaced = Vec::new();
         links.receive(instant, scratch, |link, party, event| {
             match (party, event) {
-                (Party::Router, LinkEvent::Up) => {}
+                (Party::Router, LinkEvent::Up) => core.handle_link_opened(link),
                 (Party::Router, LinkEvent::Message(bytes)) => {
                     core.handle_router_message(now, link, net::decode(bytes)?)
                 }
