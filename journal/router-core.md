@@ -41,3 +41,6 @@ reaches another router is therefore told to run again, which is harmless.
 - A group checked a statement's route before checking whether it was a repeat. If the reply was lost and a range then
   moved, the router was told "stale", planned again, and sent different statements under the same sequence number,
   which the group answered with the old reply. Found by reading the two sides together; a test now shows it.
+- A transaction whose only write searched every group and matched nothing had no group to vote, so its commit succeeded
+  and its status was "aborted". It now appoints one group to record the commit.
+- `explain` named no index on a router whose cached route was older than the index. Found by the driver tests.

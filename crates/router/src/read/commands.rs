@@ -94,9 +94,11 @@ impl Operation {
                 return Ok(Vec::new());
             };
             scan.next(self).await?;
+            // Not the scan's own route, which may be from before the index that it used.
+            let route = self.route(namespace, false).await?;
             let plans = scan.streams.iter().map(|stream| GroupPlan {
                 group: GroupEntry::name_of(stream.group),
-                index: stream.index.and_then(|id| scan.route().entry().spec_of(id)),
+                index: stream.index.and_then(|id| route.as_ref()?.entry().spec_of(id)),
                 examined: stream.examined,
                 matched: stream.matched,
             });

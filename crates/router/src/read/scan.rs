@@ -94,10 +94,6 @@ impl Scan {
         Ok(scan)
     }
 
-    pub(super) fn route(&self) -> &Route {
-        &self.route
-    }
-
     pub(crate) async fn next(&mut self, operation: &Operation) -> Result<Option<(GroupId, Document)>, Cause> {
         loop {
             match self.pop()? {

@@ -47,6 +47,16 @@ fn sorts_skips_and_limits_agree_with_a_plain_list_with_an_index_or_without() {
 }
 
 #[test]
+fn explain_names_an_index_that_another_router_has_just_made() {
+    let mut cluster = Cluster::with_stock();
+    let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    let plans =
+        cluster.run(1, async |client| client.begin().await?.explain(STOCK, query(rawdoc! { "count": 0 })).await);
+    assert_eq!(plans.unwrap().iter().filter(|plan| plan.index.is_some()).count(), 3);
+}
+
+#[test]
 fn a_sort_without_an_index_or_a_limit_is_bounded() {
     let mut cluster = with_many();
     let pad = update(rawdoc! {}, rawdoc! { "$set": { "note": "x".repeat(200) } }, false, true);
