@@ -161,7 +161,7 @@ impl Operation {
             return Err(refuse(Code::Unauthorized, "belongs to a different namespace"));
         }
         if cursor.session != self.session {
-            return Err(refuse(Code::Unauthorized, "belongs to a different session"));
+            return Err(refuse(Code(50738), "belongs to a different session"));
         }
         if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
             return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
