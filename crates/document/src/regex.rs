@@ -38,7 +38,8 @@ impl Regex {
             }
         }
         let multiline = options.contains('m') || has_inline_multiline(pattern);
-        translate(pattern, if multiline { "$" } else { end }, &mut source);
+        // Between lines, PCRE's `^` does not match after a final newline.
+        translate(pattern, if multiline { [r"(?:\A|^(?!\z))", "$"] } else { ["^", end] }, &mut source);
         let compiled =
             fancy_regex::Regex::new(&source).map_err(|e| error!(51091, "Regular expression is invalid: {e}"))?;
         Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Box::new(compiled) })
@@ -101,7 +102,7 @@ fn has_inline_multiline(pattern: &str) -> bool {
         .any(|rest| rest.chars().take_while(|flag| "imsx".contains(*flag)).any(|flag| flag == 'm'))
 }
 
-fn translate(pattern: &str, end: &str, out: &mut String) {
+fn translate(pattern: &str, [start, end]: [&str; 2], out: &mut String) {
     const WORD: &str = "[0-9A-Za-z_]";
     let mut rest = pattern;
     let mut in_class = false;
@@ -151,6 +152,7 @@ fn translate(pattern: &str, end: &str, out: &mut String) {
                 out.push(']');
             }
             '&' | '~' | ' ' | '#' if in_class => literal(character, out),
+            '^' if !in_class => out.push_str(start),
             '$' if !in_class => out.push_str(end),
             other => out.push(other),
         }

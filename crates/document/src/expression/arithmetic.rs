@@ -44,28 +44,27 @@ impl Call<'_> {
 pub(super) const NOT_NUMERIC: i32 = 28765;
 
 fn add(call: &Call) -> Result<ValueBuf> {
-    let (mut sum, mut is_date) = (Sum::default(), false);
+    let (mut sum, mut date) = (Sum::default(), None);
     for index in 0..call.arguments.len() {
         let value = or_null!(call.non_null(index)?);
-        let date = value.view().date();
-        ensure!(!(is_date && date.is_some()), 16612, "only one date allowed in an $add expression");
-        is_date |= date.is_some();
-        sum.add(call.expect(
-            date.map(Number::Long).or(value.view().number()),
-            "numbers or a date",
-            value.view(),
-            16554,
-        )?);
+        match value.view().date() {
+            Some(millis) => {
+                ensure!(date.replace(millis).is_none(), 16612, "only one date allowed in an $add expression")
+            }
+            None => sum.add(call.expect(value.view().number(), "numbers or a date", value.view(), 16554)?),
+        }
     }
-    if !is_date {
-        return Ok(sum.total().into());
-    }
+    let Some(date) = date else { return Ok(sum.total().into()) };
     let millis = match sum.total() {
-        Number::Double(double) => Number::Double(double.round()),
+        Number::Double(double) => Number::Double(double.round_ties_even()),
         Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)),
         whole => whole,
     };
-    millis.exact().map(ValueBuf::date).ok_or_else(|| error!(Overflow, "date overflow in $add"))
+    millis
+        .exact()
+        .and_then(|millis| date.checked_add(millis))
+        .map(ValueBuf::date)
+        .ok_or_else(|| error!(Overflow, "date overflow in $add"))
 }
 
 fn subtract(call: &Call) -> Result<ValueBuf> {
@@ -90,7 +89,7 @@ fn subtract(call: &Call) -> Result<ValueBuf> {
 fn multiply(call: &Call) -> Result<ValueBuf> {
     let mut product = Number::Int(1);
     for index in 0..call.arguments.len() {
-        let factor = or_null!(call.number(index, 16555)?);
+        let factor = or_null!(call.number(index, Code::TypeMismatch.0)?);
         product =
             product.checked_mul(factor).unwrap_or_else(|| Number::Double(product.to_double() * factor.to_double()));
     }
@@ -109,11 +108,16 @@ fn divide(call: &Call) -> Result<ValueBuf> {
 fn remainder(call: &Call) -> Result<ValueBuf> {
     let (a, b) = or_null!(call.two_numbers([16611; 2])?);
     ensure!(!b.is_zero(), if a.is_decimal() || b.is_decimal() { 5733415 } else { 16610 }, "can't $mod by zero");
+    // A whole divisor does not make an integer's remainder a double.
+    let b = match (a.integral(), b, b.exact().map(i32::try_from)) {
+        (Some(_), Number::Double(_), Some(Ok(whole))) => Number::Int(whole),
+        _ => b,
+    };
     Ok(match a.widen(b) {
         Pair::Ints(a, b) => ValueBuf::integer(a % b),
         Pair::Longs(a, b) => a.wrapping_rem(b).into(),
         Pair::Doubles(a, b) => (a % b).into(),
-        Pair::Decimals(a, b) => a.binary(b, |context, a, b| context.rem(a, b)).into(),
+        Pair::Decimals(a, b) => a.remainder(b).into(),
     })
 }
 

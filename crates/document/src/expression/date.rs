@@ -78,8 +78,10 @@ fn parse_part(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
 }
 
 fn part(call: &Call) -> Result<ValueBuf> {
-    let (date, zone) = (or_null!(call.non_null(0)?), or_null!(call.zone(1)?));
-    Ok(part_of(&call.zoned(date.view(), zone, NOT_A_DATE)?, &call.name[1..]).into())
+    let date = or_null!(call.non_null(0)?);
+    let zone = or_null!(call.zone_or(1, 40533)?);
+    let part = part_of(&call.zoned(date.view(), zone, NOT_A_DATE)?, &call.name[1..]);
+    Ok(if call.name == "$isoWeekYear" { i64::from(part).into() } else { part.into() })
 }
 
 const PARTS: [&str; 7] = ["year", "month", "day", "hour", "minute", "second", "millisecond"];

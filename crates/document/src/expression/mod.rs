@@ -33,6 +33,8 @@ mod string;
 mod summary;
 mod traversal;
 
+use std::cell::Cell;
+
 use self::call::{Call, Form, Operator};
 pub(crate) use self::{
     call::{Names, OPTIONAL},
@@ -62,7 +64,11 @@ const FAMILIES: &[&[Operator]] = &[
     date_text::OPERATORS,
 ];
 
-pub(crate) const VALUE_BYTES_MAX: usize = 64 << 20;
+const VALUE_BYTES_MAX: usize = 64 << 20;
+/// Nothing can interrupt an expression, and nested loops could hold a thread for hours. Work is counted as the bytes of
+/// every intermediate result, plus `STEP_WORK` for each.
+const WORK_MAX: usize = 1 << 30;
+const STEP_WORK: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Expression {
@@ -90,11 +96,13 @@ pub(crate) struct Scope<'a> {
     pub root: Value<'a>,
     now: Option<bson::DateTime>,
     innermost: Option<(&'a [Value<'a>], &'a Scope<'a>)>,
+    /// The work done so far by the outermost expression.
+    work: Option<&'a Cell<usize>>,
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
-        Self { root, now, innermost: None }
+        Self { root, now, innermost: None, work: None }
     }
 
     /// Gives values to variables, in the order that the parser was told their names.
@@ -114,6 +122,14 @@ impl Expression {
     }
 
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
+        let Some(work) = scope.work else { return self.evaluate(&Scope { work: Some(&Cell::new(0)), ..*scope }) };
+        let result = self.compute(scope)?;
+        work.set(work.get() + STEP_WORK + result.view().bytes.len());
+        ensure!(work.get() <= WORK_MAX, ExceededMemoryLimit, "an expression does too much work on one document");
+        Ok(result)
+    }
+
+    fn compute(&self, scope: &Scope) -> Result<ValueBuf> {
         let result = match self {
             Self::Constant(value) | Self::Pattern(value, _) => return Ok(value.clone()),
             Self::Path(variable, path) => {

@@ -39,9 +39,13 @@ pub(super) const OPERATORS: &[Operator] = &[
             "$setEquals needs at least two arguments had: {}",
             call.arguments.len()
         );
-        let first = call.required_array(0, 17044)?;
+        let array = |index| {
+            let value = call.get(index)?;
+            call.expect_array(value.view(), 17044).map(|()| value)
+        };
+        let first = array(0)?;
         for index in 1..call.arguments.len() {
-            if !members(&call.required_array(index, 17044)?).keys().eq(members(&first).keys()) {
+            if !members(&array(index)?).keys().eq(members(&first).keys()) {
                 return Ok(false.into());
             }
         }

@@ -91,9 +91,9 @@ impl Keyword {
             Self::Bound(comparison, bound) => value
                 .number()
                 .is_none_or(|number| number.is_nan() == bound.is_nan() && comparison.accepts(number.compare(*bound))),
-            Self::MultipleOf(divisor) => value.number().is_none_or(|number| {
-                number.to_decimal().binary(divisor.to_decimal(), |context, a, b| context.rem(a, b)).is_zero()
-            }),
+            Self::MultipleOf(divisor) => {
+                value.number().is_none_or(|number| number.to_decimal().remainder(divisor.to_decimal()).is_zero())
+            }
             Self::Length(kind, comparison, bound) if value.kind == *kind => {
                 comparison.accepts(value.str().map_or_else(|| value.len(), |text| text.chars().count()).cmp(bound))
             }

@@ -1,6 +1,9 @@
 //! From a filter to ranges of keys: first the values that each field can have, then their combinations.
 
-use super::{Field, KeyRange, Order, range::after};
+use super::{
+    Field, KeyRange, Order,
+    range::{after, before},
+};
 use crate::{
     filter::{Comparison, Condition, Test},
     key, path,
@@ -167,7 +170,7 @@ fn compared_with(comparison: Comparison, value: Value, intervals: &mut Vec<Inter
             let (KeyRange { start, end }, key) = (Interval::of_kind(kind).range, key::of(value));
             let interval = match comparison {
                 Comparison::Eq => Interval::point(value),
-                Comparison::Lt => Interval::between(start, key),
+                Comparison::Lt => Interval::between(start, before(key)),
                 Comparison::Lte => Interval::between(start, after(key)),
                 Comparison::Gt => Interval::between(after(key), end),
                 Comparison::Gte => Interval::between(key, end),

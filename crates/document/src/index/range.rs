@@ -38,6 +38,13 @@ impl KeyRange {
     }
 }
 
+/// The least bound with no key between it and `key`. Without its final zeros, a range that ends there and holds
+/// nothing also looks empty.
+pub(super) fn before(mut key: Vec<u8>) -> Vec<u8> {
+    while key.pop_if(|last| *last == 0).is_some() {}
+    key
+}
+
 /// The least bound above everything that starts with `prefix`.
 pub(super) fn after(mut prefix: Vec<u8>) -> Vec<u8> {
     while let Some(last) = prefix.pop() {

@@ -226,6 +226,7 @@ fn default_name(key: &RawDocument) -> String {
 
 fn suits_partial_index(condition: &Condition) -> bool {
     match condition {
+        Condition::Or(conditions) if conditions.is_empty() => false,
         Condition::And(conditions) | Condition::Or(conditions) => conditions.iter().all(suits_partial_index),
         Condition::Path(_, Test::In(_, regexes)) => regexes.is_empty(),
         Condition::Path(_, test) => matches!(test, Test::Compare(..) | Test::Exists | Test::Type(_)),

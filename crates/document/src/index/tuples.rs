@@ -51,6 +51,7 @@ impl<'a, 'p> Cursor<'a, 'p> {
             self.value
         );
         Ok(Some(match rest {
+            None if item == Value::EMPTY_ARRAY => Self::settled(Value::UNDEFINED),
             None => Self::settled(item),
             Some(rest) if item.is_array() => Self { value: item, rest: Some(rest), expands: true },
             Some(rest) => Self::within(item, rest),

@@ -124,7 +124,13 @@ impl Buckets {
 impl Stage for Group {
     fn push(&mut self, document: Value, next: &mut Next) -> Flow {
         let scope = next.scope(document);
-        let id = self.id.evaluate(&scope)?;
+        let id = match (&self.id, self.id.evaluate(&scope)?) {
+            // MongoDB groups an `_id` of one field by that field alone, so that its absence counts as null.
+            (Expression::Document(fields), id) if fields.len() == 1 && id.view().is_empty() => {
+                ValueBuf::document([(&*fields[0].0, Value::NULL)])
+            }
+            (_, id) => id,
+        };
         let id = self.buckets.as_ref().map_or(Ok(id.view().or_null()), |buckets| buckets.of(id.view()))?;
         let mut growth = 0;
         let (_, states) = self.groups.entry(key::of(id)).or_insert_with(|| {

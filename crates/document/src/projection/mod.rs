@@ -21,7 +21,7 @@ pub struct Projection {
     root: Level,
     /// Whether fields that no rule names are kept.
     keeps_others: bool,
-    /// An included path, whose first array is then cut down to the item that the filter matched.
+    /// An included path, whose first array is cut down to the item that the filter matched.
     positional: Option<Box<str>>,
 }
 
@@ -58,14 +58,17 @@ impl Projection {
     }
 
     pub(crate) fn apply_in(&self, scope: &Scope, filter: &Filter) -> Result<RawDocumentBuf> {
+        let narrowed = self
+            .positional
+            .as_ref()
+            .map(|path| {
+                let mut narrowed = Writer::new();
+                narrow(scope.root, path, filter.position(scope.root)?, &mut narrowed).map(|()| narrowed.finish())
+            })
+            .transpose()?;
         let mut selected = Writer::with_capacity(if self.keeps_others { scope.root.bytes.len() } else { 128 });
-        self.select_fields(&self.root, scope.root, &mut selected)?;
-        let mut selected = selected.finish();
-        if let Some(path) = &self.positional {
-            let mut narrowed = Writer::new();
-            narrow((&selected).into(), path, filter.position(scope.root)?, &mut narrowed)?;
-            selected = narrowed.finish();
-        }
+        self.select_fields(&self.root, narrowed.as_ref().map_or(scope.root, Value::from), &mut selected)?;
+        let selected = selected.finish();
         if !self.root.computes {
             return Ok(selected);
         }
@@ -90,7 +93,7 @@ impl Projection {
     fn select_fields(&self, level: &Level, document: Value, out: &mut Writer) -> Result<()> {
         for element in document.elements() {
             match level.rule(element.name) {
-                None | Some(Rule::Computed(_)) if self.keeps_others => out.raw(element.raw),
+                None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) if self.keeps_others => out.raw(element.raw),
                 None | Some(Rule::Exclude | Rule::Computed(_) | Rule::ItemMatch(_)) => {}
                 Some(Rule::Include) => out.raw(element.raw),
                 Some(Rule::Nested(level)) => drop(self.select(level, element.name, element.value, out)?),
@@ -138,13 +141,10 @@ impl Level {
                 None => out.raw(element.raw),
             }
         }
-        // MongoDB adds the results of `$elemMatch` after all the others.
-        for last in [false, true] {
-            for (name, rule) in &self.rules {
-                if rule.computes() && matches!(rule, Rule::ItemMatch(_)) == last && document.get(&**name).is_missing() {
-                    rule.compute(name.as_bytes(), Value::MISSING, scope, out)?;
-                }
-            }
+        for (name, rule) in
+            self.rules.iter().filter(|(name, rule)| rule.computes() && document.get(&**name).is_missing())
+        {
+            rule.compute(name.as_bytes(), Value::MISSING, scope, out)?;
         }
         Ok(())
     }
@@ -209,7 +209,11 @@ fn narrow(document: Value, path: &str, position: Option<usize>, out: &mut Writer
                     bail!(51246, "positional operator '.$' couldn't find a matching element in the array")
                 };
                 let item = element.value.item(position);
-                ensure!(!item.is_missing(), 51247, "positional operator '.$' element mismatch");
+                ensure!(
+                    item.is_container() || rest.is_none() && !item.is_missing(),
+                    51247,
+                    "positional operator '.$' element mismatch"
+                );
                 out.field(name, ValueBuf::array([item]).view());
             }
             (Kind::Document, Some(rest)) => {

@@ -29,19 +29,27 @@ struct Parser {
     excludes: Option<bool>,
     positional: Option<Box<str>>,
     has_item_match: bool,
+    has_slice: bool,
 }
 
 impl Projection {
     pub(crate) fn parse_as(projection: Value, dialect: Dialect) -> Result<Self> {
-        let mut parser =
-            Parser { dialect, root: Level::default(), excludes: None, positional: None, has_item_match: false };
+        let mut parser = Parser {
+            dialect,
+            root: Level::default(),
+            excludes: None,
+            positional: None,
+            has_item_match: false,
+            has_slice: false,
+        };
         for (path, value) in projection.fields() {
             parser.field(path, value)?;
         }
-        let Parser { mut root, excludes, positional, has_item_match, .. } = parser;
+        let Parser { mut root, excludes, positional, has_item_match, has_slice, .. } = parser;
         ensure!(!(has_item_match && positional.is_some()), 31255, "Cannot specify positional operator and $elemMatch.");
         let includes_id = matches!(root.rule(b"_id"), Some(Rule::Include));
-        let keeps_others = dialect == Dialect::AddFields || excludes.unwrap_or(!includes_id);
+        let keeps_others =
+            dialect == Dialect::AddFields || excludes.unwrap_or(!includes_id && (has_slice || !has_item_match));
         if !keeps_others && root.rule(b"_id").is_none() {
             root.rules.push(("_id".into(), Rule::Include));
         }
@@ -78,9 +86,11 @@ impl Parser {
                 self.field(&format!("{path}.{name}"), value)
             });
         }
-        let rule = if !adds && is_flag(value) {
-            self.flag(path, value.is_true())?
-        } else if let Some(rule) = self.find_operator(path, value)? {
+        if !adds && is_flag(value) {
+            self.insert(path, if value.is_true() { Rule::Include } else { Rule::Exclude })?;
+            return if path == "_id" { Ok(()) } else { self.settle(path, value.is_true()) };
+        }
+        let rule = if let Some(rule) = self.find_operator(path, value)? {
             rule
         } else {
             let expression = Expression::parse(value)?;
@@ -93,12 +103,13 @@ impl Parser {
         self.insert(path, rule)
     }
 
-    fn flag(&mut self, path: &str, include: bool) -> Result<Rule> {
-        if path != "_id" && self.excludes.replace(!include) == Some(include) {
+    /// The first field included or excluded decides which the projection does.
+    fn settle(&mut self, path: &str, include: bool) -> Result<()> {
+        if self.excludes.replace(!include) == Some(include) {
             ensure!(include, 31254, "Cannot do exclusion on field {path} in inclusion projection");
             bail!(31253, "Cannot do inclusion on field {path} in exclusion projection");
         }
-        Ok(if include { Rule::Include } else { Rule::Exclude })
+        Ok(())
     }
 
     fn positional(&mut self, array: &str, value: Value) -> Result<()> {
@@ -109,8 +120,8 @@ impl Parser {
         ensure!(!self.has_item_match, 31256, "Cannot specify positional operator and $elemMatch.");
         path::check(array)?;
         self.positional = Some(array.into());
-        let rule = self.flag("$", true)?;
-        self.insert(array, rule)
+        self.insert(array, Rule::Include)?;
+        self.settle(array, true)
     }
 
     fn find_operator(&mut self, path: &str, value: Value) -> Result<Option<Rule>> {
@@ -120,7 +131,7 @@ impl Parser {
         let operand = value.item(0);
         Ok(match value.first_key() {
             // Any other `$slice` may be the expression of that name.
-            Some("$slice") => slice(operand),
+            Some("$slice") => slice(operand).inspect(|_| self.has_slice = true),
             Some("$elemMatch") => {
                 ensure!(
                     operand.is_document(),
@@ -130,7 +141,7 @@ impl Parser {
                 );
                 ensure!(!path.contains('.'), 31275, "Cannot use $elemMatch projection on a nested field.");
                 self.has_item_match = true;
-                self.excludes.get_or_insert(false);
+
                 Some(Rule::ItemMatch(Filter { root: FilterParser::path(path, value)? }))
             }
             _ => None,

@@ -117,6 +117,9 @@ pub(super) enum Pull {
 impl Pull {
     pub(super) fn parse(operand: Value) -> Result<Self> {
         Ok(match operand.kind {
+            Kind::Document if operand.first_key() == Some("$not") => {
+                bail!(BadValue, "unknown top level operator: $not")
+            }
             _ if operand.kind == Kind::Regex || Parser::tests_a_value(operand) => {
                 Self::Passing(Parser::path("", operand)?)
             }

@@ -103,17 +103,13 @@ fn replace(old: Value, new: Value) -> Result<RawDocumentBuf> {
     new.fields().try_for_each(|(name, _)| check_top_level_name(name))?;
     check_depth(new, 0)?;
     let id = new.get("_id").present().unwrap_or(old.get("_id"));
-    check_id_kept(old.get("_id"), id)?;
+    check_id(id)?;
+    ensure_id_kept(old.get("_id").present().is_none_or(|old| old.equals(id)))?;
     Ok(with_id(id, new))
 }
 
-fn check_id_kept(old: Value, new: Value) -> Result<()> {
-    check_id(new)?;
-    ensure!(
-        old.is_missing() || !new.is_missing() && old.equals(new),
-        ImmutableField,
-        "Performing an update on the path '_id' would modify the immutable field '_id'"
-    );
+fn ensure_id_kept(kept: bool) -> Result<()> {
+    ensure!(kept, ImmutableField, "Performing an update on the path '_id' would modify the immutable field '_id'");
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use bson::RawDocumentBuf;
 use smallvec::SmallVec;
 
 use super::{
-    UpdateContext, check_id_kept, check_top_level_name,
+    UpdateContext, check_top_level_name, ensure_id_kept,
     operators::{self, Operation},
     positional::{self, ArrayFilters},
     splice::{Edit, splice},
@@ -81,7 +81,6 @@ impl Modifications {
         let mut expanded = false;
         for (path, operation) in &self.list {
             match operation {
-                Operation::SetOnInsert(_) if filter.is_some() => {}
                 Operation::RenameFrom(source) => {
                     edits.extend(renamed(document, source, path)?.map(|value| Edit::set(path, value)))
                 }
@@ -97,10 +96,13 @@ impl Modifications {
             edits.sort_by(|a, b| path_order(&a.path, &b.path));
             edits.windows(2).try_for_each(|pair| check_apart(&pair[0].path, &pair[1].path))?;
         }
+        edits.retain(|edit| filter.is_none() || !matches!(*edit.operation, Operation::SetOnInsert(_)));
         let updated = splice(document, &edits, context)?;
         for edit in &edits {
             match path::split(&edit.path).0 {
-                "_id" => check_id_kept(document.get("_id"), Value::from(&updated).get("_id"))?,
+                "_id" => ensure_id_kept(
+                    document.get("_id").present().is_none_or(|old| old == Value::from(&updated).get("_id")),
+                )?,
                 name if name.starts_with('$') && edit.operation.creates() => check_top_level_name(name)?,
                 _ => {}
             }

@@ -145,7 +145,9 @@ fn arithmetic(
     };
     let new = operation(number)
         .ok_or_else(|| error!(BadValue, "Failed to apply {operator} operations to current value ({old})"))?;
-    target.set(ValueBuf::from(new).view())
+    let new = ValueBuf::from(new);
+    // An equal decimal with more digits is no change.
+    target.set(if new.kind() == old.kind && new.view().equals(old) { old } else { new.view() })
 }
 
 fn current_date(kind: Value) -> Result<Operation> {

@@ -127,6 +127,17 @@ impl Decimal {
         self.binary(divisor, |context, a, b| context.div(a, b))
     }
 
+    /// Exact, with the dividend's sign. The library gives up when the quotient has over 34 digits.
+    pub(crate) fn remainder(self, divisor: Self) -> Self {
+        match (self.parts(), divisor.parts()) {
+            (Some((dividend, exponent)), Some((modulus @ 1.., least))) if exponent > least => {
+                let rest = (least..exponent).fold(dividend % modulus, |rest, _| rest * 10 % modulus);
+                Self::finite(self.is_negative(), rest, least)
+            }
+            _ => self.binary(divisor, |context, a, b| context.rem(a, b)),
+        }
+    }
+
     /// Rounds to that many places after the point. A result that would need over 34 digits is NaN.
     pub(crate) fn quantize(self, places: i32, rounding: Rounding) -> Self {
         self.binary(Self::finite(false, 1, -places), |context, result, quantum| {

@@ -1,0 +1,131 @@
+//! Replays questions that were put to MongoDB 6.0.5, and expects its answers: the same types, field order and error
+//! codes. A case marked `differs` says why Waybill's answer is another, and must not agree.
+//!
+//! `oracle/record.py` writes the files; set `WAYBILL_CASES` to a directory of them to replay a larger run.
+
+use std::{fs, path::PathBuf};
+
+use bson::{Bson, DateTime, Document, RawDocument, RawDocumentBuf, Timestamp, doc, oid::ObjectId, rawdoc};
+use waybill_document::{Filter, IndexSpec, Pipeline, Projection, Result, Sort, Update, UpdateContext};
+
+#[test]
+fn answers_match_mongodb() {
+    let golden = || PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
+    let directory = std::env::var_os("WAYBILL_CASES").map_or_else(golden, PathBuf::from);
+    let (mut cases, mut differences) = (0, 0);
+    for file in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut documents = Vec::new();
+        for line in fs::read_to_string(&file).unwrap().lines() {
+            let case = Document::try_from(serde_json::from_str::<serde_json::Map<_, _>>(line).unwrap()).unwrap();
+            if let Ok(listed) = case.get_array("documents") {
+                documents = listed.iter().map(|document| raw(document.as_document().unwrap())).collect();
+                continue;
+            }
+            let input = case.get_i32("on").map_or(&documents[..], |on| &documents[on as usize..][..1]);
+            let answer = replay(&raw(&case), input);
+            let agrees = match (&answer, case.get("result")) {
+                (Ok(results), Some(expected)) => same(&Bson::Array(results.clone()), expected),
+                (Err(error), None) => Some(error.code.0) == case.get_i32("error").ok(),
+                _ => false,
+            };
+            cases += 1;
+            if agrees == case.contains_key("differs") {
+                differences += 1;
+                let on =
+                    if let [on] = input { format!(" on {}", Document::try_from(on).unwrap()) } else { String::new() };
+                let answer = answer.map_or_else(
+                    |error| format!("error {} {error}", error.code.0),
+                    |results| Bson::Array(results).to_string(),
+                );
+                println!("{}: {line}{} gave {answer:?}", file.file_stem().unwrap().display(), on.escape_debug());
+            }
+        }
+    }
+    assert!(cases > 0);
+    assert_eq!(differences, 0, "of {cases} cases");
+}
+
+fn replay(case: &RawDocument, input: &[RawDocumentBuf]) -> Result<Vec<Bson>> {
+    let part = |name| case.get_document(name).ok();
+    let results = if let Some(statement) = part("update") {
+        vec![update(statement, &input[0])?]
+    } else if let Some(spec) = part("index") {
+        IndexSpec::parse(spec)?.keys(&input[0])?;
+        Vec::new()
+    } else if let Some(expression) = part("expression") {
+        aggregate(&rawdoc! { "pipeline": [{ "$replaceWith": { "v": expression.to_owned() } }] }, input)?
+    } else if let Some(filter) = part("filter") {
+        let found = find(filter, part("sort"), part("projection"), input)?;
+        if part("projection").is_none() {
+            return Ok(found.iter().map(|document| document.get_i32("_id").unwrap().into()).collect());
+        }
+        found
+    } else {
+        aggregate(case, input)?
+    };
+    let decode = |result: &RawDocumentBuf| {
+        Document::try_from(waybill_document::validate(result.as_bytes()).unwrap()).unwrap().into()
+    };
+    Ok(results.iter().map(decode).collect())
+}
+
+fn find(
+    filter: &RawDocument,
+    sort: Option<&RawDocument>,
+    projection: Option<&RawDocument>,
+    input: &[RawDocumentBuf],
+) -> Result<Vec<RawDocumentBuf>> {
+    let filter = Filter::parse(filter)?;
+    let sort = Sort::parse(sort.unwrap_or(&rawdoc! {}))?;
+    let projection = Projection::parse(projection.unwrap_or(&rawdoc! {}))?;
+    let mut found = Vec::new();
+    for document in input {
+        if filter.matches(document)? {
+            found.push((sort.key(document)?, projection.apply(document, &filter)?));
+        }
+    }
+    found.sort_by(|a, b| a.0.cmp(&b.0));
+    Ok(found.into_iter().map(|(_, document)| document).collect())
+}
+
+fn update(statement: &RawDocument, document: &RawDocument) -> Result<RawDocumentBuf> {
+    let context = UpdateContext { now: DateTime::from_millis(0), timestamp: Timestamp { time: 1, increment: 1 } };
+    let (update, filter) = (Update::parse(statement)?, Filter::parse(statement.get_document("q")?)?);
+    if statement.get_bool("upsert").is_ok() {
+        return update.upsert(&filter, &context, ObjectId::from_bytes([0; 12]));
+    }
+    if filter.matches(document)? { update.apply(document, &filter, &context) } else { Ok(document.to_owned()) }
+}
+
+/// Runs the source as a caller would, projection included, so that a field wrongly left out of it shows.
+fn aggregate(case: &RawDocument, input: &[RawDocumentBuf]) -> Result<Vec<RawDocumentBuf>> {
+    let mut pipeline = Pipeline::parse(case.get_array("pipeline")?, DateTime::from_millis(0))?;
+    let source = pipeline.source().clone();
+    let found = find(&source.filter, source.sort.as_deref(), source.projection.as_deref(), input)?;
+    let mut results = Vec::new();
+    for document in
+        found.iter().skip(source.skip as usize).take(source.limit.map_or(usize::MAX, |limit| limit as usize))
+    {
+        if pipeline.push(document, &mut results)?.is_break() {
+            break;
+        }
+    }
+    pipeline.finish(&mut results)?;
+    Ok(results)
+}
+
+/// Identical, but for a NaN's payload and a double's last bits, which depend on the maths library.
+fn same(a: &Bson, b: &Bson) -> bool {
+    match (a, b) {
+        (Bson::Double(a), Bson::Double(b)) => a.is_nan() && b.is_nan() || a.to_bits().abs_diff(b.to_bits()) <= 2,
+        (Bson::Array(a), Bson::Array(b)) => a.len() == b.len() && a.iter().zip(b).all(|(a, b)| same(a, b)),
+        (Bson::Document(a), Bson::Document(b)) => {
+            a.keys().eq(b.keys()) && a.values().zip(b.values()).all(|(a, b)| same(a, b))
+        }
+        _ => raw(&doc! { "": a }) == raw(&doc! { "": b }),
+    }
+}
+
+fn raw(document: &Document) -> RawDocumentBuf {
+    document.try_into().unwrap()
+}

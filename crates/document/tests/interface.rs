@@ -1,0 +1,152 @@
+//! What callers rely on that a comparison with MongoDB's answers cannot show.
+
+use std::borrow::Cow;
+
+use bson::{DateTime, RawBsonRef, RawDocumentBuf, Timestamp, oid::ObjectId, rawdoc};
+use waybill_document::*;
+
+const NEW_ID: ObjectId = ObjectId::from_bytes([9; 12]);
+const CONTEXT: UpdateContext =
+    UpdateContext { now: DateTime::from_millis(5), timestamp: Timestamp { time: 6, increment: 7 } };
+
+fn pipeline(command: RawDocumentBuf) -> Result<Pipeline> {
+    Pipeline::parse(command.get_array("pipeline").unwrap(), CONTEXT.now)
+}
+
+#[test]
+fn an_insert_gets_a_legal_id_in_first_place() {
+    let stored =
+        |document: RawDocumentBuf| storable(&document, || NEW_ID).map(Cow::into_owned).map_err(|error| error.code);
+    assert!(matches!(storable(&rawdoc! { "_id": 1, "a": 2 }, || unreachable!()), Ok(Cow::Borrowed(_))));
+    assert_eq!(stored(rawdoc! { "a": 2, "_id": 1 }), Ok(rawdoc! { "_id": 1, "a": 2 }));
+    assert_eq!(stored(rawdoc! { "a": 2 }), Ok(rawdoc! { "_id": NEW_ID, "a": 2 }));
+    assert_eq!(stored(rawdoc! { "_id": [1] }), Err(Code::InvalidIdField));
+    assert_eq!(stored(rawdoc! { "_id": { "$a": 1 } }), Err(Code::DollarPrefixedFieldName));
+    assert_eq!(stored(rawdoc! { "_id": 1, "_id": 2 }), Err(Code::BadValue));
+    assert_eq!(stored(rawdoc! { "a": "x".repeat(DOCUMENT_BYTES_MAX - 20) }), Err(Code::BadValue));
+}
+
+#[test]
+fn updates_take_their_time_and_new_id_from_the_caller() {
+    let filter = Filter::parse(&rawdoc! { "$and": [{ "site": "oslo" }, { "count": { "$gt": 1 } }] }).unwrap();
+    assert_eq!((filter.equality("site"), filter.equality("count")), (Some("oslo".into()), None));
+    let upsert =
+        |statement: RawDocumentBuf| Update::parse(&statement).unwrap().upsert(&filter, &CONTEXT, NEW_ID).unwrap();
+    assert_eq!(
+        upsert(rawdoc! { "u": { "$currentDate": { "a": true, "b": { "$type": "timestamp" } } } }),
+        rawdoc! { "_id": NEW_ID, "site": "oslo", "a": CONTEXT.now, "b": CONTEXT.timestamp }
+    );
+    assert_eq!(
+        upsert(rawdoc! { "u": [{ "$set": { "a": "$$NOW" } }] }),
+        rawdoc! { "_id": NEW_ID, "site": "oslo", "a": CONTEXT.now }
+    );
+    assert_eq!(upsert(rawdoc! { "u": { "a": 1 } }), rawdoc! { "_id": NEW_ID, "a": 1 });
+}
+
+#[test]
+fn an_update_of_many_fields_finds_each() {
+    let numbered = |value: i32| {
+        (0..30).rev().map(move |name: i32| (bson::raw::CString::try_from(name.to_string()).unwrap(), value))
+    };
+    let update = Update::parse(&rawdoc! { "u": { "$inc": numbered(2).collect::<RawDocumentBuf>() } }).unwrap();
+    let updated = update.apply(&numbered(1).collect::<RawDocumentBuf>(), &Filter::default(), &CONTEXT);
+    assert_eq!(updated.unwrap(), numbered(3).collect());
+}
+
+#[test]
+fn an_index_has_a_normal_form_and_names_its_duplicates() {
+    let index = IndexSpec::parse(&rawdoc! { "unique": 1, "background": true, "key": { "a.b": 1.0, "c": -1 } }).unwrap();
+    let normal = rawdoc! { "v": 2, "key": { "a.b": 1.0, "c": -1 }, "name": "a.b_1_c_-1", "unique": true };
+    assert_eq!(index.to_document(), normal);
+    assert_eq!(IndexSpec::parse(&normal).unwrap(), index);
+
+    let keys = |document: RawDocumentBuf| index.keys(&document).unwrap();
+    assert_eq!(keys(rawdoc! { "a": { "b": 1 } }), keys(rawdoc! { "a": { "b": 1.0 }, "c": null }));
+    let repeated = keys(rawdoc! { "a": [{ "b": 1 }, { "b": [2, 1] }] });
+    assert_eq!((repeated.keys.len(), repeated.multikey), (2, true));
+
+    let error = index.duplicate_key_error("d.c", &rawdoc! { "a": { "b": "x" } });
+    assert_eq!(
+        error.message,
+        r#"E11000 duplicate key error collection: d.c index: a.b_1_c_-1 dup key: { a.b: "x", c: null }"#
+    );
+    let details = rawdoc! { "keyPattern": { "a.b": 1.0, "c": -1 }, "keyValue": { "a.b": "x", "c": null } };
+    assert_eq!(error.details.as_deref(), Some(details.as_bytes()));
+}
+
+#[test]
+fn hints_are_obeyed_or_refused() {
+    let spec = IndexSpec::parse(&rawdoc! { "key": { "a": 1 } }).unwrap();
+    let filter = Filter::parse(&rawdoc! { "a": 1 }).unwrap();
+    let hinted = |hint: RawBsonRef| {
+        let plan = plan(&filter, None, Some(hint), &[Candidate { spec: &spec, multikey: false }]);
+        plan.map(|plan| (plan.index, plan.reverse)).map_err(|error| error.code)
+    };
+    assert_eq!(hinted("a_1".into()), Ok((Some(0), false)));
+    assert_eq!(hinted((&rawdoc! { "a": 1.0 }).into()), Ok((Some(0), false)));
+    assert_eq!(hinted("_id_".into()), Ok((None, false)));
+    assert_eq!(hinted((&rawdoc! { "$natural": -1 }).into()), Ok((None, true)));
+    assert_eq!(hinted("b_1".into()), Err(Code::BadValue));
+}
+
+#[test]
+fn a_pipeline_hands_its_leading_stages_to_the_caller() {
+    let grouping = pipeline(rawdoc! { "pipeline": [
+        { "$match": { "a": 1 } }, { "$sort": { "b.c": 1 } }, { "$match": { "d": 1 } }, { "$limit": 10 }, { "$skip": 3 },
+        { "$group": { "_id": "$e.f", "total": { "$sum": "$g" } } },
+    ] });
+    let source = grouping.unwrap().source().clone();
+    assert_eq!(source.filter, rawdoc! { "$and": [{ "a": 1 }, { "d": 1 }] });
+    assert_eq!((source.sort, source.skip, source.limit), (Some(rawdoc! { "b.c": 1 }), 3, Some(7)));
+    assert_eq!(source.projection, Some(rawdoc! { "_id": 1, "b": 1, "e": 1, "g": 1 }));
+
+    let mut due =
+        pipeline(rawdoc! { "pipeline": [{ "$match": { "$expr": { "$lt": ["$due", "$$NOW"] } } }, { "$limit": 1 }] })
+            .unwrap();
+    assert!(due.source().filter.is_empty() && due.source().limit.is_none());
+    let (mut out, early) = (Vec::new(), rawdoc! { "due": DateTime::from_millis(4) });
+    assert!(due.push(&rawdoc! { "due": CONTEXT.now }, &mut out).unwrap().is_continue());
+    assert!(due.push(&early, &mut out).unwrap().is_break());
+    assert_eq!(out, [early]);
+}
+
+#[test]
+fn a_sample_depends_on_the_time_alone() {
+    let sample = |millis| {
+        let command = rawdoc! { "pipeline": [{ "$sample": { "size": 5 } }] };
+        let mut pipeline =
+            Pipeline::parse(command.get_array("pipeline").unwrap(), DateTime::from_millis(millis)).unwrap();
+        let mut out = Vec::new();
+        (0..100).for_each(|id| assert!(pipeline.push(&rawdoc! { "_id": id }, &mut out).unwrap().is_continue()));
+        pipeline.finish(&mut out).unwrap();
+        out
+    };
+    assert_eq!(sample(1).len(), 5);
+    assert_eq!(sample(1), sample(1));
+    assert_ne!(sample(1), sample(2));
+}
+
+#[test]
+fn what_is_missing_is_refused_by_name() {
+    let refusals = [
+        ("$text", Filter::parse(&rawdoc! { "$text": { "$search": "a" } }).err()),
+        ("$near", Filter::parse(&rawdoc! { "a": { "$near": [0, 0] } }).err()),
+        ("$function", Filter::parse(&rawdoc! { "$expr": { "$function": {} } }).err()),
+        ("$$NOW", Filter::parse(&rawdoc! { "$expr": "$$NOW" }).and_then(|filter| filter.matches(&rawdoc! {})).err()),
+        ("$meta", Sort::parse(&rawdoc! { "a": { "$meta": "textScore" } }).err()),
+        ("text", IndexSpec::parse(&rawdoc! { "key": { "a": "text" } }).err()),
+        ("expireAfterSeconds", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "expireAfterSeconds": 1 }).err()),
+        ("collation", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "collation": { "locale": "nb" } }).err()),
+        ("$lookup", pipeline(rawdoc! { "pipeline": [{ "$lookup": {} }] }).err()),
+    ];
+    for (name, error) in refusals {
+        let error = error.unwrap();
+        assert!(error.code == Code::NotImplemented && error.message.contains(name), "{error}");
+    }
+}
+
+#[test]
+fn parsed_forms_can_cross_threads() {
+    fn crosses<T: Send + 'static>() {}
+    crosses::<(Filter, Sort, Projection, Update, Pipeline, IndexSpec, Plan)>();
+}

@@ -1,0 +1,6 @@
+//! What must hold for any input.
+
+mod hostile;
+mod keys;
+mod plans;
+mod random;
