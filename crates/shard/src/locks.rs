@@ -49,6 +49,10 @@ struct Lock {
 }
 
 impl Locks {
+    pub(crate) fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
     pub(crate) fn holder(&self, key: &LockKey) -> Option<Attempt> {
         self.by_key.get(key)?.holder
     }

@@ -67,6 +67,8 @@ pub struct ShardStatus {
     pub open: usize,
     /// Commits whose time is kept until the other participants have finished.
     pub outcomes: usize,
+    /// Locks that are held or waited for.
+    pub locks: usize,
     /// Requests waiting for a lock or a turn.
     pub waiting: usize,
     pub overlay_bytes: usize,
@@ -256,6 +258,7 @@ impl Shard {
             prepared: self.sealed.prepared(),
             open: self.open.len(),
             outcomes: self.sealed.outcomes(),
+            locks: self.locks.len(),
             waiting: self.waiting.len(),
             overlay_bytes: self.overlay.bytes(),
             counters: self.counters.clone(),

@@ -1,0 +1,258 @@
+//! What a MongoDB driver does for an application: sessions, cluster time, pinning, and the rules for retrying.
+
+use std::time::Duration;
+
+use bson::spec::BinarySubtype;
+use bson::{Binary, Bson, Document, Timestamp, doc};
+use waybill_document::Code;
+use waybill_protocol::{SessionId, TransactionId};
+
+use super::{Port, frame};
+use crate::dice::{Dice, millis};
+use crate::history::Outcome;
+use crate::violation::{Promise, Violation, ensure, violation};
+
+pub(crate) const DATABASE: &str = "larkspur";
+pub(crate) const ADMIN: &str = "admin";
+
+pub(crate) struct Driver {
+    pub port: Port,
+    pub dice: Dice,
+    pub habits: Habits,
+    pub router: usize,
+    session: TransactionId,
+    /// The session met a network error, so a driver's pool would not hand it out again.
+    dirty: bool,
+    requests: u32,
+    cluster_time: Option<(Timestamp, Document)>,
+    operation_time: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Habits {
+    pub routers: usize,
+    /// Otherwise each operation starts with no knowledge of time, like the first in a new process.
+    pub causal: bool,
+    pub timeout: Duration,
+    /// How often a write or a commit is sent again before its outcome is left unknown.
+    pub retries: u32,
+}
+
+/// A reply's body; absent after a network error.
+#[derive(Clone, Debug)]
+pub(crate) struct Reply(pub Option<Document>);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Transaction {
+    pub id: TransactionId,
+    pub recovery_token: Option<Document>,
+    started: bool,
+}
+
+impl Driver {
+    pub(crate) fn new(port: Port, mut dice: Dice, habits: Habits) -> Self {
+        let session = TransactionId { session: SessionId(dice.bytes()), number: 0 };
+        let router = dice.within(0..habits.routers);
+        Self { port, dice, habits, router, session, dirty: false, requests: 0, cluster_time: None, operation_time: None }
+    }
+
+    pub(crate) fn start_operation(&mut self) {
+        if std::mem::take(&mut self.dirty) && self.dice.chance(0.5) {
+            self.session = TransactionId { session: SessionId(self.dice.bytes()), number: 0 };
+        }
+        if !self.habits.causal {
+            (self.cluster_time, self.operation_time) = (None, None);
+        }
+        self.router = self.dice.within(0..self.habits.routers);
+    }
+
+    pub(crate) fn next_id(&mut self) -> TransactionId {
+        // A jump stands for a long-lived session's many numbers.
+        self.session.number += if self.dice.chance(0.02) { 500 } else { 1 };
+        self.session
+    }
+
+    /// Takes over a session that another driver began.
+    pub(crate) fn join(&mut self, transaction: &Transaction) {
+        self.session = transaction.id;
+    }
+
+    pub(crate) fn switch_router(&mut self) {
+        self.router = (self.router + self.dice.within(1..self.habits.routers.max(2))) % self.habits.routers;
+    }
+
+    /// Sends a command once.
+    pub(crate) async fn call(&mut self, database: &str, mut command: Document) -> Result<Reply, Violation> {
+        command.insert("$db", database);
+        command.insert("lsid", lsid(self.session.session));
+        if let Some((_, gossip)) = &self.cluster_time {
+            command.insert("$clusterTime", gossip);
+        }
+        self.requests += 1;
+        let request = frame::encode(self.requests, &command);
+        let Some(reply) = self.port.call(self.router, request, self.habits.timeout).await else {
+            self.dirty = true;
+            return Ok(Reply(None));
+        };
+        let (_, body) = frame::decode(&reply)
+            .filter(|(answers, _)| *answers == self.requests)
+            .ok_or_else(|| violation!(Promise::SaneReply, "a malformed reply to {command}"))?;
+        self.operation_time = self.operation_time.max(body.get_timestamp("operationTime").ok());
+        if let Ok(gossip) = body.get_document("$clusterTime")
+            && let Ok(time) = gossip.get_timestamp("clusterTime")
+            && self.cluster_time.as_ref().is_none_or(|(known, _)| *known < time)
+        {
+            self.cluster_time = Some((time, gossip.clone()));
+        }
+        let reply = Reply(Some(body));
+        ensure!(reply.is_expected(&command), Promise::SaneReply, "{command} got {reply:?}");
+        Ok(reply)
+    }
+
+    /// Adds what makes a command follow all that the session has seen.
+    pub(crate) fn causally(&self, mut command: Document) -> Document {
+        if let Some(time) = self.operation_time {
+            command.insert("readConcern", doc! {"afterClusterTime": time});
+        }
+        command
+    }
+
+    /// Returns the last reply, and whether an earlier copy was sent.
+    pub(crate) async fn retryable_write(&mut self, id: TransactionId, command: Document) -> Result<(Reply, bool), Violation> {
+        let mut command = self.causally(command);
+        command.insert("txnNumber", id.number as i64);
+        let mut retries = 0;
+        loop {
+            let reply = self.call(DATABASE, command.clone()).await?;
+            if retries == self.habits.retries || !(reply.0.is_none() || reply.has_label("RetryableWriteError")) {
+                return Ok((reply, retries > 0));
+            }
+            retries += 1;
+            self.switch_router();
+        }
+    }
+
+    pub(crate) fn start_transaction(&mut self) -> Transaction {
+        Transaction { id: self.next_id(), recovery_token: None, started: false }
+    }
+
+    pub(crate) async fn statement(&mut self, transaction: &mut Transaction, mut command: Document) -> Result<Reply, Violation> {
+        if !std::mem::replace(&mut transaction.started, true) {
+            command = self.causally(command);
+            command.insert("startTransaction", true);
+        }
+        let reply = self.call(DATABASE, transaction.mark(command)).await?;
+        if let Some(token) = reply.0.as_ref().and_then(|body| body.get_document("recoveryToken").ok()) {
+            transaction.recovery_token = Some(token.clone());
+        }
+        Ok(reply)
+    }
+
+    /// Returns the outcome if it became known, and whether the commit was sent more than once.
+    pub(crate) async fn commit(&mut self, transaction: &Transaction) -> Result<(Option<Outcome>, bool), Violation> {
+        for retries in 0..=self.habits.retries {
+            let reply = self.call(ADMIN, transaction.ending("commitTransaction")).await?;
+            if reply.success().is_some() {
+                return Ok((Some(Outcome::Committed), retries > 0));
+            } else if reply.has_label("TransientTransactionError") {
+                return Ok((Some(Outcome::Aborted), retries > 0));
+            }
+            self.switch_router();
+        }
+        Ok((None, self.habits.retries > 0))
+    }
+
+    /// Says whether a router answered.
+    pub(crate) async fn abort(&mut self, transaction: &Transaction) -> Result<bool, Violation> {
+        Ok(self.call(ADMIN, transaction.ending("abortTransaction")).await?.0.is_some())
+    }
+
+    pub(crate) async fn back_off(&mut self) {
+        let pause = self.dice.span(millis(20)..=millis(200));
+        self.port.sleep(pause).await;
+        self.switch_router();
+    }
+}
+
+/// The answer is absent while it is pending, or if none came.
+pub(crate) async fn ask_status(
+    driver: &mut Driver,
+    id: TransactionId,
+    recovery_token: Option<&Document>,
+) -> Result<Option<Outcome>, Violation> {
+    let mut command = doc! {"transactionStatus": 1, "sessionId": lsid(id.session), "transactionNumber": id.number as i64};
+    if let Some(token) = recovery_token {
+        command.insert("recoveryToken", token);
+    }
+    let reply = driver.call(ADMIN, command).await?;
+    match reply.success().map(|body| body.get_str("status").unwrap_or_default()) {
+        Some("committed") => Ok(Some(Outcome::Committed)),
+        Some("aborted") => Ok(Some(Outcome::Aborted)),
+        Some("pending") | None => Ok(None),
+        Some(_) => Err(violation!(Promise::SaneReply, "the status of {id:?} is {reply:?}")),
+    }
+}
+
+fn lsid(session: SessionId) -> Document {
+    doc! {"id": Binary { subtype: BinarySubtype::Uuid, bytes: session.0.to_vec() }}
+}
+
+impl Transaction {
+    fn mark(&self, mut command: Document) -> Document {
+        command.extend(doc! {"txnNumber": self.id.number as i64, "autocommit": false});
+        command
+    }
+
+    pub(crate) fn ending(&self, name: &str) -> Document {
+        let mut command = self.mark(doc! {name: 1});
+        if let Some(token) = &self.recovery_token {
+            command.insert("recoveryToken", token);
+        }
+        command
+    }
+}
+
+impl Reply {
+    /// The body, unless it reports any error.
+    pub(crate) fn success(&self) -> Option<&Document> {
+        self.0.as_ref().filter(|body| body.get("ok") == Some(&Bson::Double(1.0)) && self.error().is_none())
+    }
+
+    /// The command's error, or its first statement's that failed.
+    pub(crate) fn error(&self) -> Option<Code> {
+        let body = self.0.as_ref()?;
+        let failed = body.get_array("writeErrors").ok().and_then(|errors| errors.first()?.as_document());
+        failed.unwrap_or(body).get_i32("code").ok().map(Code)
+    }
+
+    pub(crate) fn has_label(&self, label: &str) -> bool {
+        let labels = self.0.as_ref().and_then(|body| body.get_array("errorLabels").ok());
+        labels.is_some_and(|labels| labels.iter().any(|found| found.as_str() == Some(label)))
+    }
+
+    /// Whether faults or other clients could explain the error, if there is one.
+    fn is_expected(&self, command: &Document) -> bool {
+        let sent = |field| command.contains_key(field);
+        match self.error() {
+            None => self.0.is_none() || self.success().is_some(),
+            Some(
+                Code::HostUnreachable
+                | Code::LockTimeout
+                | Code::WriteConflict
+                | Code::QueryPlanKilled
+                | Code::SnapshotTooOld
+                | Code::SnapshotUnavailable
+                | Code::ExceededTimeLimit
+                | Code::IngressRequestRateLimitExceeded
+                | Code::OutOfDiskSpace,
+            ) => true,
+            Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
+            Some(Code::DuplicateKey) => command.values().next().and_then(Bson::as_str) == Some("items"),
+            Some(Code::CursorNotFound) => sent("getMore"),
+            Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
+            Some(Code::BadValue) => sent("hint") || sent("getMore"),
+            Some(Code::IndexNotFound | Code::ConflictingOperationInProgress) => sent("dropIndexes") || sent("createIndexes"),
+            Some(_) => false,
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Simulated applications' side of a connection.
+
+mod driver;
+pub(crate) mod frame;
+mod task;
+
+pub(crate) use driver::{ADMIN, DATABASE, Driver, Habits, Reply, Transaction, ask_status};
+pub(crate) use task::{Port, Task, Wait};

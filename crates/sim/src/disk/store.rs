@@ -1,0 +1,278 @@
+//! A store that, like RocksDB without its own log, is durable only up to its last flush.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use waybill_protocol::{LogIndex, Timestamp, decode, encode};
+use waybill_storage::{
+    Batch, CheckpointFile, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows, Scan, Store, StoreError,
+    Sweeper, Table,
+};
+
+use super::Disk;
+use super::files::overwrite;
+use crate::dice::Dice;
+
+pub(crate) struct SimulatedStore {
+    live: State,
+    disk: Disk,
+    flush_requested: bool,
+    checkpoint: Option<(BTreeMap<String, Bytes>, Readiness)>,
+    /// Applied since the simulator last looked, for comparing with the other members'.
+    pub newly_applied: Vec<(Vec<Bytes>, LogPosition)>,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    rows: MemoryStore,
+    applied: LogPosition,
+}
+
+#[derive(PartialEq)]
+enum Readiness {
+    Making,
+    Ready,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Files {
+    flushed: State,
+    unflushed: Vec<(Vec<Bytes>, LogPosition)>,
+    staged: BTreeMap<String, Vec<u8>>,
+    /// Reading this table fails its checksums.
+    pub damaged: Option<Table>,
+}
+
+const POSITION_FILE: &str = "position";
+
+impl SimulatedStore {
+    pub(crate) fn open(disk: Disk) -> Self {
+        let live = disk.drive().contents.store.flushed.clone();
+        Self { live, disk, flush_requested: false, checkpoint: None, newly_applied: Vec::new() }
+    }
+
+    pub(crate) fn rows(&self) -> &MemoryStore {
+        &self.live.rows
+    }
+
+    /// What a store's own threads do. Returns how many rows a compaction dropped.
+    pub(crate) fn work_in_background(&mut self, flush: bool, compact: bool) -> u64 {
+        let drive = &mut *self.disk.drive();
+        let files = &mut drive.contents.store;
+        if drive.full {
+            return 0;
+        }
+        if std::mem::take(&mut self.flush_requested) || flush {
+            files.flush(files.unflushed.len());
+        }
+        if let Some((_, readiness)) = &mut self.checkpoint {
+            *readiness = Readiness::Ready;
+        }
+        if !compact {
+            return 0;
+        }
+        // A real compaction sees only some files, and may use a horizon that is itself not yet flushed.
+        let (horizon, share) = (horizon(&self.live.rows), drive.dice.pick(&[0.5, 1.0]));
+        sweep(&mut files.flushed.rows, horizon, || drive.dice.chance(share));
+        sweep(&mut self.live.rows, horizon, || drive.dice.chance(share))
+    }
+
+    fn verify(&self, table: Table) -> Result<(), StoreError> {
+        let mut drive = self.disk.drive();
+        if drive.contents.store.damaged == Some(table) {
+            drive.has_failed = true;
+            return Err(StoreError::Damaged(format!("a simulated bad block in {table:?}")));
+        }
+        Ok(())
+    }
+
+    fn ensure_space(&self) -> Result<(), StoreError> {
+        if self.disk.drive().full { Err(StoreError::Full) } else { Ok(()) }
+    }
+
+    fn replace(&mut self, state: State, staged: BTreeMap<String, Vec<u8>>) {
+        self.disk.drive().contents.store = Files { flushed: state.clone(), staged, ..Files::default() };
+        self.live = state;
+    }
+}
+
+impl Store for SimulatedStore {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.verify(table)?;
+        self.live.rows.get(table, key)
+    }
+
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        match self.verify(scan.table) {
+            Ok(()) => self.live.rows.scan(scan),
+            Err(error) => Box::new(Unreadable(error)),
+        }
+    }
+}
+
+struct Unreadable(StoreError);
+
+impl Rows for Unreadable {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        Err(self.0.clone())
+    }
+
+    fn key(&self) -> &[u8] {
+        &[]
+    }
+
+    fn value(&self) -> &[u8] {
+        &[]
+    }
+}
+
+impl ReplicaStore for SimulatedStore {
+    fn applied(&self) -> Result<LogPosition, StoreError> {
+        Ok(self.live.applied)
+    }
+
+    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
+        self.ensure_space()?;
+        self.live.apply(entries, through)?;
+        self.disk.drive().contents.store.unflushed.push((entries.to_vec(), through));
+        self.newly_applied.push((entries.to_vec(), through));
+        Ok(())
+    }
+
+    fn persisted(&self) -> Result<LogIndex, StoreError> {
+        Ok(self.disk.drive().contents.store.flushed.applied.index)
+    }
+
+    fn request_flush(&mut self) -> Result<(), StoreError> {
+        self.flush_requested = true;
+        Ok(())
+    }
+
+    fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError> {
+        Table::ALL.into_iter().try_for_each(|table| self.verify(table))?;
+        let (files, readiness) = self.checkpoint.get_or_insert_with(|| (self.live.export(), Readiness::Making));
+        let listing = files.iter().map(|(name, bytes)| CheckpointFile { name: name.clone(), size_bytes: bytes.len() as u64 });
+        Ok((*readiness == Readiness::Ready).then(|| listing.collect()))
+    }
+
+    fn read_checkpoint(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        let file = self.checkpoint.as_ref().and_then(|(files, _)| files.get(name));
+        let part = file.and_then(|file| file.get(offset as usize..offset as usize + length));
+        part.map(<[u8]>::to_vec).ok_or_else(|| StoreError::Failed(format!("the checkpoint has no {name} at {offset}")))
+    }
+
+    fn drop_checkpoint(&mut self) -> Result<(), StoreError> {
+        self.checkpoint = None;
+        Ok(())
+    }
+
+    fn read_staged(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
+        let drive = self.disk.drive();
+        let file = drive.contents.store.staged.get(name).into_iter().flatten();
+        Ok(file.skip(offset as usize).take(length).copied().collect())
+    }
+
+    fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
+        self.ensure_space()?;
+        overwrite(self.disk.drive().contents.store.staged.entry(name.to_owned()).or_default(), offset as usize, bytes);
+        Ok(())
+    }
+
+    /// These files have no checksums, so a copy that the node failed to verify shows up as replicas that differ.
+    fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
+        let mut state = State::default();
+        for CheckpointFile { name, size_bytes } in files {
+            let bytes = self.read_staged(name, 0, *size_bytes as usize)?;
+            assert_eq!(bytes.len() as u64, *size_bytes, "{name} was installed before it was all copied");
+            if name == POSITION_FILE {
+                state.applied = decode(&bytes).map_err(|error| StoreError::Damaged(error.to_string()))?;
+            } else {
+                state.rows.apply_entry(&bytes)?;
+            }
+        }
+        self.replace(state, BTreeMap::new());
+        Ok(())
+    }
+
+    fn wipe(&mut self) -> Result<(), StoreError> {
+        let staged = std::mem::take(&mut self.disk.drive().contents.store.staged);
+        self.replace(State::default(), staged);
+        Ok(())
+    }
+}
+
+impl State {
+    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
+        self.applied = through;
+        entries.iter().try_for_each(|entry| self.rows.apply_entry(entry))
+    }
+
+    fn export(&self) -> BTreeMap<String, Bytes> {
+        let mut files = BTreeMap::from([(POSITION_FILE.to_owned(), encode(&self.applied).into())]);
+        for table in Table::ALL {
+            let mut batch = Batch::default();
+            visit(&self.rows, table, |key, value| batch.push(Mutation::Put { table, key, value }));
+            files.insert(format!("{table:?}"), batch.into_entry());
+        }
+        files
+    }
+}
+
+impl Files {
+    fn flush(&mut self, batches: usize) {
+        for (entries, through) in self.unflushed.drain(..batches) {
+            self.flushed.apply(&entries, through).expect("the live store took these same entries");
+        }
+    }
+
+    pub(super) fn lose_memory(&mut self, dice: &mut Dice) {
+        let survivors = if dice.chance(0.5) { 0 } else { dice.within(0..=self.unflushed.len()) };
+        self.flush(survivors);
+        self.unflushed.clear();
+    }
+
+    pub(super) fn garble_staged(&mut self, dice: &mut Dice) {
+        for file in self.staged.values_mut() {
+            let at = dice.within(0..=file.len());
+            if dice.chance(0.5) { file.truncate(at) } else { file[at..].iter_mut().take(64).for_each(|byte| *byte = 0) }
+        }
+    }
+}
+
+/// Members compact at different times, so their rows are compared without the garbage.
+pub(crate) fn rows_after_compaction(rows: &MemoryStore) -> Vec<(Table, Bytes, Bytes)> {
+    let mut compacted = rows.clone();
+    compacted.compact();
+    let mut all = Vec::new();
+    for table in Table::ALL {
+        visit(&compacted, table, |key, value| all.push((table, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+    }
+    all
+}
+
+fn horizon(rows: &MemoryStore) -> Timestamp {
+    let stored = rows.get(Table::Records, HORIZON_KEY).ok().flatten();
+    Timestamp(stored.and_then(|bytes| bytes.first_chunk().copied()).map_or(0, u64::from_be_bytes))
+}
+
+fn sweep(rows: &mut MemoryStore, horizon: Timestamp, mut included: impl FnMut() -> bool) -> u64 {
+    let (mut garbage, mut dropped) = (Batch::default(), 0);
+    for table in Table::ALL {
+        let mut sweeper = Sweeper::new(table, horizon);
+        visit(rows, table, |key, value| {
+            if included() && sweeper.is_garbage(key, value) {
+                garbage.push(Mutation::Delete { table, key });
+                dropped += 1;
+            }
+        });
+    }
+    rows.apply_entry(&garbage.into_entry()).expect("the batch was just made");
+    dropped
+}
+
+fn visit(rows: &MemoryStore, table: Table, mut each: impl FnMut(&[u8], &[u8])) {
+    let mut scan = rows.scan(Scan { table, start: &[], end: &[u8::MAX; 64], reverse: false, one_document: false });
+    while scan.advance().expect("a store in memory cannot fail") {
+        each(scan.key(), scan.value());
+    }
+}

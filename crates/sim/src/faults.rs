@@ -1,0 +1,300 @@
+//! The faults that a seed draws, and the healing that ends them.
+//!
+//! Faults overlap freely, with one exception, which is the edge of the promises: a group loses one member's disk at a
+//! time, and that member catches up before the next is lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::agenda::Agenda;
+use crate::dice::{Dice, micros, millis, seconds};
+use crate::disk::{Contents, Harm};
+use crate::network::{CutId, Process, Storm, between};
+use crate::violation::Violation;
+use crate::world::{Death, MEMBERS, Stage, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    KillNode,
+    KillRouter,
+    LoseRouterForGood,
+    /// One group's machines, or all, lose power together.
+    Blackout,
+    Handover,
+    Pause,
+    /// A node is cut off from its peers, while routers still reach it.
+    CutFromPeers,
+    Isolate,
+    Split,
+    Storm,
+    ResetLinks,
+    BreakClientCalls,
+    ClockJump,
+    HarmDisk,
+    /// One member lags, a second is harmed, and the third, which alone has everything, is down.
+    HarmDiskWhileAlone,
+    FailSync,
+    FillDisk,
+    SlowDisk,
+}
+
+/// A seed's choice of faults.
+#[derive(Clone, Debug)]
+pub(crate) struct Weather {
+    pub faults: Vec<Fault>,
+    pub lasts: Duration,
+    pub gap_max: Duration,
+    pub fault_time_max: Duration,
+    /// How often a fault waits for a delicate message, and strikes one of its ends.
+    pub aimed: f64,
+    pub clock_error_max_ms: i64,
+}
+
+pub(crate) struct Nemesis {
+    weather: Weather,
+    dice: Dice,
+    repairs: Agenda<Repair>,
+    backups: BTreeMap<usize, Contents>,
+    /// For each group's first node, the member whose disk was last harmed.
+    harmed: BTreeMap<usize, usize>,
+    lost_router: Option<usize>,
+}
+
+#[derive(Debug)]
+enum Repair {
+    Start(Process),
+    Resume(Process),
+    Mend(CutId),
+    CalmStorm,
+    CalmClients,
+    Disk(usize),
+}
+
+impl Weather {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        use Fault::*;
+        let mut faults = dice.swarm(&[
+            KillNode,
+            KillRouter,
+            LoseRouterForGood,
+            Blackout,
+            Handover,
+            Pause,
+            CutFromPeers,
+            Isolate,
+            Split,
+            Storm,
+            ResetLinks,
+            BreakClientCalls,
+            ClockJump,
+            HarmDisk,
+            HarmDiskWhileAlone,
+            FailSync,
+            FillDisk,
+            SlowDisk,
+        ]);
+        faults.truncate(dice.pick(&[2, 4, 6, usize::MAX]));
+        Self {
+            faults,
+            lasts: seconds(dice.within(4..=14)),
+            gap_max: millis(dice.pick(&[300, 1000, 2500])),
+            fault_time_max: millis(dice.pick(&[500, 2500, 5000])),
+            aimed: dice.pick(&[0.0, 0.5, 0.9]),
+            clock_error_max_ms: dice.pick(&[0, 20, 1000, 30_000, 600_000]),
+        }
+    }
+}
+
+impl Nemesis {
+    pub(crate) fn new(weather: Weather, dice: Dice) -> Self {
+        Self { weather, dice, repairs: Agenda::default(), backups: BTreeMap::new(), harmed: BTreeMap::new(), lost_router: None }
+    }
+
+    /// Strikes for as long as the weather lasts, and then repairs everything but the clocks and a lost router.
+    pub(crate) fn rage(mut self, world: &mut World) -> Result<(), Violation> {
+        for process in world.processes() {
+            self.set_clock(world, process);
+        }
+        let end = world.now() + self.weather.lasts;
+        while world.now() < end {
+            self.take_backups(world);
+            let gap = micros(self.dice.within(0..self.weather.gap_max.as_micros() as u64));
+            self.pass(world, gap)?;
+            let (router, node) = self.choose_victims(world)?;
+            let fault = self.dice.pick(&self.weather.faults);
+            world.note(format_args!("FAULT {fault:?} near {} and router-{router}", world.nodes[node].name()));
+            self.strike(world, fault, router, node)?;
+        }
+        while let Some(repair) = self.repairs.next(Duration::MAX) {
+            self.repair(world, repair)?;
+        }
+        world.note(format_args!("HEALED"));
+        Ok(())
+    }
+
+    /// Lets time pass, making the repairs that fall due.
+    fn pass(&mut self, world: &mut World, span: Duration) -> Result<(), Violation> {
+        let end = world.now() + span;
+        while let Some(repair) = self.repairs.next(end) {
+            world.run_for(self.repairs.now().saturating_sub(world.now()))?;
+            self.repair(world, repair)?;
+        }
+        world.run_for(end - world.now())
+    }
+
+    fn choose_victims(&mut self, world: &mut World) -> Result<(usize, usize), Violation> {
+        if self.dice.chance(self.weather.aimed) {
+            world.watch.awaited = Some(self.dice.pick(&Stage::ALL));
+            world.run_until(millis(700), |world| world.watch.sighting.is_some())?;
+            world.watch.awaited = None;
+            if let Some((Process::Router(router), Process::Node(node))) = world.watch.sighting.take() {
+                world.run_for(self.dice.span(micros(1)..=4 * world.shape.latency_max))?;
+                return Ok((router, node));
+            }
+        }
+        let node = self.dice.within(0..world.nodes.len());
+        let node = world.primary(node).filter(|_| self.dice.chance(0.6)).unwrap_or(node);
+        Ok((self.dice.within(0..world.routers.len()), node))
+    }
+
+    fn strike(&mut self, world: &mut World, fault: Fault, router: usize, node: usize) -> Result<(), Violation> {
+        let either = self.dice.pick(&[Process::Node(node), Process::Node(node), Process::Router(router)]);
+        let peers: Vec<_> = World::members(node).filter(|&peer| peer != node).map(Process::Node).collect();
+        let death = self.dice.pick(&[Death::Killed, Death::PowerLoss]);
+        match fault {
+            Fault::KillNode => self.stop(world, Process::Node(node), death),
+            Fault::LoseRouterForGood if self.lost_router.is_none() && world.routers.len() > 1 => {
+                self.lost_router = Some(router);
+                world.stop(Process::Router(router), death);
+            }
+            Fault::KillRouter | Fault::LoseRouterForGood => self.stop(world, Process::Router(router), death),
+            Fault::Blackout => {
+                let group = World::members(node).map(Process::Node).collect();
+                for process in self.dice.pick(&[group, world.processes()]) {
+                    self.stop(world, process, Death::PowerLoss);
+                }
+            }
+            Fault::Handover => world.retire(node),
+            Fault::Pause => {
+                world.machine(either).paused = true;
+                self.later(world, Repair::Resume(either));
+            }
+            Fault::CutFromPeers => {
+                let peers = self.dice.pick(&[&peers[..], &peers[..], &peers[..1], &peers[1..]]);
+                self.cut(world, &[Process::Node(node)], peers);
+            }
+            Fault::Isolate => self.cut(world, &[either], &world.processes()),
+            Fault::Split => {
+                let mut processes = world.processes();
+                self.dice.shuffle(&mut processes);
+                let (side, other) = processes.split_at(self.dice.within(1..=processes.len() / 2));
+                self.cut(world, side, other);
+            }
+            Fault::Storm => {
+                let mut share = || self.dice.pick(&[0.0, 0.02, 0.1, 0.3]);
+                let (lost, repeated, late) = (share(), share(), share());
+                let lateness_max = millis(self.dice.pick(&[10, 300, 4000]));
+                world.network.storm = Some(Storm { lost, repeated, late, lateness_max });
+                self.later(world, Repair::CalmStorm);
+            }
+            Fault::ResetLinks => world.reset_links(either),
+            Fault::BreakClientCalls => {
+                world.client_trouble = self.dice.pick(&[0.1, 0.3]);
+                self.later(world, Repair::CalmClients);
+            }
+            Fault::ClockJump => self.set_clock(world, either),
+            Fault::HarmDisk => self.harm(world, node, death),
+            Fault::HarmDiskWhileAlone => {
+                let (laggard, other) = if self.dice.chance(0.5) { (peers[0], peers[1]) } else { (peers[1], peers[0]) };
+                self.take_backups(world);
+                let cut = world.network.cut(between(&[laggard], &world.processes(), true), false);
+                self.pass(world, self.weather.gap_max)?;
+                self.stop(world, Process::Node(node), Death::Killed);
+                if let Process::Node(other) = other {
+                    self.harm(world, other, death);
+                }
+                world.mend(cut);
+            }
+            Fault::FailSync => {
+                world.nodes[node].disk.drive().fail_next_sync = true;
+                self.later(world, Repair::Disk(node));
+            }
+            Fault::FillDisk => {
+                world.nodes[node].disk.drive().short_of_space = true;
+                world.nodes[node].disk.drive().full = self.dice.chance(0.6);
+                self.later(world, Repair::Disk(node));
+            }
+            Fault::SlowDisk => {
+                for slow in self.dice.pick(&[node..node + 1, World::members(node)]) {
+                    world.nodes[slow].slow_disk = Some(millis(self.dice.pick(&[50, 500, 2000])));
+                    self.later(world, Repair::Disk(slow));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn stop(&mut self, world: &mut World, process: Process, death: Death) {
+        world.stop(process, death);
+        self.later(world, Repair::Start(process));
+    }
+
+    fn cut(&mut self, world: &mut World, side: &[Process], other: &[Process]) {
+        let (from, to) = self.dice.pick(&[(side, other), (other, side)]);
+        let (both_ways, holds) = (self.dice.chance(0.7), self.dice.chance(0.4));
+        world.note(format_args!("cut {from:?} from {to:?}; both ways: {both_ways}"));
+        let cut = world.network.cut(between(from, to, both_ways), holds);
+        self.later(world, Repair::Mend(cut));
+    }
+
+    fn harm(&mut self, world: &mut World, node: usize, death: Death) {
+        let group = node - node % MEMBERS;
+        let is_whole = |node: usize| world.nodes[node].has_caught_up() && !world.nodes[node].disk.drive().hides_damage();
+        let allowed = self.harmed.get(&group).is_none_or(|&earlier| earlier == node || is_whole(earlier));
+        self.stop(world, Process::Node(node), death);
+        if allowed {
+            let harm = self.dice.pick(&Harm::ALL);
+            world.note(format_args!("{}'s disk is now {harm:?}", world.nodes[node].name()));
+            world.nodes[node].disk.drive().harm(harm, &self.backups[&node]);
+            self.harmed.insert(group, node);
+        }
+    }
+
+    fn take_backups(&mut self, world: &World) {
+        let harms = self.weather.faults.iter().any(|fault| matches!(fault, Fault::HarmDisk | Fault::HarmDiskWhileAlone));
+        for (node, host) in world.nodes.iter().enumerate().filter(|_| harms) {
+            if !self.backups.contains_key(&node) || self.dice.chance(0.3) {
+                self.backups.insert(node, host.disk.drive().back_up());
+            }
+        }
+    }
+
+    fn set_clock(&mut self, world: &mut World, process: Process) {
+        let most = self.weather.clock_error_max_ms;
+        world.machine(process).clock.wall_error_ms = self.dice.within(-most..=most);
+    }
+
+    fn later(&mut self, world: &World, repair: Repair) {
+        let most = self.weather.fault_time_max;
+        let span = if self.dice.chance(0.5) { self.dice.span(millis(5)..=most) } else { most - self.dice.span(millis(1)..=most) };
+        self.repairs.at(world.now() + span, repair);
+    }
+
+    fn repair(&mut self, world: &mut World, repair: Repair) -> Result<(), Violation> {
+        world.note(format_args!("REPAIR {repair:?}"));
+        match repair {
+            Repair::Start(Process::Router(router)) if self.lost_router == Some(router) => {}
+            Repair::Start(process) => world.start(process)?,
+            Repair::Resume(process) => world.resume(process),
+            Repair::Mend(cut) => world.mend(cut),
+            Repair::CalmStorm => world.network.storm = None,
+            Repair::CalmClients => world.client_trouble = 0.0,
+            Repair::Disk(node) => {
+                world.nodes[node].slow_disk = None;
+                let mut drive = world.nodes[node].disk.drive();
+                (drive.short_of_space, drive.full, drive.fail_next_sync) = (false, false, false);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,37 @@
+//! A deterministic simulator: the server's own cores, on a simulated network, disks and clocks.
+//!
+//! A seed chooses the cluster's shape and settings, a workload and its faults. Clients speak MongoDB's wire protocol
+//! and record what they are told; the record is checked against the promises, and so is the cluster's inside. Scripts
+//! tell single stories on the same world. *Scripts explain; seeds discover.*
+//!
+//! ```text
+//! cargo run -p waybill-sim --release -- --seeds 0..100000
+//! cargo run -p waybill-sim --release -- --seed 42 --trace
+//! ```
+//!
+//! Left out, and covered by tests on real processes: sockets, threads that run at the same instant, and RocksDB.
+
+mod agenda;
+mod batch;
+mod check;
+mod client;
+mod clock;
+mod coverage;
+mod dice;
+mod disk;
+mod faults;
+mod history;
+mod model;
+mod network;
+mod run;
+mod script;
+mod shape;
+mod violation;
+mod workload;
+mod world;
+
+pub use batch::{Batch, run_batch};
+pub use coverage::{Coverage, Path};
+pub use run::{Report, run};
+pub use script::Script;
+pub use violation::{Promise, Violation};

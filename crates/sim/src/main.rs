@@ -1,0 +1,57 @@
+use std::num::NonZero;
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+use waybill_sim::{run, run_batch};
+
+/// Runs Waybill's cores under faults drawn from seeds, and checks every promise.
+#[derive(Parser)]
+#[command(name = "waybill-sim")]
+struct Arguments {
+    /// The seeds to run, from the first up to but not including the second.
+    #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = parse_range, conflicts_with = "seed")]
+    seeds: Range<u64>,
+    /// Run one seed, and print any violation in full.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Print that seed's settings, faults and messages.
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// One for each core, if not given.
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let passed = match arguments.seed {
+        Some(seed) => replay(seed, arguments.trace),
+        None => search(arguments.seeds, arguments.threads),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, trace: bool) -> bool {
+    let result = run(seed, trace);
+    match &result {
+        Ok(report) => println!("seed {seed} passed: {} operations, trace {:016x}", report.operations, report.trace_hash),
+        Err(violation) => println!("seed {seed} failed: {violation}"),
+    }
+    result.is_ok()
+}
+
+fn search(seeds: Range<u64>, threads: Option<NonZero<usize>>) -> bool {
+    let threads = threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN);
+    let batch = run_batch(seeds, threads, |seed, violation| {
+        println!("seed {seed} failed: {:.300}", violation.to_string().lines().next().unwrap_or_default());
+    });
+    print!("{}", batch.coverage);
+    println!("{} seeds passed, with {} operations; {} failed", batch.passed, batch.operations, batch.failures.len());
+    batch.failures.is_empty()
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let bounds = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    bounds.ok_or_else(|| "expected two numbers, as in 0..1000".to_owned())
+}

@@ -1,0 +1,83 @@
+//! One seed's run: form a cluster, work under faults, heal, and check.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::check::check;
+use crate::client::Habits;
+use crate::coverage::Coverage;
+use crate::dice::{Dice, millis, seconds};
+use crate::faults::{Nemesis, Weather};
+use crate::violation::{Promise, Violation, violation};
+use crate::workload::{Client, Workload};
+use crate::world::{ClientId, Shape, World};
+
+/// A run that kept every promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Covers every message and its time.
+    pub trace_hash: u64,
+    pub operations: usize,
+    pub coverage: Coverage,
+}
+
+/// The promised time for a group to take writes again.
+const PROGRESS_LIMIT: Duration = seconds(10);
+
+/// The same seed on the same code gives the same run. With `print_trace`, every message goes to standard output.
+pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
+    catch_unwind(AssertUnwindSafe(|| simulate(seed, print_trace))).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
+        Err(violation!(Promise::KeepsRunning, "a panic: {}", message.unwrap_or_default()))
+    })
+}
+
+fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
+    let mut dice = Dice::new(seed);
+    let shape = Shape::draw(&mut dice.fork());
+    let workload = Rc::new(Workload::draw(&mut dice.fork(), shape.groups));
+    let weather = Weather::draw(&mut dice.fork());
+    let mut world = World::new(shape, dice.fork(), print_trace)?;
+    world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));
+
+    let patient = world.patient_habits();
+    world.register_groups()?;
+    let installer = spawn(&mut world, &workload, patient, Client::set_up);
+    world.finish(&[installer], PROGRESS_LIMIT, "creating the collections")?;
+
+    let mut clients = vec![spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep)];
+    if workload.changes_indexes {
+        clients.push(spawn(&mut world, &workload, patient, Client::change_indexes));
+    }
+    for owner in 0..workload.clients {
+        let timeout = millis(dice.pick(&[300, 1000, 1000, 3000]));
+        let habits = Habits { causal: dice.chance(0.6), timeout, retries: dice.pick(&[1, 1, 4]), ..patient };
+        clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
+    }
+    Nemesis::new(weather, dice.fork()).rage(&mut world)?;
+
+    world.ledger.borrow_mut().closing = true;
+    let prover = spawn(&mut world, &workload, Habits { timeout: seconds(2), ..patient }, Client::prove_progress);
+    world.finish(&[prover], PROGRESS_LIMIT, "after healing, a transaction over every account")?;
+    world.finish(&clients, PROGRESS_LIMIT, "after healing, the clients' last operations")?;
+    let auditor = spawn(&mut world, &workload, patient, Client::audit);
+    world.finish(&[auditor], seconds(120), "the audit")?;
+    check(&world.ledger.borrow().history)?;
+
+    world.poll_until(PROGRESS_LIMIT, |world| world.check_at_rest().is_ok())?;
+    world.check_at_rest()?;
+    world.compare_replicas()?;
+
+    (0..world.nodes.len()).for_each(|node| world.tally_node(node));
+    let ledger = world.ledger.borrow();
+    Ok(Report { trace_hash: world.trace_hash(), operations: ledger.history.operations.len(), coverage: ledger.coverage.clone() })
+}
+
+fn spawn<F>(world: &mut World, workload: &Rc<Workload>, habits: Habits, role: impl FnOnce(Client) -> F) -> ClientId
+where
+    F: Future<Output = Result<(), Violation>> + 'static,
+{
+    let ledger = world.ledger.clone();
+    world.spawn(habits, |driver| role(Client::new(driver, workload.clone(), ledger)))
+}

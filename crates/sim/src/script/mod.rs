@@ -1,0 +1,214 @@
+//! Golden scripts: one story each, told in commands to the same world that seeds run on.
+//!
+//! Members are named by their parts in the story, not by their numbers: `g0-a` is the group's first primary, and the
+//! other letters go to members as they are first mentioned or elected. So a script survives a change in timing.
+//!
+//! | Command | Does |
+//! |---|---|
+//! | `cluster groups=N routers=N [log_retention=BYTES]` | Forms a cluster. Document `g1/pallet` lives in group `g1`. |
+//! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
+//! | `cut NAME from NAME`, `mend` | Cuts a process off from another or from its `peers`, both ways; mends every cut. |
+//! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
+//! | `clock NAME ahead=SPAN` | Sets a wall clock wrong. |
+//! | `hold POINT`, `lift POINT` | Parks commits on every router at one of its `HoldPoint`s. |
+//! | `wait SPAN`, `elect GROUP`, `settle` | Lets time pass: a span, until a new primary, or until all is at rest. |
+//! | `show GROUP` | Prints each member's state. |
+//!
+//! The commands that clients send are in `requests`.
+
+mod requests;
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::time::Duration;
+
+use goldenscript::{ArgumentConsumer, Command, Context, Runner};
+use waybill_node::State;
+use waybill_router::HoldPoint;
+
+use crate::dice::{Dice, seconds};
+use crate::disk::{Contents, Harm};
+use crate::network::{Process, between};
+use crate::world::{Death, MEMBERS, Shape, World};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// Give it to `goldenscript::run`.
+#[derive(Default)]
+pub struct Script(Option<Story>);
+
+struct Story {
+    world: World,
+    names: BTreeMap<String, usize>,
+    backups: BTreeMap<usize, Contents>,
+    /// For each group's first node, the primary that the story last saw.
+    primaries: BTreeMap<usize, usize>,
+    requests: requests::Requests,
+}
+
+const LIMIT: Duration = seconds(10);
+
+impl Runner for Script {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Result<String> {
+        let mut arguments = command.consume_args();
+        let output = match (&mut self.0, command.name.as_str()) {
+            (Some(story), name) => story.run(name, &mut arguments)?,
+            (story, "cluster") => {
+                *story = Some(Story::new(&mut arguments)?);
+                String::new()
+            }
+            (None, _) => return Err("a script starts with `cluster`".into()),
+        };
+        arguments.reject_next()?;
+        Ok(output)
+    }
+}
+
+impl Story {
+    fn new(arguments: &mut ArgumentConsumer<'_>) -> Result<Self> {
+        let groups = arguments.take_key("groups").unwrap_or("1").parse()?;
+        let mut shape = Shape::new(groups, arguments.take_key("routers").unwrap_or("1").parse()?);
+        shape.router.test_commands = true;
+        if let Some(bytes) = arguments.take_key("log_retention") {
+            shape.node.replica.log_retention_bytes = bytes.parse()?;
+        }
+        let mut world = World::new(shape, Dice::new(0), false)?;
+        world.register_groups()?;
+        requests::create_collection(&mut world)?;
+        let (names, backups, primaries, requests) = Default::default();
+        let mut story = Self { world, names, backups, primaries, requests };
+        for group in 0..groups as usize {
+            story.elect(group * MEMBERS)?;
+        }
+        story.run("settle", arguments)?;
+        Ok(story)
+    }
+
+    fn run(&mut self, command: &str, arguments: &mut ArgumentConsumer<'_>) -> Result<String> {
+        match command {
+            "kill" | "power-off" | "start" | "pause" | "resume" | "clock" => {
+                let process = self.process(next(arguments)?)?;
+                match command {
+                    "kill" => self.world.stop(process, Death::Killed),
+                    "power-off" => self.world.stop(process, Death::PowerLoss),
+                    "start" => self.world.start(process)?,
+                    "pause" => self.world.machine(process).paused = true,
+                    "resume" => self.world.resume(process),
+                    _ => {
+                        let ahead = span(arguments.take_key("ahead").ok_or("ahead of the truth by how much?")?)?;
+                        self.world.machine(process).clock.wall_error_ms = ahead.as_millis() as i64;
+                    }
+                }
+            }
+            "cut" => {
+                let (one, _from) = (self.process(next(arguments)?)?, next(arguments)?);
+                let others = match (one, next(arguments)?) {
+                    (Process::Node(node), "peers") => World::members(node).map(Process::Node).collect(),
+                    (_, name) => vec![self.process(name)?],
+                };
+                self.world.network.cut(between(&[one], &others, true), false);
+            }
+            "mend" => self.world.network.cuts().into_iter().for_each(|cut| self.world.mend(cut)),
+            "back-up" | "restore" | "erase" => {
+                let node = self.member(next(arguments)?)?;
+                let mut drive = self.world.nodes[node].disk.drive();
+                match command {
+                    "back-up" => drop(self.backups.insert(node, drive.back_up())),
+                    "restore" => drive.harm(Harm::Old, self.backups.get(&node).ok_or("there is no backup")?),
+                    _ => drive.harm(Harm::Empty, &Contents::default()),
+                }
+            }
+            "hold" | "lift" => {
+                let name = next(arguments)?;
+                let point = HoldPoint::ALL.into_iter().find(|point| format!("{point:?}") == name).ok_or("no such point")?;
+                for router in self.world.routers.iter().filter_map(|host| host.core()) {
+                    if command == "hold" { router.hold(point, None)? } else { router.lift(point) }
+                }
+            }
+            "wait" => self.world.run_for(span(next(arguments)?)?)?,
+            "elect" => return self.elect(group(next(arguments)?)?),
+            "settle" => {
+                self.world.poll_until(LIMIT, |world| world.check_at_rest().is_ok())?;
+                self.world.check_at_rest()?;
+                self.world.compare_replicas()?;
+            }
+            "show" => return self.show(next(arguments)?),
+            _ => return self.requests.run(&mut self.world, command, arguments),
+        }
+        Ok(String::new())
+    }
+
+    fn elect(&mut self, group: usize) -> Result<String> {
+        let last = self.primaries.get(&group).copied();
+        let successor = |world: &World| world.primary(group).filter(|&node| Some(node) != last);
+        self.world.poll_until(LIMIT, |world| successor(world).is_some())?;
+        let Some(node) = successor(&self.world) else { return Ok(format!("no new primary in {LIMIT:?}")) };
+        self.primaries.insert(group, node);
+        Ok(format!("{} is elected", self.name(node)))
+    }
+
+    fn show(&mut self, group_name: &str) -> Result<String> {
+        let mut lines = Vec::new();
+        for node in World::members(group(group_name)?) {
+            let name = self.name(node);
+            let Some(status) = self.world.nodes[node].status() else {
+                lines.push(format!("{name} down"));
+                continue;
+            };
+            let state = match status.replica.state {
+                State::Primary => "primary",
+                State::Backup => "backup",
+                State::Recovering => "recovering",
+            };
+            let counters = status.replica.counters;
+            let counts = [("prepared", status.prepared as u64), ("rolled_back_ops", counters.rolled_back_ops), ("resyncs", counters.resyncs)];
+            let counts = counts.iter().filter(|(_, count)| *count > 0).map(|(what, count)| format!(" {what}={count}"));
+            let explained = status.replica.state == State::Recovering && status.replica.waiting_for.is_some();
+            lines.push(format!("{name} {state}{}{}", counts.collect::<String>(), if explained { ", and says why" } else { "" }));
+        }
+        lines.sort();
+        Ok(lines.join("\n"))
+    }
+
+    fn process(&mut self, name: &str) -> Result<Process> {
+        match name.strip_prefix("router-") {
+            Some(number) => Ok(Process::Router(number.parse()?)),
+            None => self.member(name).map(Process::Node),
+        }
+    }
+
+    fn member(&mut self, name: &str) -> Result<usize> {
+        if !self.names.contains_key(name) {
+            let mut members = World::members(group(name.split('-').next().unwrap_or_default())?);
+            let unnamed = members.find(|node| !self.names.values().any(|named| named == node));
+            self.names.insert(name.to_owned(), unnamed.ok_or("every member has a name already")?);
+        }
+        Ok(self.names[name])
+    }
+
+    fn name(&mut self, node: usize) -> String {
+        let mut names = ('a'..='z').map(|letter| format!("g{}-{letter}", node / MEMBERS));
+        let known = self.names.iter().find(|(_, named)| **named == node).map(|(name, _)| name.clone());
+        let name = known.or_else(|| names.find(|name| !self.names.contains_key(name))).expect("a group has few members");
+        self.names.insert(name.clone(), node);
+        name
+    }
+}
+
+fn next<'a>(arguments: &mut ArgumentConsumer<'a>) -> Result<&'a str> {
+    Ok(arguments.next_pos().ok_or("an argument is missing")?)
+}
+
+/// The first node of a group such as `g1`.
+fn group(name: &str) -> Result<usize> {
+    Ok(name.strip_prefix('g').ok_or("expected a group, such as g0")?.parse::<usize>()? * MEMBERS)
+}
+
+fn span(text: &str) -> Result<Duration> {
+    match text.strip_suffix("ms") {
+        Some(count) => Ok(Duration::from_millis(count.parse()?)),
+        None => Ok(seconds(text.strip_suffix('s').ok_or("expected a span, such as 2s or 50ms")?.parse()?)),
+    }
+}

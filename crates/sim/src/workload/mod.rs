@@ -1,0 +1,111 @@
+//! What simulated applications do. Workloads know nothing of faults: they act, and record what they are told.
+
+mod audit;
+mod client;
+mod reads;
+mod schema;
+mod transactions;
+mod writes;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub(crate) use client::Client;
+pub(crate) use schema::{Sharding, place_sites};
+
+use crate::coverage::Coverage;
+use crate::dice::{Dice, millis};
+use crate::history::History;
+use crate::model::{Collection, Key, WriteId};
+
+/// A seed's choice of data and traffic.
+#[derive(Clone, Debug)]
+pub(crate) struct Workload {
+    pub groups: u32,
+    pub accounts: i32,
+    pub accounts_sharding: Sharding,
+    pub items_sharding: Sharding,
+    pub clients: i32,
+    pub kinds: Vec<Kind>,
+    /// How often an account is drawn from the first two, in place of all.
+    pub heat: f64,
+    /// The longest pause between one client's bursts of operations.
+    pub pause_max: Duration,
+    pub changes_indexes: bool,
+    /// Status is asked of operations that are still running, which aborts them.
+    pub meddles: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Kind {
+    ReadThenTransfer,
+    GuardedTransfer,
+    MixedTransaction,
+    ReadOnlyTransaction,
+    KeyedUpdate,
+    UnkeyedUpdate,
+    UpdateBatch,
+    ItemWrite,
+    PointRead,
+    Scan,
+    SnapshotSession,
+}
+
+/// What all of a run's clients share.
+#[derive(Debug, Default)]
+pub(crate) struct Ledger {
+    pub history: History,
+    pub coverage: Coverage,
+    /// Clients finish what they are doing, and begin nothing more.
+    pub closing: bool,
+    /// Writes newly acknowledged, whose durability the world has yet to check.
+    pub acknowledged: Vec<WriteId>,
+    /// Operations that a client walked away from, which may still be open or undecided.
+    abandoned: VecDeque<usize>,
+    writes: u16,
+}
+
+pub(crate) type SharedLedger = Rc<RefCell<Ledger>>;
+
+const ITEMS_PER_CLIENT: i32 = 2;
+const TAGS: i32 = 6;
+const CODES: i32 = 5;
+
+impl Workload {
+    pub(crate) fn draw(dice: &mut Dice, groups: u32) -> Self {
+        use Kind::*;
+        let mut kinds = dice.swarm(&[
+            ReadThenTransfer,
+            GuardedTransfer,
+            MixedTransaction,
+            KeyedUpdate,
+            UnkeyedUpdate,
+            UpdateBatch,
+            ItemWrite,
+        ]);
+        kinds.extend(dice.swarm(&[ReadOnlyTransaction, PointRead, Scan, SnapshotSession]));
+        use Sharding::*;
+        Self {
+            groups,
+            accounts: dice.pick(&[3, 6, 10, 16]),
+            accounts_sharding: dice.pick(&[HashedSite, HashedSite, HashedId, HashedId, RangedSite, RangedSite, Unsharded]),
+            items_sharding: dice.pick(&[HashedSite, RangedSite, RangedSite, Unsharded]),
+            clients: dice.within(3..=8),
+            kinds,
+            heat: dice.pick(&[0.0, 0.3, 0.7]),
+            pause_max: millis(dice.pick(&[200, 500, 1000])),
+            changes_indexes: dice.chance(0.3),
+            meddles: dice.chance(0.4),
+        }
+    }
+
+    fn keys(&self, collection: Collection) -> impl Iterator<Item = Key> + use<> {
+        let count = match collection {
+            Collection::Accounts => self.accounts,
+            Collection::Items => self.clients * ITEMS_PER_CLIENT,
+        };
+        (0..count).map(move |id| Key { collection, id })
+    }
+}

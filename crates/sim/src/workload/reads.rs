@@ -1,0 +1,151 @@
+//! Reads: by key, by index, and across groups in several batches.
+
+use std::collections::BTreeMap;
+
+use bson::{Bson, Document, doc};
+
+use super::{Client, TAGS};
+use crate::client::{DATABASE, Transaction};
+use crate::coverage::Path;
+use crate::dice::millis;
+use crate::history::{Operation, Step};
+use crate::model::{Collection, Filter, Key, Row};
+use crate::violation::{Promise, Violation, ensure, violation};
+
+/// Where a read's snapshot comes from.
+pub(super) enum View<'a> {
+    Fresh,
+    Transaction(&'a mut Transaction),
+    /// A snapshot session, whose first read chooses the time.
+    Snapshot(&'a mut Option<Bson>),
+}
+
+impl Client {
+    pub(super) async fn point_read(&mut self) -> Result<(), Violation> {
+        let key = self.account();
+        let filter = self.filter_on(key);
+        let index = self.begin(Operation { fresh: true, ..Operation::default() });
+        self.find(index, View::Fresh, filter).await.map(drop)
+    }
+
+    pub(super) async fn scan(&mut self) -> Result<(), Violation> {
+        let filter = self.any_filter();
+        let index = self.begin(Operation { fresh: true, ..Operation::default() });
+        self.find(index, View::Fresh, filter).await.map(drop)
+    }
+
+    /// Drivers send no `afterClusterTime` in a snapshot session, so it has no place in the session's order.
+    pub(super) async fn snapshot_session(&mut self) -> Result<(), Violation> {
+        let frontier = std::mem::take(&mut self.frontier);
+        let index = self.begin(Operation::default());
+        let mut time = None;
+        for _ in 0..3 {
+            let filter = self.any_filter();
+            if self.find(index, View::Snapshot(&mut time), filter).await?.is_none() {
+                break;
+            }
+            let pause = self.driver.dice.span(millis(1)..=millis(2000));
+            self.driver.port.sleep(pause).await;
+            self.driver.switch_router();
+        }
+        self.frontier = frontier;
+        Ok(())
+    }
+
+    pub(super) fn any_filter(&mut self) -> Filter {
+        let account = self.account();
+        let dice = &mut self.driver.dice;
+        let all = Filter::all(dice.pick(&[Collection::Accounts, Collection::Accounts, Collection::Items]));
+        let tag = dice.within(0..TAGS);
+        match dice.within(0..7) {
+            0 | 1 => all,
+            2 => Filter { tags: Some(tag..=tag), ..all },
+            3 => Filter { tags: Some(tag..=tag + 2), ..all },
+            4 => Filter { site: Some(dice.within(0..3)), ..all },
+            5 => Filter { ids: Some(account.id..=account.id + dice.within(0..4)), ..all },
+            _ => Filter::one(account, true),
+        }
+    }
+
+    /// Returns the documents, unless the cursor failed before its end.
+    pub(super) async fn find(&mut self, index: usize, mut view: View<'_>, mut filter: Filter) -> Result<Option<Vec<Document>>, Violation> {
+        let collection = filter.collection;
+        let dice = &mut self.driver.dice;
+        let batch_size = dice.pick(&[1, 2, 5, 100, 100, 100]);
+        let sort = dice.pick(&[None, None, Some(("_id", 1)), Some(("_id", -1)), Some(("tag", 1)), Some(("tag", -1))]);
+        let limit = (sort == Some(("_id", 1)) && dice.chance(0.3)).then(|| dice.within(1..5));
+        let mut command = doc! {"find": collection.name(), "filter": filter.document(), "batchSize": batch_size};
+        command.extend(sort.map(|(field, direction)| ("sort".to_owned(), doc! {field: direction}.into())));
+        command.extend(limit.map(|limit: i32| ("limit".to_owned(), limit.into())));
+        if filter.tags.is_some() && dice.chance(0.5) {
+            command.insert("hint", doc! {"tag": 1});
+        }
+        match &view {
+            View::Fresh => command = self.driver.causally(command),
+            View::Snapshot(None) => drop(command.insert("readConcern", doc! {"level": "snapshot"})),
+            View::Snapshot(Some(time)) => drop(command.insert("readConcern", doc! {"level": "snapshot", "atClusterTime": time})),
+            View::Transaction(_) => {}
+        }
+
+        let (mut documents, mut batches) = (Vec::new(), 0);
+        let complete = loop {
+            let reply = match &mut view {
+                View::Transaction(transaction) => self.driver.statement(transaction, command).await?,
+                _ => self.driver.call(DATABASE, command).await?,
+            };
+            let Some(body) = reply.success() else { break false };
+            let (cursor, id, batch) = parse_cursor(body).ok_or_else(|| violation!(Promise::SaneReply, "{body}"))?;
+            if let View::Snapshot(time @ None) = &mut view {
+                **time = cursor.get("atClusterTime").cloned();
+                ensure!(time.is_some(), Promise::SaneReply, "a snapshot read did not give its time: {body}");
+            }
+            documents.extend(batch);
+            batches += 1;
+            if id == 0 {
+                break true;
+            }
+            self.count(Path::GetMore);
+            self.dawdle().await;
+            command = doc! {"getMore": id, "collection": collection.name(), "batchSize": batch_size};
+        };
+
+        let mut rows = BTreeMap::new();
+        for document in &documents {
+            let (key, row) = parse_row(collection, document)?;
+            ensure!(rows.insert(key, row).is_none(), Promise::Snapshot, "{filter:?} returned {key:?} twice");
+        }
+        if let Some((field, direction)) = sort {
+            let sorted = documents.is_sorted_by_key(|document| document.get_i32(field).unwrap_or_default() * direction);
+            ensure!(sorted, Promise::SaneReply, "not sorted by {field} {direction}: {documents:?}");
+        }
+        if let (Some(limit), Some((last, _))) = (limit, rows.last_key_value()) {
+            ensure!(rows.len() <= limit as usize, Promise::SaneReply, "more than {limit}: {documents:?}");
+            if rows.len() == limit as usize {
+                filter.ids = Some(filter.ids.map_or(0, |ids| *ids.start())..=last.id);
+            }
+        }
+        if batches > 0 {
+            self.observe(index, Step::Read { filter, rows, complete });
+        }
+        Ok(complete.then_some(documents))
+    }
+
+    /// Now and then an application is slow between two requests, which keeps its snapshot and locks open.
+    pub(super) async fn dawdle(&mut self) {
+        if self.driver.dice.chance(0.1) && !self.closing() {
+            let pause = self.driver.dice.span(millis(1)..=millis(1500));
+            self.driver.port.sleep(pause).await;
+        }
+    }
+}
+
+fn parse_cursor(body: &Document) -> Option<(&Document, i64, Vec<Document>)> {
+    let cursor = body.get_document("cursor").ok()?;
+    let batch = cursor.get_array("firstBatch").or_else(|_| cursor.get_array("nextBatch")).ok()?;
+    let batch = batch.iter().map(|document| document.as_document().cloned()).collect::<Option<_>>()?;
+    Some((cursor, cursor.get_i64("id").ok()?, batch))
+}
+
+pub(super) fn parse_row(collection: Collection, document: &Document) -> Result<(Key, Row), Violation> {
+    Row::parse(collection, document).ok_or_else(|| violation!(Promise::Snapshot, "nobody wrote {document}"))
+}

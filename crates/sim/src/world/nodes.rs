@@ -1,0 +1,238 @@
+//! Drives the nodes' cores.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, State};
+use waybill_protocol::{GroupId, LinkId, MemberId, RouterMessage, encode};
+use waybill_storage::{LogError, LogJob};
+
+use super::links::Packet;
+use super::{Death, Event, MEMBERS, Machine, World};
+use crate::coverage::Path;
+use crate::dice::{Dice, micros, millis};
+use crate::disk::{Disk, SimulatedStore};
+use crate::network::Process;
+use crate::violation::{Promise, Violation, ensure};
+
+pub(crate) struct NodeHost {
+    pub group: GroupId,
+    pub member: MemberId,
+    pub machine: Machine,
+    pub disk: Disk,
+    /// While set, a sync may take this long.
+    pub slow_disk: Option<Duration>,
+    process: Option<NodeProcess>,
+}
+
+struct NodeProcess {
+    core: Node<SimulatedStore, Disk, Disk>,
+    inbox: Vec<Input>,
+    log_job: Option<LogJob>,
+    retiring: bool,
+}
+
+pub(super) enum Input {
+    Router(LinkId, RouterMessage),
+    LinkClosed(LinkId),
+    Peer(PeerMessage),
+    PeerLost(MemberId),
+    LogDone(Result<(), LogError>),
+    FreeSpace(u64),
+    Retire,
+}
+
+impl NodeHost {
+    pub(super) fn new(group: GroupId, member: MemberId, dice: Dice) -> Self {
+        Self { group, member, machine: Machine::default(), disk: Disk::new(dice), slow_disk: None, process: None }
+    }
+
+    pub(crate) fn name(&self) -> String {
+        if self.group == GroupId::CATALOG { format!("catalog-{}", self.member) } else { format!("g{}-{}", self.group, self.member) }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub(crate) fn status(&self) -> Option<NodeStatus> {
+        Some(self.process.as_ref()?.core.status())
+    }
+
+    pub(crate) fn store(&self) -> Option<&SimulatedStore> {
+        Some(self.process.as_ref()?.core.store())
+    }
+
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.status().is_some_and(|status| status.replica.state != State::Recovering)
+    }
+}
+
+impl World {
+    /// The nodes of the same group as this one.
+    pub(crate) fn members(node: usize) -> Range<usize> {
+        let first = node - node % MEMBERS;
+        first..first + MEMBERS
+    }
+
+    pub(crate) fn node_index(&self, group: GroupId, member: MemberId) -> usize {
+        group.0.min(self.shape.groups) as usize * MEMBERS + member.0 as usize - 1
+    }
+
+    /// The member of this node's group that is primary in the latest term that has one.
+    pub(crate) fn primary(&self, node: usize) -> Option<usize> {
+        let statuses = Self::members(node).filter_map(|node| Some((self.nodes[node].status()?.replica, node)));
+        statuses.filter(|(status, _)| status.state == State::Primary).max_by_key(|(status, _)| status.term).map(|(_, node)| node)
+    }
+
+    pub(super) fn start_node(&mut self, node: usize) -> Result<(), Violation> {
+        let (now, host) = (self.agenda.now(), &mut self.nodes[node]);
+        if host.is_running() {
+            return Ok(());
+        }
+        host.machine.start_process(now, &mut self.dice);
+        let mut config = self.shape.node.clone();
+        (config.replica.group, config.replica.member) = (host.group, host.member);
+        (config.replica.seed, config.replica.bootstrap) = (self.dice.seed(), host.machine.run == 1);
+        let store = SimulatedStore::open(host.disk.clone());
+        match Node::open(config, store, host.disk.clone(), host.disk.clone(), host.machine.clock.read(now)) {
+            Ok(core) => host.process = Some(NodeProcess { core, inbox: Vec::new(), log_job: None, retiring: false }),
+            Err(fatal) => return self.fail_node(node, &fatal),
+        }
+        self.note(format_args!("{} starts", self.nodes[node].name()));
+        self.wake_by(Process::Node(node), now);
+        Ok(())
+    }
+
+    pub(super) fn stop_node(&mut self, node: usize, death: Death) {
+        self.tally_node(node);
+        let host = &mut self.nodes[node];
+        if let Some(process) = host.process.take() {
+            let steps = process.log_job.map(|job| job.steps).unwrap_or_default();
+            let reached = self.dice.within(0..=steps.len());
+            let _ = steps[..reached].iter().try_for_each(|step| step.run(&mut host.disk));
+            if death == Death::Killed {
+                self.hang_up_on_peers(node);
+            }
+        }
+        let mut drive = self.nodes[node].disk.drive();
+        drive.lose_process();
+        if death == Death::PowerLoss {
+            drive.lose_power();
+        }
+    }
+
+    pub(super) fn hang_up_on_peers(&mut self, node: usize) {
+        for peer in Self::members(node).filter(|&peer| peer != node) {
+            let packet = Packet::PeerLost { node: peer, member: self.nodes[node].member };
+            self.send(Process::Node(node), Process::Node(peer), packet);
+        }
+    }
+
+    /// As on SIGTERM, followed by a supervisor's restart.
+    pub(crate) fn retire(&mut self, node: usize) {
+        self.tell_node(node, Input::Retire);
+    }
+
+    pub(super) fn tell_node(&mut self, node: usize, input: Input) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.inbox.push(input);
+            self.wake_by(Process::Node(node), Duration::ZERO);
+        }
+    }
+
+    pub(super) fn run_node(&mut self, node: usize) -> Result<(), Violation> {
+        let host = &mut self.nodes[node];
+        let Some(NodeProcess { core, inbox, retiring, .. }) = &mut host.process else { return Ok(()) };
+        let now = host.machine.clock.read(self.agenda.now());
+        for input in inbox.drain(..) {
+            match input {
+                Input::Router(link, message) => core.handle_router_message(now, link, message),
+                Input::LinkClosed(link) => core.handle_link_closed(now, link),
+                Input::Peer(message) => core.handle_peer_message(now, message),
+                Input::PeerLost(member) => core.handle_peer_lost(now, member),
+                Input::LogDone(result) => core.handle_log_done(now, result),
+                Input::FreeSpace(bytes) => core.handle_free_space(bytes),
+                Input::Retire => {
+                    *retiring = true;
+                    core.retire(now);
+                }
+            }
+        }
+        if let Err(fatal) = core.flush(now) {
+            return self.fail_node(node, &fatal);
+        }
+        let effects: Vec<_> = std::iter::from_fn(|| core.poll_effect()).collect();
+        let applied = std::mem::take(&mut core.store_mut().newly_applied);
+        let (timeout, retired) = (host.machine.clock.true_time(core.poll_timeout()), *retiring && core.is_retired());
+
+        self.watch_applied(node, applied)?;
+        effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))?;
+        if retired {
+            self.restart_later(node);
+        } else {
+            self.wake_by(Process::Node(node), timeout);
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, node: usize, effect: Effect) -> Result<(), Violation> {
+        match effect {
+            Effect::ToRouter { link, message } => {
+                self.watch_leadership(node, &message)?;
+                self.send_to_router(link, &message);
+            }
+            Effect::ToPeer(message) => {
+                let (peer, bytes) = (self.node_index(self.nodes[node].group, message.to), Bytes::from(encode(&message)));
+                self.record(&bytes, |world| format!("{} > {}: {message:?}", world.nodes[node].name(), world.nodes[peer].name()));
+                self.send(Process::Node(node), Process::Node(peer), Packet::Peer { node: peer, bytes });
+            }
+            Effect::WriteLog(job) => {
+                let host = &mut self.nodes[node];
+                let outstanding = host.process.as_mut().and_then(|process| process.log_job.replace(job));
+                assert!(outstanding.is_none(), "{} issued two log jobs at once", host.name());
+                let duration = self.dice.span(micros(100)..=host.slow_disk.unwrap_or(self.shape.sync_time_max));
+                self.agenda.after(duration, Event::LogJobDone { node, run: host.machine.run });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_log_job(&mut self, node: usize, run: u32) {
+        let host = &mut self.nodes[node];
+        if let Some(job) = host.process.as_mut().filter(|_| host.machine.run == run).and_then(|process| process.log_job.take()) {
+            let result = job.run(&mut host.disk);
+            self.tell_node(node, Input::LogDone(result));
+        }
+    }
+
+    /// The work of a server's and a store's other threads.
+    pub(super) fn keep_up(&mut self, node: usize) -> Result<(), Violation> {
+        let delay = millis(self.dice.within(50..400));
+        self.agenda.after(delay, Event::Upkeep { node });
+        let host = &mut self.nodes[node];
+        let Some(process) = host.process.as_mut().filter(|_| !host.machine.paused) else { return Ok(()) };
+        let dropped = process.core.store_mut().work_in_background(self.dice.chance(0.05), self.dice.chance(0.1));
+        let free_bytes = if host.disk.drive().short_of_space { 0 } else { u64::MAX };
+        self.ledger.borrow_mut().coverage.add(Path::RowCompacted, dropped);
+        self.tell_node(node, Input::FreeSpace(free_bytes));
+        self.watch_status(node)
+    }
+
+    fn fail_node(&mut self, node: usize, fatal: &Fatal) -> Result<(), Violation> {
+        let host = &self.nodes[node];
+        let excused = host.disk.drive().has_failed || host.disk.drive().full;
+        ensure!(excused, Promise::KeepsRunning, "{} stopped on a sound disk: {fatal}", host.name());
+        self.note(format_args!("{} stops: {fatal}", host.name()));
+        self.ledger.borrow_mut().coverage.count(Path::StoppedByFault);
+        self.restart_later(node);
+        Ok(())
+    }
+
+    fn restart_later(&mut self, node: usize) {
+        self.stop(Process::Node(node), Death::Killed);
+        let delay = self.dice.span(millis(10)..=millis(1000));
+        self.agenda.after(delay, Event::Restart { node });
+    }
+}

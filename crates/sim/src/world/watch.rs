@@ -1,0 +1,195 @@
+//! What the simulator checks and counts from the inside, as a run goes.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use waybill_document::Code;
+use waybill_node::State;
+use waybill_protocol::{
+    Failure, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall, StatementResult, Term, Vote,
+};
+use waybill_storage::LogPosition;
+
+use super::{MEMBERS, World};
+use crate::coverage::Path;
+use crate::disk::rows_after_compaction;
+use crate::network::Process;
+use crate::violation::{Promise, Violation, ensure, violation};
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    primaries: BTreeMap<(GroupId, Term), MemberId>,
+    /// The first member to apply an entry sets what the others must apply.
+    entries: BTreeMap<(GroupId, u64), Bytes>,
+    /// Set by whoever wants to strike at this stage.
+    pub awaited: Option<Stage>,
+    /// The router and node between which the awaited message passed.
+    pub sighting: Option<(Process, Process)>,
+}
+
+/// A message that marks a delicate moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    Read,
+    Write,
+    Written,
+    Seal,
+    Vote,
+    Poll,
+    Decide,
+    Forget,
+}
+
+impl Stage {
+    pub(crate) const ALL: [Stage; 8] =
+        [Self::Read, Self::Write, Self::Written, Self::Seal, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
+}
+
+impl World {
+    pub(super) fn watch_router_message(&mut self, router: Process, node: Process, message: &RouterMessage) {
+        let (stage, path) = match message {
+            RouterMessage::Request { request: Request::Read(read), .. } => {
+                (Some(Stage::Read), read.resume.as_ref().map(|_| Path::PageResumed))
+            }
+            RouterMessage::Request { request: Request::Write(_), .. } => (Some(Stage::Write), None),
+            RouterMessage::Request { request: Request::Seal(_), .. } => (Some(Stage::Seal), None),
+            RouterMessage::Request { request: Request::Poll { .. }, .. } => (Some(Stage::Poll), None),
+            RouterMessage::Request { request: Request::Decide { .. }, .. } => (Some(Stage::Decide), None),
+            RouterMessage::Forget { .. } => (Some(Stage::Forget), None),
+            RouterMessage::Stalled { stall: Stall::Waiting, .. } => (None, Some(Path::Waiting)),
+            RouterMessage::Stalled { stall: Stall::Stranded, .. } => (None, Some(Path::Stranded)),
+            _ => (None, None),
+        };
+        self.sight(router, node, stage, path);
+    }
+
+    pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
+        let (stage, path) = match message {
+            NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
+            NodeMessage::Leadership { .. } => (None, None),
+            NodeMessage::Reply { result, .. } => match result {
+                Ok(Reply::Vote(Vote::Prepared { .. })) => (Some(Stage::Vote), Some(Path::Prepared)),
+                Ok(Reply::Vote(Vote::Refused { .. })) => (None, Some(Path::Refused)),
+                Ok(Reply::Written(written)) if written.results.contains(&StatementResult::SearchTooLong) => {
+                    (None, Some(Path::SearchTooLong))
+                }
+                Ok(Reply::Written(written)) => (Some(Stage::Written), written.advanced_to.map(|_| Path::SnapshotAdvanced)),
+                Ok(Reply::Receipt(Some(_))) => (None, Some(Path::ReceiptRecalled)),
+                Err(Failure::StaleRouting) => (None, Some(Path::StaleRouting)),
+                Err(Failure::Error(error)) => match error.code {
+                    Code::WriteConflict => (None, Some(Path::WriteConflict)),
+                    Code::SnapshotTooOld => (None, Some(Path::SnapshotTooOld)),
+                    Code::OutOfDiskSpace => (None, Some(Path::OutOfDiskSpace)),
+                    _ => (None, None),
+                },
+                _ => (None, None),
+            },
+        };
+        self.sight(router, node, stage, path);
+    }
+
+    fn sight(&mut self, router: Process, node: Process, stage: Option<Stage>, path: Option<Path>) {
+        if self.watch.awaited.take_if(|awaited| Some(*awaited) == stage).is_some() {
+            self.watch.sighting = Some((router, node));
+        }
+        if let Some(path) = path {
+            self.ledger.borrow_mut().coverage.count(path);
+        }
+    }
+
+    pub(super) fn watch_leadership(&mut self, node: usize, message: &NodeMessage) -> Result<(), Violation> {
+        match *message {
+            NodeMessage::Leadership { term, primary: Some(primary) } => self.claim_term(node, term, primary),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn watch_status(&mut self, node: usize) -> Result<(), Violation> {
+        let Some(status) = self.nodes[node].status() else { return Ok(()) };
+        self.note(format_args!("{} is {status:?}", self.nodes[node].name()));
+        status.replica.primary.map_or(Ok(()), |primary| self.claim_term(node, status.replica.term, primary))
+    }
+
+    fn claim_term(&mut self, node: usize, term: Term, primary: MemberId) -> Result<(), Violation> {
+        let host = &self.nodes[node];
+        let earlier = self.watch.primaries.insert((host.group, term), primary);
+        let alone = earlier.is_none_or(|earlier| earlier == primary);
+        ensure!(alone, Promise::OnePrimaryPerTerm, "{} says {primary} leads term {term}, as did {earlier:?}", host.name());
+        Ok(())
+    }
+
+    pub(super) fn watch_applied(&mut self, node: usize, applied: Vec<(Vec<Bytes>, LogPosition)>) -> Result<(), Violation> {
+        let host = &self.nodes[node];
+        for (entries, through) in applied {
+            for (entry, index) in entries.into_iter().rev().zip((0..=through.index.0).rev()) {
+                let first = self.watch.entries.entry((host.group, index)).or_insert_with(|| entry.clone());
+                ensure!(*first == entry, Promise::ReplicasAgree, "{} applied a different entry {index}", host.name());
+            }
+        }
+        Ok(())
+    }
+
+    /// A write that a client has just been told of must already be synced on a majority of some group.
+    pub(super) fn watch_acknowledged(&mut self) -> Result<(), Violation> {
+        for write in self.ledger.borrow_mut().acknowledged.drain(..) {
+            let holders = |group: &[super::NodeHost]| group.iter().filter(|host| host.disk.drive().synced_writes.contains(&write)).count();
+            let copies = self.nodes.chunks(MEMBERS).map(holders).max().unwrap_or(0);
+            ensure!(copies > MEMBERS / 2, Promise::Durable, "{write:?} was acknowledged when {copies} members had synced it");
+        }
+        Ok(())
+    }
+
+    /// Checks that the cluster has come to rest. Only the lack of that can be cured by waiting.
+    pub(crate) fn check_at_rest(&self) -> Result<(), Violation> {
+        for host in &self.nodes {
+            let status = host.status().filter(|status| status.replica.state != State::Recovering);
+            let status = status.ok_or_else(|| violation!(Promise::Progress, "{} is {:?}", host.name(), host.status()))?;
+            let held = status.shard.as_ref().map_or(0, |shard| shard.open + shard.outcomes + shard.locks + shard.waiting);
+            ensure!(status.prepared + held == 0, Promise::NothingLeft, "{} is {status:?}", host.name());
+        }
+        for group in self.nodes.chunks(MEMBERS) {
+            let applied: Vec<_> = group.iter().filter_map(|host| Some(host.status()?.replica.applied)).collect();
+            ensure!(applied.iter().all(|&index| index == applied[0]), Promise::Progress, "{}'s group is at {applied:?}", group[0].name());
+        }
+        Ok(())
+    }
+
+    /// For when the cluster is at rest.
+    pub(crate) fn compare_replicas(&self) -> Result<(), Violation> {
+        for group in self.nodes.chunks(MEMBERS) {
+            let copies: Vec<_> = group.iter().filter_map(|host| Some(rows_after_compaction(host.store()?.rows()))).collect();
+            for (host, copy) in group.iter().zip(&copies).filter(|(_, copy)| **copy != copies[0]) {
+                let odd = copy.iter().chain(&copies[0]).find(|row| !copy.contains(row) || !copies[0].contains(row));
+                ensure!(odd.is_none(), Promise::ReplicasAgree, "{} and {} differ in {odd:?}", group[0].name(), host.name());
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds up a process's counters, when it or the run ends.
+    pub(crate) fn tally_node(&self, node: usize) {
+        let Some(status) = self.nodes[node].status() else { return };
+        let (counters, coverage) = (status.replica.counters, &mut self.ledger.borrow_mut().coverage);
+        if let Some(shard) = status.shard.map(|shard| shard.counters) {
+            coverage.add(Path::InheritedPrepare, shard.inherited);
+            coverage.add(Path::Wounded, shard.wounds);
+            coverage.add(Path::Abandoned, shard.abandoned);
+            coverage.add(Path::Replayed, shard.replayed_statements);
+            coverage.add(Path::Overloaded, shard.overloaded);
+        }
+        coverage.add(Path::StepDown, counters.step_downs);
+        coverage.add(Path::Handover, counters.handovers);
+        coverage.add(Path::Rollback, counters.rollbacks);
+        coverage.add(Path::Resync, counters.resyncs);
+        coverage.add(Path::ResyncResumed, counters.resync_bytes_reused.min(1));
+        coverage.add(Path::ProvenByMark, counters.proven_by_mark);
+        coverage.add(Path::ProvenByPeers, counters.proven_by_peers);
+        coverage.add(Path::LostDisk, counters.lost_disks);
+        coverage.add(Path::TornTail, counters.torn_tails);
+        coverage.add(Path::DamagedLog, counters.damaged_logs);
+        coverage.add(Path::DamagedStore, counters.damaged_stores);
+        coverage.add(Path::FullDiskWait, counters.full_disk_waits);
+        coverage.add(Path::LogTruncated, counters.log_truncations);
+        coverage.add(Path::LogRead, counters.log_reads);
+    }
+}

@@ -1,0 +1,12 @@
+//! The golden scripts. To record new output, set `UPDATE_GOLDENFILES=1`, and read the difference as closely as code.
+
+macro_rules! scripts {
+    ($($name:ident),* $(,)?) => {$(
+        #[test]
+        fn $name() -> std::io::Result<()> {
+            goldenscript::run(&mut waybill_sim::Script::default(), concat!("tests/scripts/", stringify!($name)))
+        }
+    )*};
+}
+
+scripts!(election, rollback, inherited_prepare, dead_coordinator, resync, restart_gate);

@@ -1,0 +1,36 @@
+//! A modest batch of seeds, and every seed that has ever failed.
+
+use std::num::NonZero;
+
+use waybill_sim::{Batch, Path, run, run_batch};
+
+fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let batch = run_batch(seeds, NonZero::new(threads).unwrap(), |seed, violation| println!("seed {seed}: {violation}"));
+    let failed: Vec<_> = batch.failures.iter().map(|(seed, _)| seed).collect();
+    assert!(failed.is_empty(), "replay {failed:?} with `cargo run -p waybill-sim -- --trace --seed N`");
+    batch
+}
+
+#[test]
+fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
+    let batch = passing(0..400);
+    let missed: Vec<_> = Path::ALL.iter().filter(|&&path| batch.coverage.times(path) == 0).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    let lines = include_str!("failed-seeds.txt").lines();
+    let words = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
+    passing(words.map(|word| word.parse().unwrap()));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..10 {
+        let elsewhere = std::thread::spawn(move || run(seed, false).unwrap());
+        assert_eq!(run(seed, false).unwrap(), elsewhere.join().unwrap());
+    }
+    assert_ne!(run(0, false).unwrap().trace_hash, run(1, false).unwrap().trace_hash);
+}
