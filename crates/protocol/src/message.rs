@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, MemberId, Page, Placement, Read,
+    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, MemberId, Page, Participation, Placement, Read,
     RequestId, RouterId, Seal, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write, Written,
 };
 
@@ -33,6 +33,9 @@ pub enum Request {
     Read(Read),
     /// Answered with `Written`.
     Write(Write),
+    /// Checks that a transaction still has its locks here, and so that what it wrote on is unchanged up to `snapshot`,
+    /// which counts as read at. Answered with `Done`.
+    Advance { participation: Participation, snapshot: Timestamp },
     /// Answered with `Vote`.
     Seal(Seal),
     /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is

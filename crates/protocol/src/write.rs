@@ -92,7 +92,7 @@ pub struct Written {
     pub term: Term,
     /// The statement ran at this later snapshot, which is now the transaction's. Before it shows the result, the
     /// router must check that every earlier read, and every earlier statement that matched nothing, is unchanged
-    /// since the old one; otherwise it must abort.
+    /// since the old one, and that its other groups still hold its locks; otherwise it must abort.
     pub advanced_to: Option<Timestamp>,
 }
 

@@ -17,7 +17,7 @@ use crate::documents::Documents;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
 use crate::locks::Locks;
-use crate::open::OpenTransactions;
+use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
 use crate::routers::Routers;
@@ -308,6 +308,11 @@ impl Shard {
                     (Reply::Written(written), self.gate_on_seen())
                 }
             },
+            Request::Advance { participation, snapshot } => {
+                self.held_for(participation).map_err(aborted)?;
+                self.timeline.read_at(&mut self.overlay, self.now, *snapshot);
+                (Reply::Done, self.gate_on_seen())
+            }
             Request::Seal(seal) => {
                 let vote = self.seal(store, seal)?;
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();

@@ -48,7 +48,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
     let mut clients = vec![spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep)];
     if workload.changes_indexes {
-        clients.push(spawn(&mut world, &workload, patient, Client::change_indexes));
+        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
     }
     for owner in 0..workload.clients {
         let timeout = millis(dice.pick(&[300, 1000, 1000, 3000]));

@@ -2,24 +2,33 @@
 //!
 //! Invariant: the client cannot tell. Each read that it was shown is made again at the new time, as a true read that
 //! raises clocks and waits for prepared writes, and must have been the same ever since the old one.
+//! What its writes showed is protected by their locks, so those must still be held: a transaction that has lost them
+//! cannot commit, but could be shown half of the one that took them.
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{try_join, try_join_all};
 use waybill_document::Code;
-use waybill_protocol::{Read, ReadTime, Rule, Timestamp, Yield};
+use waybill_protocol::{GroupId, Read, ReadTime, Request, Rule, Timestamp, Yield};
 
 use super::state::Reading;
 use crate::Operation;
 use crate::error::{Cause, Fault};
+use crate::runtime::Answer;
 
 /// The transaction holds its locks meanwhile, so a long scan is not worth checking.
 const PAGES_MAX: usize = 8;
 
 impl Operation {
-    pub(crate) async fn advance(&mut self, to: Timestamp) -> Result<(), Cause> {
+    pub(crate) async fn advance(&mut self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
         let Some(transaction) = self.transaction() else { return Ok(()) };
         if Rule::ValidateAdvance.holds() {
             let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
-            try_join_all(readings.iter().map(|reading| self.check(reading, transaction.snapshot, to))).await?;
+            let locks = transaction.voters().into_iter().filter(|&group| group != advanced_by).map(|group| {
+                let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
+                self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
+            });
+            let reads = readings.iter().map(|reading| self.check(reading, transaction.snapshot, to));
+            try_join(try_join_all(locks), try_join_all(reads)).await?;
         }
         self.worker.process().advanced.increment();
         if let Some(transaction) = self.transaction_mut() {

@@ -112,7 +112,7 @@ impl Operation {
             if let (Some(transaction), Some(written)) = (self.transaction_mut(), &written) {
                 transaction.note_written(group, written.term);
                 if let Some(time) = written.advanced_to {
-                    Box::pin(self.advance(time)).await?;
+                    Box::pin(self.advance(time, group)).await?;
                 }
             }
             runs.push(RunResult { group, numbers, results: written.map(|written| written.results) });

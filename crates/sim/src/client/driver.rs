@@ -24,14 +24,19 @@ pub(crate) struct Driver {
     /// The session met a network error, so a driver's pool would not hand it out again.
     dirty: bool,
     requests: u32,
-    cluster_time: Option<(Timestamp, Document)>,
+    pub cluster_time: Option<ClusterTime>,
+    /// What even a client that is not causal knows at the start of each operation.
+    pub first_cluster_time: Option<ClusterTime>,
     operation_time: Option<Timestamp>,
 }
+
+/// A `$clusterTime`, after the time that it holds.
+pub(crate) type ClusterTime = (Timestamp, Document);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Habits {
     pub routers: usize,
-    /// Otherwise each operation starts with no knowledge of time, like the first in a new process.
+    /// Otherwise each operation knows nothing of the earlier ones, like the first in a new process.
     pub causal: bool,
     pub timeout: Duration,
     /// How often a write or a commit is sent again before its outcome is left unknown.
@@ -53,7 +58,7 @@ impl Driver {
     pub(crate) fn new(port: Port, mut dice: Dice, habits: Habits) -> Self {
         let session = TransactionId { session: SessionId(dice.bytes()), number: 0 };
         let router = dice.within(0..habits.routers);
-        Self { port, dice, habits, router, session, dirty: false, requests: 0, cluster_time: None, operation_time: None }
+        Self { port, dice, habits, router, session, dirty: false, requests: 0, cluster_time: None, first_cluster_time: None, operation_time: None }
     }
 
     pub(crate) fn start_operation(&mut self) {
@@ -61,7 +66,7 @@ impl Driver {
             self.session = TransactionId { session: SessionId(self.dice.bytes()), number: 0 };
         }
         if !self.habits.causal {
-            (self.cluster_time, self.operation_time) = (None, None);
+            (self.cluster_time, self.operation_time) = (self.first_cluster_time.clone(), None);
         }
         self.router = self.dice.within(0..self.habits.routers);
     }

@@ -54,7 +54,7 @@ impl LogFiles for Disk {
         let directory = &mut drive.contents.log;
         let file = directory.files.entry(file).or_default();
         if std::mem::take(&mut drive.fail_next_sync) {
-            file.tear(&mut drive.dice);
+            drive.synced_writes.extend(WriteId::found_in(file.tear(&mut drive.dice)));
             drive.has_failed = true;
             return Err(io::Error::other("a simulated I/O error"));
         }
@@ -76,7 +76,7 @@ impl LogFiles for Disk {
 }
 
 impl Directory {
-    pub(super) fn lose_power(&mut self, dice: &mut Dice) {
+    pub(super) fn lose_power(&mut self, dice: &mut Dice, synced_writes: &mut impl Extend<WriteId>) {
         self.files.retain(|_, file| file.name_synced || dice.chance(0.5));
         for (number, file) in std::mem::take(&mut self.removed) {
             if dice.chance(0.5) {
@@ -84,7 +84,7 @@ impl Directory {
             }
         }
         for file in self.files.values_mut() {
-            file.tear(dice);
+            synced_writes.extend(WriteId::found_in(file.tear(dice)));
             file.name_synced = true;
         }
     }
@@ -107,8 +107,8 @@ impl Directory {
 }
 
 impl File {
-    /// Keeps some pieces of what was not synced, not necessarily the first ones.
-    fn tear(&mut self, dice: &mut Dice) {
+    /// Keeps some pieces of what was not synced, not necessarily the first ones, and returns all that is left.
+    fn tear(&mut self, dice: &mut Dice) -> &[u8] {
         let (piece_bytes, survival) = (dice.pick(&[16, 512, 4096]), dice.pick(&[0.0, 0.5, 0.9, 1.0]));
         for range in self.dirty.drain(..) {
             for start in range.clone().step_by(piece_bytes).filter(|_| dice.chance(survival)) {
@@ -116,6 +116,7 @@ impl File {
             }
         }
         self.cached.clone_from(&self.durable);
+        &self.durable
     }
 }
 

@@ -19,8 +19,8 @@ impl Client {
             let begun = self.ledger.borrow().history.operations.len();
             let recent = if self.driver.dice.chance(0.6) { begun.saturating_sub(8) } else { 0 };
             let Some(index) = (begun > 0).then(|| self.driver.dice.within(recent..begun)) else { continue };
-            let (has_id, finished) = (self.operation(index).id.is_some(), self.operation(index).outcome().is_some());
-            if has_id && (finished || self.workload.meddles) {
+            let Operation { id, told, status, .. } = *self.operation(index);
+            if id.is_some() && (told.or(status).is_some() || self.workload.meddles) {
                 self.ask_about(index, None).await?;
             }
         }

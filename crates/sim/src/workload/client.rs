@@ -24,7 +24,9 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub(crate) fn new(driver: Driver, workload: Rc<Workload>, ledger: SharedLedger) -> Self {
+    pub(crate) fn new(mut driver: Driver, workload: Rc<Workload>, ledger: SharedLedger) -> Self {
+        driver.first_cluster_time = ledger.borrow().set_up_at.clone();
+        driver.cluster_time = driver.first_cluster_time.clone();
         Self { driver, workload, ledger, frontier: Vec::new(), owner: 0 }
     }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 pub(crate) use client::Client;
 pub(crate) use schema::{Sharding, place_sites};
 
+use crate::client::ClusterTime;
 use crate::coverage::Coverage;
 use crate::dice::{Dice, millis};
 use crate::history::History;
@@ -64,6 +65,8 @@ pub(crate) struct Ledger {
     pub acknowledged: Vec<WriteId>,
     /// Operations that a client walked away from, which may still be open or undecided.
     abandoned: VecDeque<usize>,
+    /// When the first documents were all there. A transaction that did not know could rightly find none.
+    set_up_at: Option<ClusterTime>,
     writes: u16,
 }
 

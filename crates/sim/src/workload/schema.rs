@@ -31,7 +31,9 @@ impl Client {
         let documents: Vec<_> = accounts().map(|key| Row::NEW_ACCOUNT.document(key, None)).collect();
         self.must(DATABASE, doc! {"insert": Collection::Accounts.name(), "documents": documents}).await?;
 
-        let initial = &mut self.ledger.borrow_mut().history.initial;
+        let ledger = &mut *self.ledger.borrow_mut();
+        ledger.set_up_at = self.driver.cluster_time;
+        let initial = &mut ledger.history.initial;
         initial.extend(accounts().map(|key| (key, Some(Row::NEW_ACCOUNT))));
         initial.extend(workload.keys(Collection::Items).map(|key| (key, None)));
         Ok(())
