@@ -150,7 +150,8 @@ impl Story {
     }
 
     fn show(&mut self, group_name: &str) -> Result<String> {
-        let mut lines = Vec::new();
+        // Members that have had no part yet are named only for now: one may have to be the next primary.
+        let (mut lines, names) = (Vec::new(), self.names.clone());
         for node in World::members(group(group_name)?) {
             let name = self.name(node);
             let Some(status) = self.world.nodes[node].status() else {
@@ -168,6 +169,7 @@ impl Story {
             let explained = status.replica.state == State::Recovering && status.replica.waiting_for.is_some();
             lines.push(format!("{name} {state}{}{}", counts.collect::<String>(), if explained { ", and says why" } else { "" }));
         }
+        self.names = names;
         lines.sort();
         Ok(lines.join("\n"))
     }
