@@ -145,6 +145,7 @@ named_codes! {
     TransactionTooLarge = 257,
     ExceededTimeLimit = 262,
     OperationNotSupportedInTransaction = 263,
+    IndexBuildAborted = 276,
     QueryExceededMemoryLimitNoDiskUseAllowed = 292,
     CursorInUse = 303,
     IngressRequestRateLimitExceeded = 462,

@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, MemberId, Page, Participation, Placement, Read,
-    RequestId, RouterId, Seal, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write, Written,
+    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, MemberId, Page, Participation,
+    Placement, Read, RequestId, RouterId, Seal, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write,
+    Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,26 @@ pub enum Rule {
 }
 
 impl Rule {
+    pub const ALL: &[Rule] = &[
+        Rule::ReplicatePrepare,
+        Rule::InheritLocks,
+        Rule::WriteOnceVote,
+        Rule::KeepOutcome,
+        Rule::Ceiling,
+        Rule::ReadRaisesClock,
+        Rule::CommitRaisesClock,
+        Rule::WaitForPrepared,
+        Rule::HideOverlay,
+        Rule::ConfirmLeadership,
+        Rule::CountStatements,
+        Rule::ReplayReceipts,
+        Rule::ValidateAdvance,
+        Rule::AbortOnlyOnRefusal,
+        Rule::SyncBeforeAcknowledging,
+        Rule::RestartGate,
+        Rule::VoteFloor,
+    ];
+
     #[cfg(not(feature = "sabotage"))]
     #[inline(always)]
     pub const fn holds(self) -> bool {

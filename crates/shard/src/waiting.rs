@@ -114,7 +114,8 @@ impl Shard {
         let ticket = self.waiting.last_ticket;
         let review_at = match wait {
             Wait::Until(at) => at,
-            Wait::ToRead(_) | Wait::ToWrite(_) => {
+            Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {
+                assert!(self.locks.holder(key).is_some(), "a request would wait for ever on {key:?}, which is free");
                 self.counters.lock_waits += 1;
                 if let Some(open) = writer(&task.request).and_then(|(attempt, _)| self.open.get_mut(attempt)) {
                     open.parked = Some((ticket, task.arrived));

@@ -107,7 +107,14 @@ impl Weather {
 
 impl Nemesis {
     pub(crate) fn new(weather: Weather, dice: Dice) -> Self {
-        Self { weather, dice, repairs: Agenda::default(), backups: BTreeMap::new(), harmed: BTreeMap::new(), lost_router: None }
+        Self {
+            weather,
+            dice,
+            repairs: Agenda::default(),
+            backups: BTreeMap::new(),
+            harmed: BTreeMap::new(),
+            lost_router: None,
+        }
     }
 
     /// Strikes for as long as the weather lasts, and then repairs everything but the clocks and a lost router.
@@ -220,9 +227,11 @@ impl Nemesis {
                 self.later(world, Repair::Disk(node));
             }
             Fault::FillDisk => {
-                world.nodes[node].disk.drive().short_of_space = true;
-                world.nodes[node].disk.drive().full = self.dice.chance(0.6);
-                self.later(world, Repair::Disk(node));
+                for filled in self.dice.pick(&[node..node + 1, World::members(node)]) {
+                    world.nodes[filled].disk.drive().short_of_space = true;
+                    world.nodes[filled].disk.drive().full = self.dice.chance(0.5);
+                    self.later(world, Repair::Disk(filled));
+                }
             }
             Fault::SlowDisk => {
                 for slow in self.dice.pick(&[node..node + 1, World::members(node)]) {
@@ -249,7 +258,8 @@ impl Nemesis {
 
     fn harm(&mut self, world: &mut World, node: usize, death: Death) {
         let group = node - node % MEMBERS;
-        let is_whole = |node: usize| world.nodes[node].has_caught_up() && !world.nodes[node].disk.drive().hides_damage();
+        let is_whole =
+            |node: usize| world.nodes[node].has_caught_up() && !world.nodes[node].disk.drive().hides_damage();
         let allowed = self.harmed.get(&group).is_none_or(|&earlier| earlier == node || is_whole(earlier));
         self.stop(world, Process::Node(node), death);
         if allowed {
@@ -261,7 +271,8 @@ impl Nemesis {
     }
 
     fn take_backups(&mut self, world: &World) {
-        let harms = self.weather.faults.iter().any(|fault| matches!(fault, Fault::HarmDisk | Fault::HarmDiskWhileAlone));
+        let harms =
+            self.weather.faults.iter().any(|fault| matches!(fault, Fault::HarmDisk | Fault::HarmDiskWhileAlone));
         for (node, host) in world.nodes.iter().enumerate().filter(|_| harms) {
             if !self.backups.contains_key(&node) || self.dice.chance(0.3) {
                 self.backups.insert(node, host.disk.drive().back_up());
@@ -276,7 +287,11 @@ impl Nemesis {
 
     fn later(&mut self, world: &World, repair: Repair) {
         let most = self.weather.fault_time_max;
-        let span = if self.dice.chance(0.5) { self.dice.span(millis(5)..=most) } else { most - self.dice.span(millis(1)..=most) };
+        let span = if self.dice.chance(0.5) {
+            self.dice.span(millis(5)..=most)
+        } else {
+            most - self.dice.span(millis(1)..=most)
+        };
         self.repairs.at(world.now() + span, repair);
     }
 

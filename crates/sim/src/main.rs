@@ -35,7 +35,9 @@ fn main() -> ExitCode {
 fn replay(seed: u64, trace: bool) -> bool {
     let result = run(seed, trace);
     match &result {
-        Ok(report) => println!("seed {seed} passed: {} operations, trace {:016x}", report.operations, report.trace_hash),
+        Ok(report) => {
+            println!("seed {seed} passed: {} operations, trace {:016x}", report.operations, report.trace_hash)
+        }
         Err(violation) => println!("seed {seed} failed: {violation}"),
     }
     result.is_ok()

@@ -95,7 +95,11 @@ impl Row {
     }
 
     fn logged(self, write: WriteId) -> Row {
-        Row { writes: self.writes + 1, log_hash: (self.log_hash ^ !u32::from(write.0)).wrapping_mul(0x9e37_79b1), ..self }
+        Row {
+            writes: self.writes + 1,
+            log_hash: (self.log_hash ^ !u32::from(write.0)).wrapping_mul(0x9e37_79b1),
+            ..self
+        }
     }
 }
 
@@ -198,7 +202,9 @@ impl Write {
             (Effect::Insert { tag, code }, Some(key)) => {
                 doc! {"insert": collection, "documents": [Row { tag, code, ..Row::default() }.document(key, Some(self.id))]}
             }
-            (Effect::Delete, _) => doc! {"delete": collection, "deletes": [{"q": filter, "limit": i32::from(!self.many)}]},
+            (Effect::Delete, _) => {
+                doc! {"delete": collection, "deletes": [{"q": filter, "limit": i32::from(!self.many)}]}
+            }
             _ => doc! {"update": collection, "updates": [self.update_statement()]},
         }
     }

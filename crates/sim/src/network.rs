@@ -52,7 +52,14 @@ impl<M: Clone> Network<M> {
     }
 
     /// Calls `arrive` with the time of each copy that gets through.
-    pub(crate) fn carry(&mut self, now: Duration, from: Process, to: Process, message: M, mut arrive: impl FnMut(Duration, M)) {
+    pub(crate) fn carry(
+        &mut self,
+        now: Duration,
+        from: Process,
+        to: Process,
+        message: M,
+        mut arrive: impl FnMut(Duration, M),
+    ) {
         if let Some(cut) = self.cuts.values_mut().find(|cut| cut.pairs.contains(&(from, to))) {
             if let Some(held) = &mut cut.held {
                 held.push((from, to, message));

@@ -28,7 +28,8 @@ const PROGRESS_LIMIT: Duration = seconds(10);
 /// The same seed on the same code gives the same run. With `print_trace`, every message goes to standard output.
 pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     catch_unwind(AssertUnwindSafe(|| simulate(seed, print_trace))).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());
         Err(violation!(Promise::KeepsRunning, "a panic: {}", message.unwrap_or_default()))
     })
 }
@@ -58,11 +59,13 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
 
     world.ledger.borrow_mut().closing = true;
-    let prover = spawn(&mut world, &workload, Habits { timeout: seconds(2), ..patient }, Client::prove_progress);
+    let brisk = Habits { timeout: seconds(2), ..patient };
+    let mut last: Vec<_> = (0..8).map(|_| spawn(&mut world, &workload, brisk, Client::clear_up)).collect();
+    let prover = spawn(&mut world, &workload, brisk, Client::prove_progress);
     world.finish(&[prover], PROGRESS_LIMIT, "after healing, a transaction over every account")?;
     world.finish(&clients, PROGRESS_LIMIT, "after healing, the clients' last operations")?;
-    let auditor = spawn(&mut world, &workload, patient, Client::audit);
-    world.finish(&[auditor], seconds(120), "the audit")?;
+    last.push(spawn(&mut world, &workload, patient, Client::audit));
+    world.finish(&last, seconds(120), "the audit")?;
     check(&world.ledger.borrow().history)?;
 
     world.poll_until(PROGRESS_LIMIT, |world| world.check_at_rest().is_ok())?;
@@ -71,7 +74,11 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
     (0..world.nodes.len()).for_each(|node| world.tally_node(node));
     let ledger = world.ledger.borrow();
-    Ok(Report { trace_hash: world.trace_hash(), operations: ledger.history.operations.len(), coverage: ledger.coverage.clone() })
+    Ok(Report {
+        trace_hash: world.trace_hash(),
+        operations: ledger.history.operations.len(),
+        coverage: ledger.coverage.clone(),
+    })
 }
 
 fn spawn<F>(world: &mut World, workload: &Rc<Workload>, habits: Habits, role: impl FnOnce(Client) -> F) -> ClientId

@@ -1,11 +1,41 @@
-use waybill_protocol::Rule::*;
+//! Shows that the simulator can fail: with any one rule switched off, a script or a seed notices.
+
+use waybill_protocol::Rule;
+use waybill_sim::{Promise, Script, run};
+
+/// The rarest catch comes about once in a hundred seeds.
+const SEEDS_MAX: u64 = 2000;
+
 #[test]
-fn survey() {
-    std::panic::set_hook(Box::new(|_| {}));
-    let rules = [ReplicatePrepare,InheritLocks,WriteOnceVote,KeepOutcome,Ceiling,ReadRaisesClock,CommitRaisesClock,WaitForPrepared,HideOverlay,ConfirmLeadership,CountStatements,ReplayReceipts,ValidateAdvance,AbortOnlyOnRefusal,SyncBeforeAcknowledging,RestartGate,VoteFloor];
-    std::thread::scope(|s| { for chunk in rules.chunks(2) { s.spawn(move || for &rule in chunk {
-        waybill_protocol::Rule::switch_off(Some(rule));
-        let caught: Vec<_> = (0..400).filter_map(|seed| Some((seed, waybill_sim::run(seed, false).err()?.promise))).take(4).collect();
-        println!("{rule:?} {caught:?}");
-    });}});
+fn switching_off_any_rule_is_caught() {
+    let verdicts: Vec<_> = std::thread::scope(|scope| {
+        let searches: Vec<_> = Rule::ALL.iter().map(|&rule| (rule, scope.spawn(move || catch(rule)))).collect();
+        searches.into_iter().map(|(rule, search)| (rule, search.join().unwrap())).collect()
+    });
+    for (rule, verdict) in &verdicts {
+        println!("{rule:?}: {}", verdict.as_deref().unwrap_or("NOT CAUGHT"));
+    }
+    assert!(verdicts.iter().all(|(_, verdict)| verdict.is_some()));
+}
+
+fn catch(rule: Rule) -> Option<String> {
+    Rule::switch_off(Some(rule));
+    let script = match rule {
+        Rule::ConfirmLeadership => "deposed_primary",
+        Rule::InheritLocks => "inherited_prepare",
+        Rule::RestartGate => "restart_gate",
+        _ => return catch_by_seed(rule),
+    };
+    let recorded = std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap();
+    let replayed = std::panic::catch_unwind(|| goldenscript::generate(&mut Script::default(), &recorded).ok());
+    (replayed.ok().flatten().as_ref() != Some(&recorded)).then(|| format!("the script {script}"))
+}
+
+/// Only a wrong answer counts, not a stall, and only from a seed that passes with the rule on.
+fn catch_by_seed(rule: Rule) -> Option<String> {
+    let mut failures = (0..SEEDS_MAX).filter_map(|seed| Some((seed, run(seed, false).err()?.promise)));
+    let (seed, promise) = failures.find(|(_, promise)| *promise != Promise::Progress)?;
+    Rule::switch_off(None);
+    assert!(run(seed, false).is_ok(), "seed {seed} fails even with {rule:?} on");
+    Some(format!("seed {seed}, which breaks {promise:?}"))
 }

@@ -9,4 +9,4 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(election, rollback, inherited_prepare, dead_coordinator, resync, restart_gate);
+scripts!(election, rollback, deposed_primary, inherited_prepare, dead_coordinator, resync, restart_gate);

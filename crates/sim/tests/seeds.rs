@@ -6,7 +6,8 @@ use waybill_sim::{Batch, Path, run, run_batch};
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let batch = run_batch(seeds, NonZero::new(threads).unwrap(), |seed, violation| println!("seed {seed}: {violation}"));
+    let batch =
+        run_batch(seeds, NonZero::new(threads).unwrap(), |seed, violation| println!("seed {seed}: {violation}"));
     let failed: Vec<_> = batch.failures.iter().map(|(seed, _)| seed).collect();
     assert!(failed.is_empty(), "replay {failed:?} with `cargo run -p waybill-sim -- --trace --seed N`");
     batch

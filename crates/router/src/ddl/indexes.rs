@@ -87,7 +87,9 @@ impl Worker {
                 Ok(()) => {}
             }
         }
-        let gone = || Cause::new(Code(276), "the index build was aborted: the index or its collection was dropped");
+        let gone = || {
+            Cause::new(Code::IndexBuildAborted, "the index build was aborted: the index or its collection was dropped")
+        };
         loop {
             let route = self.load_ready(&entry.namespace).await?;
             let Some(route) = route.filter(|route| route.entry().id == entry.id) else { return Err(gone()) };

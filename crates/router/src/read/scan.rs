@@ -18,6 +18,7 @@ use super::pins::Pin;
 use crate::Operation;
 use crate::error::{Cause, Fault};
 use crate::operation::Scope;
+use crate::transaction::Limit;
 
 const PAGE_DOCUMENTS: u32 = 1000;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
@@ -81,8 +82,9 @@ impl Scan {
 
         operation.read_time = scan.time;
         if let Some(transaction) = operation.transaction_mut() {
-            for &group in &targets {
-                transaction.note_read(&scan.route, group, &scan.plan.query, scan.plan.limit);
+            for stream in &scan.streams {
+                let limit = scan.plan.limit.map(|documents| Limit { documents, index: stream.index });
+                transaction.note_read(&scan.route, stream.group, &scan.plan.query, limit);
             }
         }
         if scan.streams.iter().any(|stream| stream.resume.is_some()) {

@@ -12,7 +12,7 @@ use waybill_protocol::{GroupId, Read, ReadTime, Request, Rule, Timestamp, Yield}
 
 use super::state::Reading;
 use crate::Operation;
-use crate::error::{Cause, Fault};
+use crate::error::{Cause, Fault, is_transient};
 use crate::runtime::Answer;
 
 /// The transaction holds its locks meanwhile, so a long scan is not worth checking.
@@ -38,7 +38,7 @@ impl Operation {
     }
 
     async fn check(&self, reading: &Reading, since: Timestamp, to: Timestamp) -> Result<(), Cause> {
-        let (mut limit, mut resume) = (reading.limit, None);
+        let (mut limit, mut resume) = (reading.limit.map(|limit| limit.documents), None);
         for _ in 0..PAGES_MAX {
             let read = Read {
                 collection: reading.route.reference(),
@@ -51,8 +51,15 @@ impl Operation {
                 page_documents_max: u32::MAX,
                 resume,
             };
-            let page = Fault::unless_moved(self.ask_read(&reading.route, reading.group, read).await)?;
-            let page = page.filter(|page| page.unchanged_since <= since).ok_or_else(conflict)?;
+            let page = match self.ask_read(&reading.route, reading.group, read).await {
+                Ok(page) => page,
+                Err(Fault::Failed(cause)) if is_transient(cause.code) => return Err(cause),
+                // It worked before, so something has changed: a hinted index may be gone.
+                Err(_) => return Err(conflict()),
+            };
+            if page.unchanged_since > since || reading.limit.is_some_and(|limit| limit.index != page.index) {
+                return Err(conflict());
+            }
             if page.ordered {
                 limit = limit.map(|limit| limit.saturating_sub(page.matched));
             }

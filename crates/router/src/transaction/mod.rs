@@ -17,6 +17,6 @@ pub(crate) use commit::Outcome;
 pub use hold::HoldPoint;
 pub(crate) use hold::Holds;
 pub(crate) use session::Sessions;
-pub(crate) use state::Transaction;
+pub(crate) use state::{Limit, Transaction};
 pub use status::Status;
 pub use token::RecoveryToken;

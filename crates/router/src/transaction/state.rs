@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, GroupId, Instant, Participation, Query, Request, Term, Timestamp, TransactionId, WriteScope,
+    Attempt, GroupId, IndexId, Instant, Participation, Query, Request, Term, Timestamp, TransactionId, WriteScope,
 };
 
 use crate::runtime::Watch;
@@ -42,7 +42,14 @@ pub(super) struct Reading {
     pub(super) route: Arc<Route>,
     pub(super) group: GroupId,
     pub(super) query: Query,
-    pub(super) limit: Option<u64>,
+    pub(super) limit: Option<Limit>,
+}
+
+/// Which documents come within a limit depends on the index that they were read by.
+#[derive(Clone, Copy)]
+pub(crate) struct Limit {
+    pub(crate) documents: u64,
+    pub(crate) index: Option<IndexId>,
 }
 
 impl Transaction {
@@ -112,7 +119,7 @@ impl Transaction {
         }
     }
 
-    pub(crate) fn note_read(&mut self, route: &Arc<Route>, group: GroupId, query: &Query, limit: Option<u64>) {
+    pub(crate) fn note_read(&mut self, route: &Arc<Route>, group: GroupId, query: &Query, limit: Option<Limit>) {
         // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
         let limit = limit.filter(|_| self.writes_at(group).is_none());
         match &mut self.readings {

@@ -30,7 +30,11 @@ pub(crate) fn check(history: &History) -> Result<(), Violation> {
 fn check_status(operation: &Operation) -> Result<(), Violation> {
     let has_record = operation.writes().any(|(_, changed)| operation.is_transaction || changed != Some(0));
     if let (true, Some(told), Some(status)) = (has_record, operation.told, operation.status) {
-        ensure!(told == status, Promise::SettledStatus, "the client was told {told:?}, but status differs: {operation:?}");
+        ensure!(
+            told == status,
+            Promise::SettledStatus,
+            "the client was told {told:?}, but status differs: {operation:?}"
+        );
     }
     Ok(())
 }

@@ -26,7 +26,11 @@ enum Reason {
     Unseen(Key),
 }
 
-pub(super) fn check(history: &History, versions: &Versions, mut observations: Vec<Observation>) -> Result<(), Violation> {
+pub(super) fn check(
+    history: &History,
+    versions: &Versions,
+    mut observations: Vec<Observation>,
+) -> Result<(), Violation> {
     // What the order rules out for an ambiguous observation may add to the order, so go round until nothing changes.
     loop {
         let graph = build(history, versions, &observations);

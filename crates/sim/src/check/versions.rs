@@ -59,7 +59,12 @@ pub(super) fn reconstruct(history: &History) -> Result<Versions, Violation> {
                 _ if most == 0 => Promise::AbortedIsInvisible,
                 _ => Promise::AppliedOnce,
             };
-            ensure!((least..=most).contains(&applied), promise, "{:?} changed {applied} documents: {operation:?}", write.id);
+            ensure!(
+                (least..=most).contains(&applied),
+                promise,
+                "{:?} changed {applied} documents: {operation:?}",
+                write.id
+            );
         }
     }
     Ok(versions)

@@ -58,7 +58,18 @@ impl Driver {
     pub(crate) fn new(port: Port, mut dice: Dice, habits: Habits) -> Self {
         let session = TransactionId { session: SessionId(dice.bytes()), number: 0 };
         let router = dice.within(0..habits.routers);
-        Self { port, dice, habits, router, session, dirty: false, requests: 0, cluster_time: None, first_cluster_time: None, operation_time: None }
+        Self {
+            port,
+            dice,
+            habits,
+            router,
+            session,
+            dirty: false,
+            requests: 0,
+            cluster_time: None,
+            first_cluster_time: None,
+            operation_time: None,
+        }
     }
 
     pub(crate) fn start_operation(&mut self) {
@@ -123,7 +134,11 @@ impl Driver {
     }
 
     /// Returns the last reply, and whether an earlier copy was sent.
-    pub(crate) async fn retryable_write(&mut self, id: TransactionId, command: Document) -> Result<(Reply, bool), Violation> {
+    pub(crate) async fn retryable_write(
+        &mut self,
+        id: TransactionId,
+        command: Document,
+    ) -> Result<(Reply, bool), Violation> {
         let mut command = self.causally(command);
         command.insert("txnNumber", id.number as i64);
         let mut retries = 0;
@@ -141,7 +156,11 @@ impl Driver {
         Transaction { id: self.next_id(), recovery_token: None, started: false }
     }
 
-    pub(crate) async fn statement(&mut self, transaction: &mut Transaction, mut command: Document) -> Result<Reply, Violation> {
+    pub(crate) async fn statement(
+        &mut self,
+        transaction: &mut Transaction,
+        mut command: Document,
+    ) -> Result<Reply, Violation> {
         if !std::mem::replace(&mut transaction.started, true) {
             command = self.causally(command);
             command.insert("startTransaction", true);
@@ -185,7 +204,8 @@ pub(crate) async fn ask_status(
     id: TransactionId,
     recovery_token: Option<&Document>,
 ) -> Result<Option<Outcome>, Violation> {
-    let mut command = doc! {"transactionStatus": 1, "sessionId": lsid(id.session), "transactionNumber": id.number as i64};
+    let mut command =
+        doc! {"transactionStatus": 1, "sessionId": lsid(id.session), "transactionNumber": id.number as i64};
     if let Some(token) = recovery_token {
         command.insert("recoveryToken", token);
     }
@@ -256,7 +276,9 @@ impl Reply {
             Some(Code::CursorNotFound) => sent("getMore"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
             Some(Code::BadValue) => sent("hint") || sent("getMore"),
-            Some(Code::IndexNotFound | Code::ConflictingOperationInProgress) => sent("dropIndexes") || sent("createIndexes"),
+            Some(Code::IndexNotFound | Code::IndexBuildAborted | Code::ConflictingOperationInProgress) => {
+                sent("dropIndexes") || sent("createIndexes")
+            }
             Some(_) => false,
         }
     }

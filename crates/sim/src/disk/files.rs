@@ -28,7 +28,8 @@ struct File {
 impl LogFiles for Disk {
     fn list(&self) -> io::Result<Vec<(FileNumber, u64)>> {
         let drive = &mut *self.drive();
-        let mut files: Vec<_> = drive.contents.log.files.iter().map(|(&number, file)| (number, file.cached.len() as u64)).collect();
+        let mut files: Vec<_> =
+            drive.contents.log.files.iter().map(|(&number, file)| (number, file.cached.len() as u64)).collect();
         drive.dice.shuffle(&mut files);
         Ok(files)
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, Timestamp, decode, encode};
 use waybill_storage::{
-    Batch, CheckpointFile, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows, Scan, Store, StoreError,
-    Sweeper, Table,
+    Batch, CheckpointFile, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows, Scan, Store,
+    StoreError, Sweeper, Table,
 };
 
 use super::Disk;
@@ -151,7 +151,8 @@ impl ReplicaStore for SimulatedStore {
     fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError> {
         Table::ALL.into_iter().try_for_each(|table| self.verify(table))?;
         let (files, readiness) = self.checkpoint.get_or_insert_with(|| (self.live.export(), Readiness::Making));
-        let listing = files.iter().map(|(name, bytes)| CheckpointFile { name: name.clone(), size_bytes: bytes.len() as u64 });
+        let listing =
+            files.iter().map(|(name, bytes)| CheckpointFile { name: name.clone(), size_bytes: bytes.len() as u64 });
         Ok((*readiness == Readiness::Ready).then(|| listing.collect()))
     }
 
@@ -245,7 +246,9 @@ pub(crate) fn rows_after_compaction(rows: &MemoryStore) -> Vec<(Table, Bytes, By
     compacted.compact();
     let mut all = Vec::new();
     for table in Table::ALL {
-        visit(&compacted, table, |key, value| all.push((table, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+        visit(&compacted, table, |key, value| {
+            all.push((table, Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)))
+        });
     }
     all
 }

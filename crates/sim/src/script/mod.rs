@@ -122,7 +122,8 @@ impl Story {
             }
             "hold" | "lift" => {
                 let name = next(arguments)?;
-                let point = HoldPoint::ALL.into_iter().find(|point| format!("{point:?}") == name).ok_or("no such point")?;
+                let point =
+                    HoldPoint::ALL.into_iter().find(|point| format!("{point:?}") == name).ok_or("no such point")?;
                 for router in self.world.routers.iter().filter_map(|host| host.core()) {
                     if command == "hold" { router.hold(point, None)? } else { router.lift(point) }
                 }
@@ -164,10 +165,18 @@ impl Story {
                 State::Recovering => "recovering",
             };
             let counters = status.replica.counters;
-            let counts = [("prepared", status.prepared as u64), ("rolled_back_ops", counters.rolled_back_ops), ("resyncs", counters.resyncs)];
+            let counts = [
+                ("prepared", status.prepared as u64),
+                ("rolled_back_ops", counters.rolled_back_ops),
+                ("resyncs", counters.resyncs),
+            ];
             let counts = counts.iter().filter(|(_, count)| *count > 0).map(|(what, count)| format!(" {what}={count}"));
             let explained = status.replica.state == State::Recovering && status.replica.waiting_for.is_some();
-            lines.push(format!("{name} {state}{}{}", counts.collect::<String>(), if explained { ", and says why" } else { "" }));
+            lines.push(format!(
+                "{name} {state}{}{}",
+                counts.collect::<String>(),
+                if explained { ", and says why" } else { "" }
+            ));
         }
         self.names = names;
         lines.sort();
@@ -193,7 +202,8 @@ impl Story {
     fn name(&mut self, node: usize) -> String {
         let mut names = ('a'..='z').map(|letter| format!("g{}-{letter}", node / MEMBERS));
         let known = self.names.iter().find(|(_, named)| **named == node).map(|(name, _)| name.clone());
-        let name = known.or_else(|| names.find(|name| !self.names.contains_key(name))).expect("a group has few members");
+        let name =
+            known.or_else(|| names.find(|name| !self.names.contains_key(name))).expect("a group has few members");
         self.names.insert(name.clone(), node);
         name
     }

@@ -60,9 +60,15 @@ pub(super) fn create_collection(world: &mut World) -> std::result::Result<(), Vi
 }
 
 impl Requests {
-    pub(super) fn run(&mut self, world: &mut World, command: &str, arguments: &mut ArgumentConsumer<'_>) -> Result<String> {
+    pub(super) fn run(
+        &mut self,
+        world: &mut World,
+        command: &str,
+        arguments: &mut ArgumentConsumer<'_>,
+    ) -> Result<String> {
         if command == "replies" {
-            let replies = std::mem::take(&mut self.unanswered).into_iter().map(|pending| self.attend(world, pending, LIMIT));
+            let replies =
+                std::mem::take(&mut self.unanswered).into_iter().map(|pending| self.attend(world, pending, LIMIT));
             return Ok(replies.collect::<Result<Vec<_>>>()?.join("\n"));
         }
         let subject = next(arguments)?;
@@ -71,7 +77,9 @@ impl Requests {
                 let update = doc! {"q": filter(subject)?, "u": {"$set": {"value": next(arguments)?}}, "upsert": true};
                 (Request::Statement(doc! {"update": COLLECTION, "updates": [update]}), arguments.take_key("in"))
             }
-            "get" => (Request::Statement(doc! {"find": COLLECTION, "filter": filter(subject)?}), arguments.take_key("in")),
+            "get" => {
+                (Request::Statement(doc! {"find": COLLECTION, "filter": filter(subject)?}), arguments.take_key("in"))
+            }
             "fill" => (Request::Fill { site: site(subject)?, count: next(arguments)?.parse()? }, None),
             "commit" => (Request::Commit, Some(subject)),
             "status" => (Request::Status, Some(subject)),
@@ -101,8 +109,13 @@ impl Requests {
     }
 }
 
-async fn send(mut driver: Driver, request: Request, shared: Option<SharedTransaction>) -> std::result::Result<String, Violation> {
-    let mut transaction = shared.as_ref().map(|shared| shared.borrow().clone().unwrap_or_else(|| driver.start_transaction()));
+async fn send(
+    mut driver: Driver,
+    request: Request,
+    shared: Option<SharedTransaction>,
+) -> std::result::Result<String, Violation> {
+    let mut transaction =
+        shared.as_ref().map(|shared| shared.borrow().clone().unwrap_or_else(|| driver.start_transaction()));
     transaction.iter().for_each(|transaction| driver.join(transaction));
     let reply = match (request, &mut transaction) {
         (Request::Statement(command), None) => driver.call(DATABASE, command).await?,
@@ -140,7 +153,9 @@ fn describe(reply: &Reply) -> String {
         return code.name() + &label.map(|label| format!(" ({label})")).unwrap_or_default();
     }
     let Some(body) = reply.success() else { return "the connection broke".to_owned() };
-    let Ok(batch) = body.get_document("cursor").and_then(|cursor| cursor.get_array("firstBatch")) else { return "ok".to_owned() };
+    let Ok(batch) = body.get_document("cursor").and_then(|cursor| cursor.get_array("firstBatch")) else {
+        return "ok".to_owned();
+    };
     batch.first().and_then(|document| document.as_document()?.get_str("value").ok()).unwrap_or("absent").to_owned()
 }
 

@@ -13,8 +13,8 @@ impl Client {
         while !self.closing() {
             let pause = self.driver.dice.span(millis(20)..=millis(400));
             self.driver.port.sleep(pause).await;
+            while !self.closing() && self.settle_abandoned().await? {}
             self.driver.start_operation();
-            self.settle_abandoned().await?;
 
             let begun = self.ledger.borrow().history.operations.len();
             let recent = if self.driver.dice.chance(0.6) { begun.saturating_sub(8) } else { 0 };
@@ -27,11 +27,20 @@ impl Client {
         Ok(())
     }
 
+    /// A transaction that was abandoned on a live router keeps its locks for a minute, unless someone asks about it.
+    pub(crate) async fn clear_up(mut self) -> Result<(), Violation> {
+        while !self.ledger.borrow().auditing || !self.ledger.borrow().abandoned.is_empty() {
+            if !self.settle_abandoned().await? {
+                self.driver.back_off().await;
+            }
+        }
+        Ok(())
+    }
+
     /// Commits one transaction that writes to every account, and so to every group that holds any.
     pub(crate) async fn prove_progress(mut self) -> Result<(), Violation> {
         loop {
             self.driver.start_operation();
-            self.settle_abandoned().await?;
             let mut open = self.open();
             for key in self.workload.keys(Collection::Accounts) {
                 let write = self.new_write(Filter::one(key, true), Effect::Add { amount: 0, tag: None });
@@ -46,11 +55,11 @@ impl Client {
 
     /// Settles every operation, asks again about a sample of the others, and reads everything.
     pub(crate) async fn audit(mut self) -> Result<(), Violation> {
+        self.ledger.borrow_mut().auditing = true;
         let begun = self.ledger.borrow().history.operations.len();
         for index in 0..begun {
             let Operation { id, told, status, .. } = *self.operation(index);
-            let abandoned = self.ledger.borrow().abandoned.contains(&index);
-            if id.is_some() && (abandoned || told.or(status).is_none() || self.driver.dice.chance(0.2)) {
+            if id.is_some() && (told.or(status).is_none() || self.driver.dice.chance(0.2)) {
                 self.driver.start_operation();
                 while !self.ask_about(index, None).await? {
                     self.driver.back_off().await;
@@ -68,15 +77,15 @@ impl Client {
         Ok(())
     }
 
-    async fn settle_abandoned(&mut self) -> Result<(), Violation> {
-        let abandoned = self.ledger.borrow().abandoned.clone();
-        for index in abandoned {
-            if !self.ask_about(index, None).await? {
-                break;
-            }
-            self.ledger.borrow_mut().abandoned.retain(|&other| other != index);
+    /// Settles the latest, which is the likeliest to hold locks still. Says whether there was one, and it is settled.
+    async fn settle_abandoned(&mut self) -> Result<bool, Violation> {
+        let Some(index) = self.ledger.borrow_mut().abandoned.pop() else { return Ok(false) };
+        self.driver.start_operation();
+        let settled = self.ask_about(index, None).await?;
+        if !settled {
+            self.ledger.borrow_mut().abandoned.push(index);
         }
-        Ok(())
+        Ok(settled)
     }
 
     /// Reads until a cursor happens to have no limit, and survives.
@@ -84,7 +93,7 @@ impl Client {
         loop {
             let index = self.begin(Operation { fresh: true, ..Operation::default() });
             let documents = self.find(index, View::Fresh, filter.clone()).await?;
-            let whole = matches!(&self.operation(index).steps[..], [Step::Read { filter, .. }] if filter.ids.is_none());
+            let whole = matches!(&self.operation(index).steps[..], [Step::Read { filter, complete: true, .. }] if filter.ids.is_none());
             match documents {
                 Some(documents) if whole => return Ok(documents),
                 _ => self.driver.back_off().await,

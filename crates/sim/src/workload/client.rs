@@ -132,14 +132,23 @@ impl Client {
     }
 
     /// Asks once for any operation's status, and says whether it is settled.
-    pub(super) async fn ask_about(&mut self, index: usize, recovery_token: Option<&Document>) -> Result<bool, Violation> {
+    pub(super) async fn ask_about(
+        &mut self,
+        index: usize,
+        recovery_token: Option<&Document>,
+    ) -> Result<bool, Violation> {
         let id = self.operation(index).id.expect("status is asked only of operations with an ID");
         let Some(status) = ask_status(&mut self.driver, id, recovery_token).await? else {
             self.count(Path::StatusPending);
             return Ok(false);
         };
         let earlier = self.operation(index).status.replace(status);
-        ensure!(earlier.is_none_or(|earlier| earlier == status), Promise::SettledStatus, "{:?} was {earlier:?}", self.operation(index));
+        ensure!(
+            earlier.is_none_or(|earlier| earlier == status),
+            Promise::SettledStatus,
+            "{:?} was {earlier:?}",
+            self.operation(index)
+        );
         if earlier.is_none() && self.operation(index).told.is_none() {
             self.count(if status == Outcome::Committed { Path::UnknownWasCommitted } else { Path::UnknownWasAborted });
         }
@@ -154,7 +163,7 @@ impl Client {
     pub(super) async fn resolve(&mut self, index: usize, recovery_token: Option<&Document>) -> Result<(), Violation> {
         let wrote_item = self.operation(index).writes().any(|(write, _)| write.filter.collection == Collection::Items);
         if !wrote_item {
-            self.ledger.borrow_mut().abandoned.push_back(index);
+            self.ledger.borrow_mut().abandoned.push(index);
             return Ok(());
         }
         while !self.ask_about(index, recovery_token).await? {

@@ -8,7 +8,6 @@ mod transactions;
 mod writes;
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -64,7 +63,8 @@ pub(crate) struct Ledger {
     /// Writes newly acknowledged, whose durability the world has yet to check.
     pub acknowledged: Vec<WriteId>,
     /// Operations that a client walked away from, which may still be open or undecided.
-    abandoned: VecDeque<usize>,
+    abandoned: Vec<usize>,
+    auditing: bool,
     /// When the first documents were all there. A transaction that did not know could rightly find none.
     set_up_at: Option<ClusterTime>,
     writes: u16,
@@ -93,7 +93,8 @@ impl Workload {
         Self {
             groups,
             accounts: dice.pick(&[3, 6, 10, 16]),
-            accounts_sharding: dice.pick(&[HashedSite, HashedSite, HashedId, HashedId, RangedSite, RangedSite, Unsharded]),
+            accounts_sharding: dice
+                .pick(&[HashedSite, HashedSite, HashedId, HashedId, RangedSite, RangedSite, Unsharded]),
             items_sharding: dice.pick(&[HashedSite, RangedSite, RangedSite, Unsharded]),
             clients: dice.within(3..=8),
             kinds,

@@ -68,12 +68,17 @@ impl Client {
     }
 
     /// Returns the documents, unless the cursor failed before its end.
-    pub(super) async fn find(&mut self, index: usize, mut view: View<'_>, mut filter: Filter) -> Result<Option<Vec<Document>>, Violation> {
+    pub(super) async fn find(
+        &mut self,
+        index: usize,
+        mut view: View<'_>,
+        mut filter: Filter,
+    ) -> Result<Option<Vec<Document>>, Violation> {
         let collection = filter.collection;
         let dice = &mut self.driver.dice;
         let batch_size = dice.pick(&[1, 2, 5, 100, 100, 100]);
         let sort = dice.pick(&[None, None, Some(("_id", 1)), Some(("_id", -1)), Some(("tag", 1)), Some(("tag", -1))]);
-        let limit = (sort == Some(("_id", 1)) && dice.chance(0.3)).then(|| dice.within(1..5));
+        let limit = dice.chance(0.25).then(|| dice.within(1..5));
         let mut command = doc! {"find": collection.name(), "filter": filter.document(), "batchSize": batch_size};
         command.extend(sort.map(|(field, direction)| ("sort".to_owned(), doc! {field: direction}.into())));
         command.extend(limit.map(|limit: i32| ("limit".to_owned(), limit.into())));
@@ -83,7 +88,9 @@ impl Client {
         match &view {
             View::Fresh => command = self.driver.causally(command),
             View::Snapshot(None) => drop(command.insert("readConcern", doc! {"level": "snapshot"})),
-            View::Snapshot(Some(time)) => drop(command.insert("readConcern", doc! {"level": "snapshot", "atClusterTime": time})),
+            View::Snapshot(Some(time)) => {
+                drop(command.insert("readConcern", doc! {"level": "snapshot", "atClusterTime": time}))
+            }
             View::Transaction(_) => {}
         }
 
@@ -118,14 +125,17 @@ impl Client {
             let sorted = documents.is_sorted_by_key(|document| document.get_i32(field).unwrap_or_default() * direction);
             ensure!(sorted, Promise::SaneReply, "not sorted by {field} {direction}: {documents:?}");
         }
+        let mut cut_short = false;
         if let (Some(limit), Some((last, _))) = (limit, rows.last_key_value()) {
             ensure!(rows.len() <= limit as usize, Promise::SaneReply, "more than {limit}: {documents:?}");
-            if rows.len() == limit as usize {
+            if rows.len() == limit as usize && sort == Some(("_id", 1)) {
                 filter.ids = Some(filter.ids.map_or(0, |ids| *ids.start())..=last.id);
+            } else if rows.len() == limit as usize {
+                cut_short = true;
             }
         }
         if batches > 0 {
-            self.observe(index, Step::Read { filter, rows, complete });
+            self.observe(index, Step::Read { filter, rows, complete: complete && !cut_short });
         }
         Ok(complete.then_some(documents))
     }

@@ -89,7 +89,9 @@ impl Client {
 pub(crate) fn place_sites(namespace: &str, groups: u32) -> Vec<Document> {
     let sites = 0..groups as i32;
     let splits = sites.clone().skip(1).map(|site| doc! {"split": namespace, "middle": {"site": site}});
-    splits.chain(sites.map(|site| doc! {"moveChunk": namespace, "find": {"site": site}, "to": format!("g{site}")})).collect()
+    splits
+        .chain(sites.map(|site| doc! {"moveChunk": namespace, "find": {"site": site}, "to": format!("g{site}")}))
+        .collect()
 }
 
 fn create_index(collection: Collection, key: Document, unique: bool) -> Document {

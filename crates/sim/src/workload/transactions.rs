@@ -125,7 +125,7 @@ impl Client {
         if failed {
             self.conclude(index, Outcome::Aborted);
             if !self.driver.abort(&transaction).await? || unsure {
-                self.ledger.borrow_mut().abandoned.push_back(index);
+                self.ledger.borrow_mut().abandoned.push(index);
             }
             return Ok(false);
         }

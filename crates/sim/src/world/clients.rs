@@ -68,7 +68,8 @@ impl World {
     /// Runs the clients to their end, which must come within `limit`.
     pub(crate) fn finish(&mut self, clients: &[ClientId], limit: Duration, what: &str) -> Result<(), Violation> {
         let finished = self.run_until(limit, |world| clients.iter().all(|&client| world.has_finished(client)))?;
-        let statuses = || self.nodes.iter().map(|host| format!("\n  {}: {:?}", host.name(), host.status())).collect::<String>();
+        let statuses =
+            || self.nodes.iter().map(|host| format!("\n  {}: {}", host.name(), host.summary())).collect::<String>();
         ensure!(finished, Promise::Progress, "{what} took more than {limit:?}{}", statuses());
         Ok(())
     }
@@ -97,7 +98,9 @@ impl World {
             return Ok(());
         }
         if let Some(Call { router, run, arrives }) = self.clients[client.0].call.take() {
-            self.record(reply.as_deref().unwrap_or_default(), |_| format!("router-{router} > {client:?}: {}", show(reply.as_deref())));
+            self.record(reply.as_deref().unwrap_or_default(), |_| {
+                format!("router-{router} > {client:?}: {}", show(reply.as_deref()))
+            });
             if reply.is_none() {
                 let noticed = arrives.max(self.now()) + self.dice.span(millis(0)..=millis(500));
                 self.agenda.at(noticed, Event::ToRouter { router, run, input: Input::HangUp { client, wait } });

@@ -84,7 +84,9 @@ impl World {
             Packet::ToNode { link, bytes } => {
                 let Link { dialer: Dialer { node, .. }, open_at_node, .. } = self.links[link.0 as usize];
                 match bytes {
-                    Some(bytes) if open_at_node => self.tell_node(node, nodes::Input::Router(link, decode(&bytes).expect(DECODES))),
+                    Some(bytes) if open_at_node => {
+                        self.tell_node(node, nodes::Input::Router(link, decode(&bytes).expect(DECODES)))
+                    }
                     Some(_) if self.nodes[node].is_running() => self.hang_up_on_router(link),
                     None if open_at_node => {
                         self.links[link.0 as usize].open_at_node = false;

@@ -135,7 +135,11 @@ impl World {
     }
 
     /// Says whether `done` came true within `limit`. It is asked after every event, so it must be cheap.
-    pub(crate) fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
+    pub(crate) fn run_until(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
         let deadline = self.now() + limit;
         while !done(self) {
             let Some(event) = self.agenda.next(deadline) else { return Ok(false) };
@@ -147,7 +151,11 @@ impl World {
     }
 
     /// Like `run_until`, for a condition that is too dear to ask so often.
-    pub(crate) fn poll_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
+    pub(crate) fn poll_until(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&Self) -> bool,
+    ) -> Result<bool, Violation> {
         let deadline = self.now() + limit;
         while !done(self) {
             if self.now() >= deadline {
@@ -166,7 +174,9 @@ impl World {
             Event::LogJobDone { node, run } => self.finish_log_job(node, run),
             Event::Upkeep { node } => return self.keep_up(node),
             Event::Restart { node } => return self.start_node(node),
-            Event::ToRouter { router, run, input } if self.routers[router].machine.run == run => self.tell_router(router, input),
+            Event::ToRouter { router, run, input } if self.routers[router].machine.run == run => {
+                self.tell_router(router, input)
+            }
             Event::ToRouter { .. } => {}
             Event::ToClient { client, wait, reply } => return self.resume_client(client, wait, reply),
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, State};
+use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, ReplicaStatus, State};
 use waybill_protocol::{GroupId, LinkId, MemberId, RouterMessage, encode};
 use waybill_storage::{LogError, LogJob};
 
@@ -49,7 +49,11 @@ impl NodeHost {
     }
 
     pub(crate) fn name(&self) -> String {
-        if self.group == GroupId::CATALOG { format!("catalog-{}", self.member) } else { format!("g{}-{}", self.group, self.member) }
+        if self.group == GroupId::CATALOG {
+            format!("catalog-{}", self.member)
+        } else {
+            format!("g{}-{}", self.group, self.member)
+        }
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -58,6 +62,15 @@ impl NodeHost {
 
     pub(crate) fn status(&self) -> Option<NodeStatus> {
         Some(self.process.as_ref()?.core.status())
+    }
+
+    pub(crate) fn summary(&self) -> String {
+        let Some(NodeStatus { replica, prepared, open, .. }) = self.status() else { return "down".to_owned() };
+        let ReplicaStatus { state, term, last_index, applied, waiting_for, .. } = replica;
+        let waiting = waiting_for.map(|what| format!(", waiting for {what}")).unwrap_or_default();
+        format!(
+            "{state:?} in term {term}, applied {applied} of {last_index}, {prepared} prepared, {open} open{waiting}"
+        )
     }
 
     pub(crate) fn store(&self) -> Option<&SimulatedStore> {
@@ -83,7 +96,10 @@ impl World {
     /// The member of this node's group that is primary in the latest term that has one.
     pub(crate) fn primary(&self, node: usize) -> Option<usize> {
         let statuses = Self::members(node).filter_map(|node| Some((self.nodes[node].status()?.replica, node)));
-        statuses.filter(|(status, _)| status.state == State::Primary).max_by_key(|(status, _)| status.term).map(|(_, node)| node)
+        statuses
+            .filter(|(status, _)| status.state == State::Primary)
+            .max_by_key(|(status, _)| status.term)
+            .map(|(_, node)| node)
     }
 
     pub(super) fn start_node(&mut self, node: usize) -> Result<(), Violation> {
@@ -184,8 +200,11 @@ impl World {
                 self.send_to_router(link, &message);
             }
             Effect::ToPeer(message) => {
-                let (peer, bytes) = (self.node_index(self.nodes[node].group, message.to), Bytes::from(encode(&message)));
-                self.record(&bytes, |world| format!("{} > {}: {message:?}", world.nodes[node].name(), world.nodes[peer].name()));
+                let (peer, bytes) =
+                    (self.node_index(self.nodes[node].group, message.to), Bytes::from(encode(&message)));
+                self.record(&bytes, |world| {
+                    format!("{} > {}: {message:?}", world.nodes[node].name(), world.nodes[peer].name())
+                });
                 self.send(Process::Node(node), Process::Node(peer), Packet::Peer { node: peer, bytes });
             }
             Effect::WriteLog(job) => {
@@ -201,7 +220,9 @@ impl World {
 
     pub(super) fn finish_log_job(&mut self, node: usize, run: u32) {
         let host = &mut self.nodes[node];
-        if let Some(job) = host.process.as_mut().filter(|_| host.machine.run == run).and_then(|process| process.log_job.take()) {
+        if let Some(job) =
+            host.process.as_mut().filter(|_| host.machine.run == run).and_then(|process| process.log_job.take())
+        {
             let result = job.run(&mut host.disk);
             self.tell_node(node, Input::LogDone(result));
         }

@@ -71,9 +71,15 @@ impl World {
         let (core, service) = (Router::new(self.shape.router.clone(), self.dice.seed()), Service::default());
         let threads = (0..self.shape.workers).map(|_| {
             let worker = core.worker(host.machine.clock.read(time));
-            Thread { frontend: Frontend::new(&service, worker.clone()), worker, links: BTreeMap::new(), has_input: true }
+            Thread {
+                frontend: Frontend::new(&service, worker.clone()),
+                worker,
+                links: BTreeMap::new(),
+                has_input: true,
+            }
         });
-        host.process = Some(RouterProcess { threads: threads.collect(), router: core, inbox: Vec::new(), calls: BTreeMap::new() });
+        host.process =
+            Some(RouterProcess { threads: threads.collect(), router: core, inbox: Vec::new(), calls: BTreeMap::new() });
         self.note(format_args!("router-{router} starts"));
         self.wake_by(Process::Router(router), time);
     }
@@ -101,7 +107,9 @@ impl World {
         self.dice.shuffle(&mut turns);
         for worker in turns {
             let thread = &mut process.threads[worker];
-            if std::mem::take(&mut thread.has_input) || thread.worker.poll_timeout().is_some_and(|due| due <= now.instant) {
+            if std::mem::take(&mut thread.has_input)
+                || thread.worker.poll_timeout().is_some_and(|due| due <= now.instant)
+            {
                 thread.worker.run(now);
                 self.pass_out(&mut process, router, worker)?;
             }

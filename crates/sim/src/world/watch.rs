@@ -73,13 +73,17 @@ impl World {
                 Ok(Reply::Written(written)) if written.results.contains(&StatementResult::SearchTooLong) => {
                     (None, Some(Path::SearchTooLong))
                 }
-                Ok(Reply::Written(written)) => (Some(Stage::Written), written.advanced_to.map(|_| Path::SnapshotAdvanced)),
+                Ok(Reply::Written(written)) if written.results.iter().any(lacked_space) => {
+                    (None, Some(Path::OutOfDiskSpace))
+                }
+                Ok(Reply::Written(written)) => {
+                    (Some(Stage::Written), written.advanced_to.map(|_| Path::SnapshotAdvanced))
+                }
                 Ok(Reply::Receipt(Some(_))) => (None, Some(Path::ReceiptRecalled)),
                 Err(Failure::StaleRouting) => (None, Some(Path::StaleRouting)),
                 Err(Failure::Error(error)) => match error.code {
                     Code::WriteConflict => (None, Some(Path::WriteConflict)),
                     Code::SnapshotTooOld => (None, Some(Path::SnapshotTooOld)),
-                    Code::OutOfDiskSpace => (None, Some(Path::OutOfDiskSpace)),
                     _ => (None, None),
                 },
                 _ => (None, None),
@@ -106,7 +110,7 @@ impl World {
 
     pub(super) fn watch_status(&mut self, node: usize) -> Result<(), Violation> {
         let Some(status) = self.nodes[node].status() else { return Ok(()) };
-        self.note(format_args!("{} is {status:?}", self.nodes[node].name()));
+        self.note(format_args!("{} is {}", self.nodes[node].name(), self.nodes[node].summary()));
         status.replica.primary.map_or(Ok(()), |primary| self.claim_term(node, status.replica.term, primary))
     }
 
@@ -114,11 +118,20 @@ impl World {
         let host = &self.nodes[node];
         let earlier = self.watch.primaries.insert((host.group, term), primary);
         let alone = earlier.is_none_or(|earlier| earlier == primary);
-        ensure!(alone, Promise::OnePrimaryPerTerm, "{} says {primary} leads term {term}, as did {earlier:?}", host.name());
+        ensure!(
+            alone,
+            Promise::OnePrimaryPerTerm,
+            "{} says {primary} leads term {term}, as did {earlier:?}",
+            host.name()
+        );
         Ok(())
     }
 
-    pub(super) fn watch_applied(&mut self, node: usize, applied: Vec<(Vec<Bytes>, LogPosition)>) -> Result<(), Violation> {
+    pub(super) fn watch_applied(
+        &mut self,
+        node: usize,
+        applied: Vec<(Vec<Bytes>, LogPosition)>,
+    ) -> Result<(), Violation> {
         let host = &self.nodes[node];
         for (entries, through) in applied {
             for (entry, index) in entries.into_iter().rev().zip((0..=through.index.0).rev()) {
@@ -132,9 +145,15 @@ impl World {
     /// A write that a client has just been told of must already be synced on a majority of some group.
     pub(super) fn watch_acknowledged(&mut self) -> Result<(), Violation> {
         for write in self.ledger.borrow_mut().acknowledged.drain(..) {
-            let holders = |group: &[super::NodeHost]| group.iter().filter(|host| host.disk.drive().synced_writes.contains(&write)).count();
+            let holders = |group: &[super::NodeHost]| {
+                group.iter().filter(|host| host.disk.drive().synced_writes.contains(&write)).count()
+            };
             let copies = self.nodes.chunks(MEMBERS).map(holders).max().unwrap_or(0);
-            ensure!(copies > MEMBERS / 2, Promise::Durable, "{write:?} was acknowledged when {copies} members had synced it");
+            ensure!(
+                copies > MEMBERS / 2,
+                Promise::Durable,
+                "{write:?} was acknowledged when {copies} members had synced it"
+            );
         }
         Ok(())
     }
@@ -143,13 +162,20 @@ impl World {
     pub(crate) fn check_at_rest(&self) -> Result<(), Violation> {
         for host in &self.nodes {
             let status = host.status().filter(|status| status.replica.state != State::Recovering);
-            let status = status.ok_or_else(|| violation!(Promise::Progress, "{} is {:?}", host.name(), host.status()))?;
-            let held = status.shard.as_ref().map_or(0, |shard| shard.open + shard.outcomes + shard.locks + shard.waiting);
+            let status =
+                status.ok_or_else(|| violation!(Promise::Progress, "{} is {}", host.name(), host.summary()))?;
+            let held =
+                status.shard.as_ref().map_or(0, |shard| shard.open + shard.outcomes + shard.locks + shard.waiting);
             ensure!(status.prepared + held == 0, Promise::NothingLeft, "{} is {status:?}", host.name());
         }
         for group in self.nodes.chunks(MEMBERS) {
             let applied: Vec<_> = group.iter().filter_map(|host| Some(host.status()?.replica.applied)).collect();
-            ensure!(applied.iter().all(|&index| index == applied[0]), Promise::Progress, "{}'s group is at {applied:?}", group[0].name());
+            ensure!(
+                applied.iter().all(|&index| index == applied[0]),
+                Promise::Progress,
+                "{}'s group is at {applied:?}",
+                group[0].name()
+            );
         }
         Ok(())
     }
@@ -157,10 +183,17 @@ impl World {
     /// For when the cluster is at rest.
     pub(crate) fn compare_replicas(&self) -> Result<(), Violation> {
         for group in self.nodes.chunks(MEMBERS) {
-            let copies: Vec<_> = group.iter().filter_map(|host| Some(rows_after_compaction(host.store()?.rows()))).collect();
+            let copies: Vec<_> =
+                group.iter().filter_map(|host| Some(rows_after_compaction(host.store()?.rows()))).collect();
             for (host, copy) in group.iter().zip(&copies).filter(|(_, copy)| **copy != copies[0]) {
                 let odd = copy.iter().chain(&copies[0]).find(|row| !copy.contains(row) || !copies[0].contains(row));
-                ensure!(odd.is_none(), Promise::ReplicasAgree, "{} and {} differ in {odd:?}", group[0].name(), host.name());
+                ensure!(
+                    odd.is_none(),
+                    Promise::ReplicasAgree,
+                    "{} and {} differ in {odd:?}",
+                    group[0].name(),
+                    host.name()
+                );
             }
         }
         Ok(())
@@ -192,4 +225,8 @@ impl World {
         coverage.add(Path::LogTruncated, counters.log_truncations);
         coverage.add(Path::LogRead, counters.log_reads);
     }
+}
+
+fn lacked_space(result: &StatementResult) -> bool {
+    matches!(result, StatementResult::Failed(error) if error.code == Code::OutOfDiskSpace)
 }
