@@ -9,7 +9,7 @@
 //! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
 //! | `cut NAME from NAME`, `mend` | Cuts a process off from another or from its `peers`, both ways; mends every cut. |
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
-//! | `clock NAME ahead=SPAN` | Sets a wall clock wrong. |
+//! | `clock NAME behind=SPAN` | Sets a wall clock wrong. |
 //! | `hold POINT`, `lift POINT` | Parks commits on every router at one of its `HoldPoint`s. |
 //! | `wait SPAN`, `elect GROUP`, `settle` | Lets time pass: a span, until a new primary, or until all is at rest. |
 //! | `show GROUP` | Prints each member's state. |
@@ -97,8 +97,8 @@ impl Story {
                     "pause" => self.world.machine(process).paused = true,
                     "resume" => self.world.resume(process),
                     _ => {
-                        let ahead = span(arguments.take_key("ahead").ok_or("ahead of the truth by how much?")?)?;
-                        self.world.machine(process).clock.wall_error_ms = ahead.as_millis() as i64;
+                        let behind = span(arguments.take_key("behind").ok_or("behind by how much?")?)?;
+                        self.world.machine(process).clock.wall_error_ms = -(behind.as_millis() as i64);
                     }
                 }
             }
