@@ -49,3 +49,23 @@ peak, which bounds what the generator itself adds. That server had no isolation,
 
 With its primary killed at 1,000 writes a second: 12.2 s without a write, no failures, a clean audit. With its primary
 paused for 5 s and a 2 s timeout: 7,503 failures and a clean audit. One run each.
+
+## On Waybill, and what it found
+
+On five groups at 3,000 writes a second, a primary killed part-way cost 136 ms without a write to its group, and a
+killed router cost nothing visible. Neither run had a failure, and both audited clean.
+
+**Batched updates starved.** `hot` showed thousands of retries, though its `$inc`s should simply queue. Printing each
+retry's error showed that 98% were write conflicts. 15% of moves send both stock updates in one statement, and only a
+lone update may move a transaction's snapshot forward, so those moves lost to all the others again and again. The
+router now sends a transaction's short batch of updates one at a time, at the price of a round trip for each. Two 5 s
+runs each, alternately, on a machine busy with other work (load average 45 to 80):
+
+| `hot` | Before: moves/s, p99, retries | After |
+|---|---|---|
+| 16 clients | 574 and 410; 879 and 1,017 ms; 1,733 and 1,394 | 478 and 411; 194 and 81 ms; 49 and 61 |
+| 300 moves a second offered | 301 and 153; 189 and 7,056 ms; 416 and 5,239 | 303 and 303; 64 and 108 ms; 11 and 7 |
+| 64 clients | 288 and 297; 4.5 and 4.4 s; 2,459 and 2,457 | 232 and 180; 3.1 and 3.8 s; 792 and 580 |
+
+The last row is slower than before, and is still open. All its retries are now wounds: a move that queues for the hot
+document while holding another is taken for a deadlock or an outage, and loses its place.

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import TRANSIENT, fails, ids, ids_by_group, status, transaction_id
+from pymongo import UpdateOne
 from pymongo.errors import DuplicateKeyError
 from pymongo.read_concern import ReadConcern
 
@@ -72,6 +73,16 @@ def test_an_update_is_never_lost(sharded, keys, session):
     with fails(251, TRANSIENT):
         session.commit_transaction()
     assert balances(sharded, keys) == [105, 100, 100]
+
+
+@pytest.mark.waybill_only
+def test_a_short_batch_of_increments_moves_past_a_newer_write(sharded, keys, session):
+    with session.start_transaction():
+        assert balances(sharded, keys[2:], session) == [100]
+        add(sharded, keys[0], 5)
+        transfer = [UpdateOne({"_id": key}, {"$inc": {"n": n}}) for key, n in [(keys[0], -10), (keys[1], 10)]]
+        sharded.bulk_write(transfer, session=session)
+    assert balances(sharded, keys) == [95, 110, 100]
 
 
 def test_a_lock_wait_is_bounded(client, sharded, session):
