@@ -23,7 +23,8 @@ impl Operation {
         let Some(transaction) = self.transaction() else { return Ok(()) };
         if Rule::ValidateAdvance.holds() {
             let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
-            let locks = transaction.voters().into_iter().filter(|&group| group != advanced_by).map(|group| {
+            let has_locks = |&group: &GroupId| group != advanced_by && transaction.writes_at(group).is_some();
+            let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
                 let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
                 self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
             });

@@ -159,6 +159,21 @@ fn a_snapshot_that_found_no_collection_does_not_advance_to_one() {
 }
 
 #[test]
+fn a_witness_has_no_locks_to_lose_and_does_not_stop_an_advance() {
+    let mut cluster = Cluster::with_stock();
+    // Every site but the one that is then written to, so that the search spans two groups.
+    let nowhere =
+        update(rawdoc! { "site": { "$lt": 2 }, "count": 9 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for session in 1..4 {
+        cluster.write_in(0, id(session), vec![nowhere.clone()]).unwrap();
+        cluster.run(1, async |client| client.write(add(2, 10)).await).unwrap();
+        let token = cluster.write_in(0, id(session), vec![add(2, 1)]).unwrap();
+        cluster.commit(0, id(session), Some(token)).unwrap();
+    }
+    assert_eq!(cluster.counts()[2], 33);
+}
+
+#[test]
 fn of_two_transactions_deadlocked_across_groups_the_older_wins() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
