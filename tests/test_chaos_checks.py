@@ -164,6 +164,19 @@ def test_a_stale_read_after_a_status_of_committed():
     assert broken(write, plain(read(X), start=60), x=[1]) == {"fresh"}
 
 
+def test_only_the_first_read_of_a_snapshot_session_must_be_fresh():
+    write = plain(append(X, 1), start=1, end=2)
+    assert broken(write, plain(read(X), read(Y), start=3, first_read_steps=1), x=[1]) == {"fresh"}
+    assert not broken(write, plain(read(Y), read(X), start=3, first_read_steps=1), x=[1])
+
+
+def test_a_snapshot_misses_what_its_driver_wrote():
+    write = plain(append(X, 1), start=1, end=2, driver="d")
+    assert broken(write, plain(read(Y), read(X), start=3, first_read_steps=1, driver="d"), x=[1]) == {"cluster-time"}
+    assert broken(write, transaction(read(X), start=3, driver="d"), x=[1]) == {"cluster-time"}
+    assert not broken(write, transaction(read(X), start=3, driver="another"), x=[1])
+
+
 def test_a_session_misses_its_own_write():
     session = plain(append(X, 1), session="s"), transaction(read(X), start=1, session="s")
     assert broken(*session, x=[1]) == {"read-your-writes", "session-order"}

@@ -34,6 +34,10 @@ class Operation:
     conditional: bool = False
     # Operations with the same causal session ran one after another, passing their times along.
     session: str | None = None
+    # The `MongoClient` that ran it, which passes on the latest cluster time it has heard.
+    driver: str | None = None
+    # In a snapshot session: how many steps the first read made. Later reads name the time that it chose.
+    first_read_steps: int | None = None
     # `[lsid in hex, txnNumber]`, if the driver sent one.
     id: list | None = None
     # What was later said of that ID: `[time, who was asked, status]`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import random
 import time
 from collections.abc import Iterator
@@ -112,7 +113,7 @@ class Client:
         for key, element in appends:
             statement = Operation(whole.kind, whole.start, whole.end, steps=[[APPEND, key, element]], id=whole.id)
             statement.wrote = statement.conditional = True
-            statement.ports, statement.error = whole.ports, whole.error
+            statement.driver, statement.ports, statement.error = whole.driver, whole.ports, whole.error
             if whole.outcome == OK and all_applied:
                 statement.outcome = OK
             self.operations.append(statement)
@@ -144,6 +145,7 @@ class Client:
         with self.driver.start_session(snapshot=True) as session, self._operation("snapshot", None, lists) as operation:
             for _ in range(self.random.randint(2, 5)):
                 self.random.choice([self._find_one, self._find_bay])(operation, lists, self._key(), session)
+                operation.first_read_steps = operation.first_read_steps or len(operation.steps)
                 self._dawdle()
 
     def move_pallet(self) -> None:
@@ -273,7 +275,9 @@ class Client:
             self.connections.tap.on_send = lambda command: rival(operation, command)
         for _ in range(self.random.choice([1, 3])):
             try:
-                with pymongo.timeout(self.random.choice(TIMEOUTS_S)):
+                # Hanging up in the middle of a commit leaves far more outcomes in doubt than faults alone do.
+                hasty = self._chance(0.05)
+                with pymongo.timeout(self.random.uniform(0.001, 0.01) if hasty else self.random.choice(TIMEOUTS_S)):
                     self.session.commit_transaction()
                 operation.outcome = OK
                 return
@@ -286,6 +290,7 @@ class Client:
 
     def _begin(self, kind: str, session: ClientSession | None) -> Operation:
         operation = Operation(kind, time.monotonic(), session=self.session_name if session else None)
+        operation.driver = f"{os.getpid()}.{id(self.driver)}"
         self.operations.append(operation)
         self.connections.tap.watch(operation)
         return operation

@@ -3,7 +3,7 @@
 import bisect
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from ..record import OK, Operation
 from .history import History, Violation, acknowledged_at, snapshot_reads
@@ -11,6 +11,7 @@ from .history import History, Violation, acknowledged_at, snapshot_reads
 
 def check(history: History) -> Iterator[Violation]:
     yield from _check_freshness(history)
+    yield from _check_cluster_time(history)
     for operations in sessions(history):
         yield from _check_session(history, operations)
 
@@ -24,27 +25,53 @@ def sessions(history: History) -> list[list[Operation]]:
 
 
 def _check_freshness(history: History) -> Iterator[Violation]:
-    """A read outside a transaction sees every write acknowledged before it began."""
-    acknowledged = defaultdict(list)
-    for (key, element), position in history.position.items():
-        if (writer := history.writer.get((key, element))) and (time := acknowledged_at(writer)) is not None:
-            acknowledged[key].append((time, position))
-    times, furthest = {}, {}
-    for key, writes in acknowledged.items():
-        writes.sort()
-        times[key] = [time for time, _ in writes]
-        furthest[key] = list(itertools.accumulate((position for _, position in writes), max))
-
+    """A read outside a transaction sees every write acknowledged before it began, unless it names a past time."""
+    acknowledgements = _Acknowledgements(history, lambda writer: (None, acknowledged_at(writer)))
     for operation in history.operations:
-        if operation.in_transaction:
-            continue
-        for key, elements in snapshot_reads(operation):
-            before = bisect.bisect_left(times.get(key, []), operation.start)
-            if before and len(elements) <= (position := furthest[key][before - 1]):
-                writer = history.writer[key, history.final[key][position]]
-                age_s = operation.start - acknowledged_at(writer)
-                what = f"a read of list {key} missed a write acknowledged {age_s:.4f} s before it began"
-                yield Violation("fresh", what, [writer, operation])
+        if not operation.in_transaction:
+            for key, elements in itertools.islice(snapshot_reads(operation), operation.first_read_steps):
+                if writer := acknowledgements.missed(None, operation, key, elements):
+                    age_s = operation.start - acknowledged_at(writer)
+                    what = f"a read of list {key} missed a write acknowledged {age_s:.4f} s before it began"
+                    yield Violation("fresh", what, [writer, operation])
+
+
+def _check_cluster_time(history: History) -> Iterator[Violation]:
+    """Every snapshot includes all up to the cluster time that its driver sends, and so all that driver's writes."""
+    acknowledgements = _Acknowledgements(
+        history, lambda writer: (writer.driver, writer.end if writer.outcome == OK else None)
+    )
+    for operation in history.operations:
+        if operation.driver:
+            for key, elements in snapshot_reads(operation):
+                if writer := acknowledgements.missed(operation.driver, operation, key, elements):
+                    what = f"a read of list {key} missed a write acknowledged earlier to the same driver"
+                    yield Violation("cluster-time", what, [writer, operation])
+
+
+class _Acknowledgements:
+    """How far each list was known to reach, over time. `heard` says who learned of a write, and when, if ever."""
+
+    def __init__(self, history: History, heard: Callable[[Operation], tuple[str | None, float | None]]):
+        self.history = history
+        writes = defaultdict(list)
+        for (key, element), position in history.position.items():
+            if writer := history.writer.get((key, element)):
+                hearer, time = heard(writer)
+                if time is not None:
+                    writes[hearer, key].append((time, position))
+        self.times, self.furthest = {}, {}
+        for hearer_and_key, known in writes.items():
+            known.sort()
+            self.times[hearer_and_key] = [time for time, _ in known]
+            self.furthest[hearer_and_key] = list(itertools.accumulate((position for _, position in known), max))
+
+    def missed(self, hearer: str | None, reader: Operation, key: int, elements: list[int]) -> Operation | None:
+        """A write that `hearer` knew of before `reader` began, and that `elements` lacks."""
+        before = bisect.bisect_left(self.times.get((hearer, key), []), reader.start)
+        if before and len(elements) <= (position := self.furthest[hearer, key][before - 1]):
+            return self.history.writer[key, self.history.final[key][position]]
+        return None
 
 
 def _check_session(history: History, operations: list[Operation]) -> Iterator[Violation]:
