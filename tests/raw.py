@@ -9,6 +9,7 @@ import bson
 
 OP_REPLY, OP_QUERY, OP_COMPRESSED, OP_MSG = 1, 2004, 2012, 2013
 CHECKSUM_PRESENT, MORE_TO_COME, EXHAUST_ALLOWED = 1, 1 << 1, 1 << 16
+ANY_DATE = bson.CodecOptions(datetime_conversion=bson.DatetimeConversion.DATETIME_AUTO)
 
 
 def frame(opcode, payload, request_id=7):
@@ -52,7 +53,7 @@ class Connection(contextlib.AbstractContextManager):
         length, self.reply_id, self.response_to, self.opcode = struct.unpack("<iiii", header)
         payload = self.stream.read(length - 16)
         (self.flags,) = struct.unpack_from("<I", payload)
-        return bson.decode(payload[20 if self.opcode == OP_REPLY else 5 :])
+        return bson.decode(payload[20 if self.opcode == OP_REPLY else 5 :], ANY_DATE)
 
     def command(self, database, body):
         self.send(message({**body, "$db": database}))

@@ -50,6 +50,11 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
     Ok(match namespace {
         "config.shards" => shards(operation).await?,
         "config.version" => vec![rawdoc! { "_id": 1 }],
+        // Shells take a missing setting to mean that ranges split and move by themselves.
+        "config.settings" => vec![
+            rawdoc! { "_id": "balancer", "mode": "off", "stopped": true },
+            rawdoc! { "_id": "autosplit", "enabled": false },
+        ],
         "config.databases" => {
             operation.list_databases().await?.into_iter().map(|name| rawdoc! { "_id": name }).collect()
         }
