@@ -3,7 +3,7 @@
 CARGO := scripts/cargo
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build demo test lint test-rust test-drivers drill build-tools test-tools
+.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite drill build-tools test-tools
 .NOTPARALLEL:
 
 # Naming the package keeps the simulator's `sabotage` feature out: Cargo merges the features of all that it builds.
@@ -25,6 +25,9 @@ test-rust: build-tools
 
 test-drivers: test-tools build
 	.venv/bin/python -m pytest tests
+
+test-pymongo-suite: test-tools build
+	.venv/bin/python tests/pymongo_suite.py
 
 drill: test-tools build
 	@scripts/drill $(NAME) $(ARGS)

@@ -19,7 +19,7 @@ from xml.etree import ElementTree
 import pymongo
 from harness import ROOT, Cluster
 
-PASSES_MIN = 0
+PASSES_MIN = 1380
 FILES = """
     transactions_unified retryable_reads_unified retryable_writes_unified crud_unified sessions_unified
     causal_consistency collection_management read_write_concern_spec gridfs_spec gridfs gridfs_bucket grid_file

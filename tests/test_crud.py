@@ -126,6 +126,9 @@ def test_positional_and_pipeline_updates(shipments):
     shipments.update_one({"_id": 2}, {"$set": {"legs.$[long].days": 5}}, array_filters=[{"long.days": {"$gt": 5}}])
     shipments.update_one({"_id": 2}, [{"$set": {"total": {"$sum": "$legs.days"}}}])
     assert shipments.find_one(2)["total"] == 7
+    priced = {"$setField": {"field": {"$literal": "$usd"}, "value": 9, "input": "$$ROOT"}}
+    shipments.update_one({"_id": 2}, [{"$replaceWith": priced}])
+    assert shipments.find_one(2)["$usd"] == 9
 
 
 def test_one_means_one_and_many_means_all(collection):

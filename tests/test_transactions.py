@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from bson.raw_bson import RawBSONDocument
 from harness import TRANSIENT, fails, ids, ids_by_group, status, transaction_id
 from pymongo import UpdateOne
 from pymongo.errors import DuplicateKeyError
@@ -120,7 +121,16 @@ def test_a_swallowed_error_cannot_commit_half(sharded, keys, session):
 
 
 @pytest.mark.waybill_only
-@pytest.mark.parametrize(("command", "code"), [({"count": "sharded"}, 263), ({"find": "sharded", "filtre": {}}, 40415)])
+@pytest.mark.parametrize(
+    ("command", "code"),
+    [
+        ({"count": "sharded"}, 263),
+        ({"find": "sharded", "filtre": {}}, 40415),
+        ({"frobnicate": "sharded"}, 59),
+        ({"insert": "sharded", "maxTimeMS": -1, "documents": [{}]}, 2),
+        ({"insert": "sharded", "documents": [RawBSONDocument(b"\x0e\0\0\0\x02a\0\x02\0\0\0\xff\0\0")]}, 22),
+    ],
+)
 def test_a_refused_statement_aborts_too(sharded, keys, session, command, code):
     session.start_transaction()
     add(sharded, keys[0], -10, session)

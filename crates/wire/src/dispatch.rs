@@ -1,17 +1,20 @@
 //! Runs one command: reads its fields in one pass, finds its handler, and ends its reply.
 //!
-//! Invariant: inside a transaction, a statement that fails for any reason aborts it. The router's `Operation` begins
-//! before the command's own fields are looked at, and aborts the transaction unless it is told of success.
+//! Invariant: inside a transaction, a statement that fails for any reason aborts it, so that an application which
+//! swallows the error cannot commit half. The router's `Operation` aborts unless it is told of success, and
+//! `abort_refused` covers commands that are refused before they get one.
 
-use bson::RawBsonRef;
+use bson::{RawBsonRef, RawDocument};
+use bytes::Bytes;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
-use waybill_router::{Mode, Result};
+use waybill_protocol::SessionId;
+use waybill_router::{Advice, Context, Mode, Result, Worker};
 
-use crate::arguments::Arguments;
+use crate::arguments::{Argument, Arguments};
 use crate::call::Call;
 use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
-use crate::frame::Message;
+use crate::frame::{Invalid, Message};
 use crate::options::Options;
 use crate::reply;
 use crate::writer::Writer;
@@ -32,21 +35,44 @@ pub(crate) enum Answer {
 
 pub(crate) async fn answer(
     connection: &Connection,
-    message: &Result<Message, Error>,
+    message: &Result<Message, Invalid>,
     legacy: bool,
     is_repeat: bool,
     reply: &mut Writer,
 ) -> Answer {
     let outcome = match message {
         Ok(message) => run(connection, message, legacy, is_repeat, reply).await,
-        Err(error) => Err(error.clone().into()),
+        Err(invalid) => Err(invalid.error.clone().into()),
     };
-    let answer = outcome.unwrap_or_else(|error| {
-        reply::failure(reply, &error.cause, reply::labels(&error));
-        Answer::Complete
-    });
+    if let Err(error) = &outcome {
+        // An error that carries advice came from an operation, or from the end of a transaction.
+        if error.advice == Advice::None {
+            let body = message.as_ref().map_or_else(|invalid| &invalid.unchecked_body, |message| &message.body);
+            Box::pin(abort_refused(&connection.host.worker, body)).await;
+        }
+        reply::failure(reply, &error.cause, reply::labels(error));
+    }
     reply::times(reply, connection.host.worker.cluster_time());
-    answer
+    outcome.unwrap_or(Answer::Complete)
+}
+
+/// Aborts the transaction that a failed command names, if any. `body` need not be valid BSON throughout.
+async fn abort_refused(worker: &Worker, body: &Bytes) {
+    let context = || {
+        let command = RawDocument::from_bytes(body).ok()?;
+        let name = command.iter_elements().next()?.ok()?.key().as_str();
+        if commands::named(name).is_some_and(|command| command.kind == Kind::EndTransaction) {
+            return None;
+        }
+        command.get("autocommit").ok()??;
+        let session = command.get_document("lsid").ok()?.get_binary("id").ok()?.bytes.try_into().ok()?;
+        let number = u64::convert(command.get("txnNumber").ok()??, body)?;
+        let mode = Mode::Transaction { number, start: false, at: None };
+        Some(Context { session: Some(SessionId(session)), mode, time_limit: None })
+    };
+    if let Some(context) = context() {
+        drop(worker.begin(context).await);
+    }
 }
 
 async fn run(

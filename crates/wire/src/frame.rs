@@ -1,6 +1,6 @@
 //! MongoDB's message framing: OP_MSG, the OP_QUERY that older handshakes use, and OP_COMPRESSED around either.
 //!
-//! Invariant: every document in a `Message` has been validated, and no other part of the router sees a client's bytes.
+//! Invariant: every document in a `Message` has been validated, and nothing else is passed on to be run.
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -62,6 +62,13 @@ pub(crate) struct Message {
     pub(crate) sequences: SmallVec<[Sequence; SEQUENCES_MAX]>,
 }
 
+/// A message that is framed soundly, and so can be answered, but holds something that is not BSON.
+#[derive(Debug)]
+pub(crate) struct Invalid {
+    pub(crate) error: Error,
+    pub(crate) unchecked_body: Bytes,
+}
+
 /// An array of the command that was sent beside its body.
 #[derive(Debug)]
 pub(crate) struct Sequence {
@@ -80,8 +87,8 @@ impl Sequence {
     }
 }
 
-/// Opens a whole frame. The inner error is for a message whose framing is sound, and so can be answered.
-pub(crate) fn decode(frame: &Bytes) -> Result<(Envelope, Result<Message, Error>), Malformed> {
+/// Opens a whole frame.
+pub(crate) fn decode(frame: &Bytes) -> Result<(Envelope, Result<Message, Invalid>), Malformed> {
     if frame_length(frame)? != Some(frame.len()) {
         return Err(Malformed("its length is not the one in its header"));
     }
@@ -89,13 +96,16 @@ pub(crate) fn decode(frame: &Bytes) -> Result<(Envelope, Result<Message, Error>)
     let (request_id, _response_to, opcode) = (reader.int()?, reader.int()?, reader.int()?);
     let mut envelope =
         Envelope { request_id, legacy: false, wants_reply: true, exhaust_allowed: false, compressor: None };
-    let message = if opcode == OP_COMPRESSED {
+    let mut message = if opcode == OP_COMPRESSED {
         let (opcode, frame) = decompress(frame, reader, &mut envelope)?;
         sections(opcode, &frame, &mut envelope)?
     } else {
         sections(opcode, frame, &mut envelope)?
     };
-    Ok((envelope, validated(message, envelope.legacy)))
+    match check_documents(&mut message, envelope.legacy) {
+        Ok(()) => Ok((envelope, Ok(message))),
+        Err(error) => Ok((envelope, Err(Invalid { error, unchecked_body: message.body }))),
+    }
 }
 
 /// Rebuilds the frame as it was before compression, header and all, since a checksum covers the header.
@@ -114,7 +124,7 @@ fn decompress(frame: &[u8], mut reader: Reader, envelope: &mut Envelope) -> Resu
     Ok((opcode, original.into()))
 }
 
-fn sections(opcode: i32, frame: &Bytes, envelope: &mut Envelope) -> Result<Unchecked, Malformed> {
+fn sections(opcode: i32, frame: &Bytes, envelope: &mut Envelope) -> Result<Message, Malformed> {
     match opcode {
         OP_MSG => message_sections(frame, envelope),
         OP_QUERY => {
@@ -124,13 +134,13 @@ fn sections(opcode: i32, frame: &Bytes, envelope: &mut Envelope) -> Result<Unche
             if !namespace.ends_with(b".$cmd") {
                 return Err(Malformed("OP_QUERY is only for the handshake"));
             }
-            Ok(Unchecked(Message { body: frame.slice_ref(reader.sized()?), sequences: SmallVec::new() }))
+            Ok(Message { body: frame.slice_ref(reader.sized()?), sequences: SmallVec::new() })
         }
         _ => Err(Malformed("its opcode is not supported")),
     }
 }
 
-fn message_sections(frame: &Bytes, envelope: &mut Envelope) -> Result<Unchecked, Malformed> {
+fn message_sections(frame: &Bytes, envelope: &mut Envelope) -> Result<Message, Malformed> {
     let mut reader = Reader(&frame[HEADER_BYTES..]);
     let flags = reader.int()?;
     if flags & REQUIRED_FLAGS & !(CHECKSUM_PRESENT | MORE_TO_COME) != 0 {
@@ -158,13 +168,10 @@ fn message_sections(frame: &Bytes, envelope: &mut Envelope) -> Result<Unchecked,
             _ => return Err(Malformed("it has an unknown or surplus section")),
         }
     }
-    Ok(Unchecked(Message { body: body.ok_or(Malformed("it has no body"))?, sequences }))
+    Ok(Message { body: body.ok_or(Malformed("it has no body"))?, sequences })
 }
 
-/// A message whose documents have not been validated yet.
-struct Unchecked(Message);
-
-fn validated(Unchecked(mut message): Unchecked, legacy: bool) -> Result<Message, Error> {
+fn check_documents(message: &mut Message, legacy: bool) -> Result<(), Error> {
     let body = validate(&message.body)?;
     if legacy && let Some(query) = field(body, "$query").and_then(|query| query.as_document()) {
         message.body = message.body.slice_ref(query.as_bytes());
@@ -175,7 +182,7 @@ fn validated(Unchecked(mut message): Unchecked, legacy: bool) -> Result<Message,
             validate(reader.sized().map_err(|error| Error::new(Code::InvalidBSON, error.to_string()))?)?;
         }
     }
-    Ok(message)
+    Ok(())
 }
 
 impl Envelope {

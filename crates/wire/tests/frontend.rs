@@ -139,6 +139,9 @@ fn sound_frames() -> Vec<Vec<u8>> {
         "writeConcern": { "w": 1 },
         "readConcern": { "level": "local" },
         "maxTimeMS": 100,
+        "lsid": { "id": bson::Binary::from_uuid(bson::Uuid::from_bytes([7; 16])) },
+        "txnNumber": 1_i64,
+        "autocommit": false,
         "$db": "d",
     };
     let plain = message(0, &update);

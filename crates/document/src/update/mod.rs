@@ -82,7 +82,11 @@ impl Update {
     /// There is no filter when inserting.
     fn run(&self, document: Value, filter: Option<&Filter>, context: &UpdateContext) -> Result<RawDocumentBuf> {
         match &self.0 {
-            Form::Replacement(replacement) => replace(document, replacement.into()),
+            Form::Replacement(replacement) => {
+                // A pipeline may make such names, since it has `$setField` to show that they are meant.
+                Value::from(replacement).fields().try_for_each(|(name, _)| check_top_level_name(name))?;
+                replace(document, replacement.into())
+            }
             Form::Operators(modifications) => modifications.apply(document, filter, context),
             Form::Pipeline(stages) => {
                 let step = |input: RawDocumentBuf, stage: &Reshape| {
@@ -100,7 +104,6 @@ fn is_replacement(update: Value) -> bool {
 }
 
 fn replace(old: Value, new: Value) -> Result<RawDocumentBuf> {
-    new.fields().try_for_each(|(name, _)| check_top_level_name(name))?;
     check_depth(new, 0)?;
     let id = new.get("_id").present().unwrap_or(old.get("_id"));
     check_id(id)?;
