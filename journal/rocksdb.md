@@ -1,0 +1,39 @@
+# How RocksDB is set up
+
+| Choice | Reason |
+|---|---|
+| No write-ahead log; atomic flush; the applied position in every batch | The group's log has every change. A crash takes the store back to one entry, and the node replays the rest. |
+| A column family for each table | Documents are large and swept by version, index entries are tiny, and records are overwritten. |
+| Bloom filters on a document's key without its version | Reading a document is a seek, which whole-key filters do not help. Other scans ask for total order. |
+| Partitioned indexes and filters, inside the block cache | Memory must not grow with the data. |
+| `Sweeper` as the compaction filter | Old versions cost no log entries and no extra pass. |
+| LZ4 at the last level only | Upper levels are rewritten soon. Not measured against other choices. |
+| Compactions at low CPU priority, flushes at normal | A starved flush would stall the writes that starve it. |
+| No blob files | The sweeper decides by key, but RocksDB's C interface hands a filter every value, so each compaction would read the blobs that it was meant to leave alone. Not measured. |
+
+`cache_mib` is halved between the block cache and the primary's cache of latest documents. Write buffers come on top: a
+quarter of `cache_mib` for each table, from 4 to 64 MiB.
+
+In one profile of the main job (five groups, flat out, a busy 32-core machine), finding the place for a new row in a
+write buffer was the largest single cost outside the kernel, at 5.8% of all samples. Flushes were 2.4%. The run was too
+short to compact, so the cost of compaction is still unmeasured.
+
+## Damage
+
+RocksDB verifies a block when it reads it, and a backup reads nothing. Damage could wait there until that copy was the
+last. So a thread reads every row after each start and then daily, at up to 50 MiB a second. Whatever it or a compaction
+finds fails the node's next call, and the node wipes its store and refills it. A checkpoint is not verified in full
+before it is installed; the scrub that follows finds what it carried.
+
+Replacing the store is one rename or one unlink, and the next start finishes what a crash interrupted.
+
+## Two bugs that a full disk showed
+
+A test fills a 64 MiB file system under a store that is being written.
+
+1. **The write never returned.** We expected an error. But with no write-ahead log, a flush that runs out of space is
+   only a "soft" error: writes carry on until every buffer is full, and then wait for ever, on the thread that runs the
+   node. Now writes never wait inside RocksDB. We retry them ourselves, and report a full disk when a listener has
+   heard of one.
+2. **The store never resumed.** RocksDB wants room for its largest write buffer first, and the default column family,
+   which holds one row, had been left at the default of 64 MiB. It now has the same budget as the others.
