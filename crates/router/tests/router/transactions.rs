@@ -153,7 +153,7 @@ fn a_snapshot_advances_only_if_all_that_was_read_still_holds() {
 #[test]
 fn a_snapshot_that_found_no_collection_does_not_advance_to_one() {
     let mut cluster = Cluster::new(1);
-    assert_eq!(read_in(&mut cluster, id(1), 0), []);
+    assert!(read_in(&mut cluster, id(1), 0).is_empty());
     cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 0, "site": 0 })).await).unwrap();
     assert_rerun(cluster.write_in(0, id(1), vec![insert(rawdoc! { "_id": 0, "site": 0 })]), Code::WriteConflict);
 }
