@@ -43,7 +43,10 @@ fn shipment() -> RawDocumentBuf {
     for number in 0..24 {
         shipment.append(CString::try_from(format!("detail{number}")).unwrap(), "some words of description");
     }
-    let line = |number: i32| rawdoc! { "item": format!("item-{number:08}"), "count": number, "weight": 2.5, "note": "handle with care, this way up" };
+    let line = |number: i32| {
+        let (item, note) = (format!("item-{number:08}"), "handle with care, this way up");
+        rawdoc! { "item": item, "count": number, "weight": 2.5, "note": note }
+    };
     let scan = |number: i64| rawdoc! { "site": "oslo", "at": DateTime::from_millis(number) };
     shipment.append(bson::raw::cstr!("lines"), (0..20).map(line).collect::<RawArrayBuf>());
     shipment.append(bson::raw::cstr!("scans"), (0..10).map(scan).collect::<RawArrayBuf>());

@@ -48,9 +48,9 @@ pub(super) fn zoned(millis: i64, zone: TimeZone) -> Result<ZonedDateTime> {
     Ok(Timestamp::from_millisecond(millis).map_err(out_of_range)?.to_zoned_datetime(zone))
 }
 
-/// The instant at which a zone's clocks show that time.
+/// The instant at which a zone's clocks show that time. If they show it twice, MongoDB takes the second.
 pub(super) fn millis(time: DateTime, zone: &TimeZone) -> Result<i64> {
-    Ok(zone.to_timestamp(time).map_err(out_of_range)?.as_millisecond())
+    Ok(zone.to_ambiguous_timestamp(time).later().map_err(out_of_range)?.as_millisecond())
 }
 
 pub(super) fn out_of_range(_: jiff::Error) -> Error {

@@ -93,7 +93,7 @@ fn format(date: &ZonedDateTime, pieces: &[Piece]) -> Result<String> {
                 ensure!(
                     part >= 0,
                     18537,
-                    "Could not convert date to string: date component was outside the supported range of 0-9999: {part}"
+                    "Could not convert date to string: the year {part} is outside the range 0-9999"
                 );
                 write!(text, "{part:0width$}")
             }

@@ -99,10 +99,7 @@ impl Parser {
                 bail!(16020, "Expression {name} takes exactly {wanted} arguments. {count} were passed in.")
             }
             Form::Between(least, most) if !(least..=most).contains(&count) => {
-                bail!(
-                    28667,
-                    "Expression {name} takes at least {least} arguments, and at most {most}, but {count} were passed in."
-                )
+                bail!(28667, "Expression {name} takes from {least} to {most} arguments, but {count} were passed in.")
             }
             _ => Ok(Expression::Call(operator, arguments)),
         }

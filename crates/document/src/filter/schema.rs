@@ -1,5 +1,5 @@
-//! `$jsonSchema`: draft 4 of JSON Schema, with MongoDB's `bsonType`. A keyword about one type of value accepts values of
-//! every other type.
+//! `$jsonSchema`: draft 4 of JSON Schema, with MongoDB's `bsonType`. A keyword about one type of value accepts values
+//! of every other type.
 
 use rustc_hash::FxHashSet;
 

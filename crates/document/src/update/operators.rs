@@ -64,10 +64,7 @@ pub(super) fn parser(operator: &str) -> Result<fn(Value) -> Result<Operation>> {
             ensure!(values.is_array(), BadValue, "$pullAll requires an array argument but was given a {}", values.kind);
             Ok(Operation::Pull(Box::new(Pull::AnyOf(values.into()))))
         },
-        _ => bail!(
-            FailedToParse,
-            "Unknown modifier: {operator}. Expected a valid update modifier or pipeline-style update specified as an array"
-        ),
+        _ => bail!(FailedToParse, "Unknown modifier: {operator}. Expected a valid update modifier or a pipeline"),
     })
 }
 

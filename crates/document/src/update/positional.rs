@@ -29,7 +29,7 @@ impl ArrayFilters {
             ensure!(
                 legal,
                 BadValue,
-                "The top-level field name must be an alphanumeric string beginning with a lowercase letter, found '{name}'"
+                "An array filter's name must be alphanumeric and begin with a lowercase letter, found '{name}'"
             );
             ensure!(
                 parsed.get(name).is_none(),

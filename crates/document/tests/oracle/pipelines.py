@@ -34,9 +34,8 @@ def args(*makers, least=None):
 
 
 def named(**makers):
-    """A name that ends in `_` is optional."""
-    return lambda: {name.rstrip("_").lower() if name == "In" else name.rstrip("_"): make()
-                    for name, make in makers.items() if name[-1] != "_" or chance(0.5)}
+    """A name that ends in `_` is optional. One that starts with it is a keyword in Python."""
+    return lambda: {name.strip("_"): make() for name, make in makers.items() if name[-1] != "_" or chance(0.5)}
 
 
 def field():
@@ -64,10 +63,10 @@ OPERATORS = {
     "eq ne lt lte gt gte cmp": args(anything, anything),
     "and or sum avg min max": args(anything, anything, anything, least=0),
     "not type isNumber isArray": args(anything),
-    "cond": lambda: choice([args(anything, anything, anything), named(**{"if": anything, "then": N, "else": S})])(),
+    "cond": lambda: choice([args(anything, anything, anything), named(_if=anything, then=N, _else=S)])(),
     "ifNull": args(anything, anything, anything, least=2),
     "switch": named(branches=lambda: some(named(case=anything, then=anything), 1, 2), default_=anything),
-    "let": named(vars=named(p=anything, q=anything), In=body("p", "q", "ROOT")),
+    "let": named(vars=named(p=anything, q=anything), _in=body("p", "q", "ROOT")),
     "add": lambda: choice([args(N, N), args(N, N), args(D, N), args(I, I, I, least=0)])(),
     "subtract": lambda: choice([args(N, N), args(N, N), args(D, I), args(D, D)])(),
     "multiply divide mod": args(N, N),
@@ -95,9 +94,9 @@ OPERATORS = {
     "range": args(I, I, I, least=2),
     "sortArray": named(input=A, sortBy=lambda: choice([1, -1, {"a": 1}, {"a.b": -1, "b": 1}])),
     "zip": named(inputs=args(A, A), useLongestLength_=lambda: True, defaults_=args(N, S)),
-    "map": named(input=A, In=body("this")),
-    "filter": named(input=A, cond=body("x"), limit_=I, **{"as": lambda: "x"}),
-    "reduce": named(input=A, initialValue=anything, In=body("this", "value")),
+    "map": named(input=A, _in=body("this")),
+    "filter": named(input=A, cond=body("x"), limit_=I, _as=lambda: "x"),
+    "reduce": named(input=A, initialValue=anything, _in=body("this", "value")),
     "objectToArray bsonSize": args(O),
     "arrayToObject": args(PAIRS),
     "mergeObjects": args(O, O, least=0),

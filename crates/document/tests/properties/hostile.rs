@@ -78,8 +78,11 @@ fn leaves<'a>(value: &'a mut Bson, out: &mut Vec<&'a mut Bson>) {
 fn odd_operands_never_panic() {
     let questions = questions();
     let dates = proptest::sample::select(&[i64::MIN, i64::MAX, -377705023201000, 253402207200000][..]);
-    let odd = prop_oneof![3 => random::value(), 3 => random::number(), 1 => dates.prop_map(|millis| DateTime::from_millis(millis).into())];
-    proptest!(random::config(20_000), |(question: Index, changes in vec((any::<Index>(), odd), 1..3), a in random::value(), b in random::value())| {
+    let date = dates.prop_map(|millis| DateTime::from_millis(millis).into());
+    let odd = prop_oneof![3 => random::value(), 3 => random::number(), 1 => date];
+    let changes = vec((any::<Index>(), odd), 1..3);
+    let fields = (random::value(), random::value());
+    proptest!(random::config(20_000), |(question: Index, changes in changes, (a, b) in fields)| {
         let mut question = Bson::Document(question.get(&questions).clone());
         let mut places = Vec::new();
         leaves(&mut question, &mut places);
@@ -95,7 +98,8 @@ fn odd_operands_never_panic() {
 fn damaged_bytes_are_refused_or_safe() {
     let questions = questions();
     let byte = prop_oneof![0..20u8, any::<u8>(), Just(b'$'), Just(b'.')];
-    proptest!(random::config(20_000), |(question: Index, extra in random::value(), damage in vec((any::<Index>(), byte), 1..3))| {
+    let damage = vec((any::<Index>(), byte), 1..3);
+    proptest!(random::config(20_000), |(question: Index, extra in random::value(), damage in damage)| {
         let mut question = question.get(&questions).clone();
         question.insert("$comment", extra);
         let mut bytes = raw(&question).into_bytes();
@@ -122,7 +126,8 @@ fn depth_is_bounded() {
     assert_eq!(storable(&deep(181), || ObjectId::from_bytes([0; 12])).unwrap_err().code, Code::Overflow);
 
     let one = [raw(&doc! { "a": 1 })];
-    let wrapping = bson!([{ "$set": { "v": { "$reduce": { "input": { "$range": [0, 5000] }, "initialValue": 0, "in": ["$$value"] } } } }]);
+    let reduce = doc! { "input": { "$range": [0, 5000] }, "initialValue": 0, "in": ["$$value"] };
+    let wrapping = bson!([{ "$set": { "v": { "$reduce": reduce } } }]);
     assert_eq!(aggregate(wrapping, &one).unwrap_err().code, Code::Overflow);
     for stage in [
         bson!({ "$group": { "_id": "$$ROOT" } }),
@@ -154,7 +159,10 @@ fn memory_and_work_are_bounded() {
         Ok(1)
     );
 
-    let each = |count: i32, body: Bson| bson!({ "$reduce": { "input": { "$range": [0, count] }, "initialValue": "x", "in": body } });
+    let each = |count: i32, body: Bson| {
+        let input = doc! { "$range": [0, count] };
+        bson!({ "$reduce": { "input": input, "initialValue": "x", "in": body } })
+    };
     let doubling = each(64, bson!({ "$concat": ["$$value", "$$value"] }));
     let endless = each(100_000, each(100_000, bson!({ "$strLenBytes": "$text" })));
     for expression in [doubling, endless, bson!({ "$range": [0, i32::MAX] })] {

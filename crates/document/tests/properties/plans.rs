@@ -42,36 +42,61 @@ fn index() -> impl Strategy<Value = Document> {
     (random::pattern(true), options).prop_map(|(key, options)| doc! { "key": key }.into_iter().chain(options).collect())
 }
 
+/// A filter, a sort, and whether to hint.
+type Query = (Document, Option<Document>, bool);
+
+fn queries(filter: impl Strategy<Value = Document>) -> impl Strategy<Value = Vec<Query>> {
+    vec((filter, option::of(random::pattern(false)), any::<bool>()), 12)
+}
+
+fn check_plans(
+    mut documents: Vec<RawDocumentBuf>,
+    specs: &[Document],
+    queries: Vec<Query>,
+) -> Result<(), TestCaseError> {
+    let indexes: Vec<_> = specs.iter().filter_map(|spec| IndexSpec::parse(&raw(spec)).ok()).collect();
+    documents.retain(|document| indexes.iter().all(|index| index.keys(document).is_ok()));
+    let is_multikey = |spec: &IndexSpec| documents.iter().any(|document| spec.keys(document).unwrap().multikey);
+    let candidates: Vec<_> = indexes.iter().map(|spec| Candidate { spec, multikey: is_multikey(spec) }).collect();
+    // A hint makes even a poor index serve, unless it may leave documents out.
+    let whole = indexes.first().filter(|index| index.to_document().iter().count() == 3).map(IndexSpec::name);
+    for (written, sort, hinted) in queries {
+        let Ok(filter) = Filter::parse(&raw(&written)) else { continue };
+        let sort = sort.map(|sort| Sort::parse(&raw(&sort)).unwrap());
+        let hint = whole.filter(|_| hinted).map(RawBsonRef::String);
+        let plan = plan(&filter, sort.as_ref(), hint, &candidates).unwrap();
+        check_sorted_and_disjoint(&plan.ranges);
+        let matches = |document: &&RawDocumentBuf| filter.matches(document).unwrap();
+        let found: Vec<_> = scan(&plan, &indexes, &documents).into_iter().filter(matches).collect();
+        let missed = documents.iter().filter(matches).find(|document| !found.contains(document));
+        prop_assert_eq!(missed.map(|missed| Document::try_from(missed).unwrap()), None, "{}", written);
+        prop_assert!(plan.ordered || sort.is_some());
+        if let Some(sort) = sort.filter(|_| plan.ordered) {
+            prop_assert!(found.iter().filter_map(|document| sort.key(document).ok()).is_sorted(), "{written}");
+        }
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(random::config(1500))]
 
     #[test]
-    fn plans_find_every_match_in_the_order_claimed(
-        mut documents in random::collection(),
+    fn plans_hold_for_any_values(
+        documents in random::collection(),
         specs in vec(index(), 1..3),
-        queries in vec((random::filter(), option::of(random::pattern(false)), any::<bool>()), 12),
+        queries in queries(random::filter()),
     ) {
-        let indexes: Vec<_> = specs.iter().filter_map(|spec| IndexSpec::parse(&raw(spec)).ok()).collect();
-        documents.retain(|document| indexes.iter().all(|index| index.keys(document).is_ok()));
-        let is_multikey = |spec: &IndexSpec| documents.iter().any(|document| spec.keys(document).unwrap().multikey);
-        let candidates: Vec<_> = indexes.iter().map(|spec| Candidate { spec, multikey: is_multikey(spec) }).collect();
-        // A hint makes even a poor index serve, unless it may leave documents out.
-        let whole = indexes.first().filter(|index| index.to_document().iter().count() == 3).map(IndexSpec::name);
-        for (written, sort, hinted) in queries {
-            let Ok(filter) = Filter::parse(&raw(&written)) else { continue };
-            let sort = sort.map(|sort| Sort::parse(&raw(&sort)).unwrap());
-            let hint = whole.filter(|_| hinted).map(RawBsonRef::String);
-            let plan = plan(&filter, sort.as_ref(), hint, &candidates).unwrap();
-            check_sorted_and_disjoint(&plan.ranges);
-            let matches = |document: &&RawDocumentBuf| filter.matches(document).unwrap();
-            let found: Vec<_> = scan(&plan, &indexes, &documents).into_iter().filter(matches).collect();
-            let missed = documents.iter().filter(matches).find(|document| !found.contains(document));
-            prop_assert_eq!(missed.map(|missed| Document::try_from(missed).unwrap()), None, "{}", written);
-            prop_assert!(plan.ordered || sort.is_some());
-            if let Some(sort) = sort.filter(|_| plan.ordered) {
-                prop_assert!(found.iter().filter_map(|document| sort.key(document).ok()).is_sorted(), "{written}");
-            }
-        }
+        check_plans(documents, &specs, queries)?;
+    }
+
+    #[test]
+    fn plans_hold_for_crowded_arrays(
+        documents in random::crowded().0,
+        specs in vec(random::crowded().1, 1),
+        queries in queries(random::crowded().2),
+    ) {
+        check_plans(documents, &specs, queries)?;
     }
 
     #[test]

@@ -79,13 +79,7 @@ pub(crate) fn value() -> BoxedStrategy<Bson> {
 /// Half the time there are no arrays, so that indexes are not multikey.
 pub(crate) fn collection() -> impl Strategy<Value = Vec<RawDocumentBuf>> {
     let flat = prop_oneof![3 => scalar(), 1 => fields(scalar()).prop_map(Bson::Document)].boxed();
-    prop_oneof![vec(fields(flat), 16), vec(fields(value()), 16)].prop_map(|documents| {
-        let numbered = documents
-            .into_iter()
-            .zip(0..)
-            .map(|(fields, id)| [("_id".into(), Bson::Int32(id))].into_iter().chain(fields));
-        numbered.map(|fields| raw(&fields.collect())).collect()
-    })
+    prop_oneof![vec(fields(flat), 16), vec(fields(value()), 16)].prop_map(numbered)
 }
 
 fn path() -> impl Strategy<Value = String> + Clone {
@@ -116,6 +110,25 @@ pub(crate) fn filter() -> BoxedStrategy<Document> {
     let plain = vec((path(), condition.prop_map(Bson::Document)), 0..3).prop_map(Document::from_iter).boxed();
     let logic = (select(&["$and", "$or", "$or", "$nor"][..]), vec(plain.clone(), 1..3), plain.clone());
     prop_oneof![2 => plain, 1 => logic.prop_map(|(name, clauses, rest)| doc! { name: clauses }.into_iter().chain(rest).collect())].boxed()
+}
+
+/// Arrays of documents over three values, with indexes and filters to suit. Different items often pass different
+/// tests.
+pub(crate) fn crowded()
+-> (impl Strategy<Value = Vec<RawDocumentBuf>>, impl Strategy<Value = Document>, impl Strategy<Value = Document>) {
+    let small = prop_oneof![4 => (0..3).prop_map(Bson::Int32), 1 => Just(Bson::Null)].boxed();
+    let item = prop_oneof![1 => small.clone(), 2 => fields(small.clone()).prop_map(Bson::Document)];
+    let documents = vec(fields(vec(item, 0..4).prop_map(Bson::Array).boxed()), 16).prop_map(numbered);
+    let test = (select(&["$eq", "$eq", "$gt", "$lt"][..]), small).prop_map(|(name, operand)| bson!({ name: operand }));
+    let path = select(&["a", "a.a", "a.b", "a.0"][..]).prop_map(String::from);
+    let key = vec((path.clone(), select(&[1, -1][..]).prop_map(Bson::Int32)), 1..3);
+    let index = key.prop_map(|key| doc! { "key": Document::from_iter(key) });
+    (documents, index, vec((path, test), 1..4).prop_map(Document::from_iter))
+}
+
+fn numbered(documents: Vec<Document>) -> Vec<RawDocumentBuf> {
+    let with_id = |(id, fields): (i32, Document)| raw(&doc! { "_id": id }.into_iter().chain(fields).collect());
+    (0..).zip(documents).map(with_id).collect()
 }
 
 pub(crate) fn pattern(hashed: bool) -> impl Strategy<Value = Document> {
