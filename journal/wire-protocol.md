@@ -31,7 +31,7 @@ collection or index made in a transaction to be hidden until it commits. The Nod
 each tried once by hand, and worked; `db.stats()` and `getShardDistribution()` need commands that we lack.
 
 Our own pymongo tests were written before any cluster could start, and the 86 that need no sharding were run against
-MongoDB 6.0.5 first. On the first cluster 203 of 208 passed. Two of the five were our own wrong guess at an error code,
+MongoDB 6.0.5 first. On the first cluster, five tests failed. Two of them were our own wrong guess at an error code,
 in a test that had not been run against MongoDB.
 
 ## Bugs found
