@@ -6,19 +6,22 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, GroupId, Participation, StatementResult, Timestamp, TransactionId};
+use crate::{Attempt, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId};
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seal {
-    /// `sequence` may be 0 for a group that only holds the receipt.
+    /// `sequence` is 0 for a group that only holds the receipt, or pins.
     pub participation: Participation,
-    /// Every group that was sent a write statement. If that is this one alone, it commits at once; otherwise it
+    /// Every group that votes. If that is this one alone, and no document is shared, it commits at once; otherwise it
     /// prepares.
     pub groups: Vec<GroupId>,
     /// The commit is later than this.
     pub snapshot: Timestamp,
     pub receipt: Option<Receipt>,
+    /// If the transaction shared a document: its reads in this group. The group refuses unless those documents are as
+    /// they were at `snapshot`, and keeps them so until the decision.
+    pub pins: Vec<Pin>,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.
@@ -83,7 +86,7 @@ pub struct InDoubt {
 pub enum Stall {
     #[default]
     Running,
-    /// A statement has been in flight for some milliseconds, perhaps in a deadlock: an older waiter may abort it.
+    /// A statement is queued for a lock, or very slow. It may be in a deadlock, so an older waiter may abort it.
     Waiting,
     /// It needs a group that has no primary: any waiter may abort it, so that the outage does not spread.
     Stranded,

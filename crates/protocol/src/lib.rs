@@ -22,7 +22,7 @@ pub use ids::{
     TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
-pub use read::{Page, Query, Read, ReadTime, Yield};
+pub use read::{Page, Pin, Query, Read, ReadTime, Yield};
 pub use rule::Rule;
 pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Write, WriteScope, Written};
 

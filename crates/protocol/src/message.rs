@@ -82,6 +82,10 @@ pub enum NodeMessage {
         clock: Timestamp,
         result: Result<Reply, Failure>,
     },
+    /// This transaction's write is waiting for a lock. A hint, which may be lost; see `Stall::Waiting`.
+    Queued {
+        id: RequestId,
+    },
     InDoubt(InDoubt),
 }
 

@@ -67,7 +67,16 @@ pub struct Page {
     pub ordered: bool,
     /// Absent when the scan is complete. A page may be empty and still have a successor.
     pub resume: Option<Bytes>,
+    /// On a read `At` a time: the one document that the whole answer depends on, if there is such a one.
+    pub pin: Option<Pin>,
+    /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not
+    /// shown this page yet does better to `Change::Lock` the document, and read again.
+    pub contended: bool,
     /// For `explain`.
     pub index: Option<crate::IndexId>,
     pub examined: u32,
 }
+
+/// A group's own name for a document, which need not exist.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin(pub Bytes);

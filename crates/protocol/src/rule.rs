@@ -30,6 +30,12 @@ pub enum Rule {
     ReplayReceipts,
     /// A transaction's snapshot moves only if all that it has read still holds.
     ValidateAdvance,
+    /// Transactions share a counter only while every guard holds whichever of them commit.
+    EscrowGuards,
+    /// A transaction that shared a counter commits only if all that it read is still so.
+    PinReads,
+    /// Shared increments become versions in order of commit time.
+    IncrementsInOrder,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
     /// A member syncs its log before it acknowledges or votes.

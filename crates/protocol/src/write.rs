@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
-use crate::{Attempt, CollectionRef, Document, Query, Term, Timestamp, TransactionId};
+use crate::{Attempt, CollectionRef, Document, Pin, Query, Term, Timestamp, TransactionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
@@ -28,8 +28,13 @@ pub enum WriteScope {
         /// Lower is older. Of two transactions that may be deadlocked, the younger is aborted.
         age: Timestamp,
         /// Whether a statement that finds its document changed since `snapshot` may run at a later time, in place of
-        /// failing. Only for a lone statement with nothing else in flight; see `Written::advanced_to`.
+        /// failing. Not with a sort, unless it is the only statement in flight; see `Written::advanced_to`.
         may_advance: bool,
+        /// Whether a guarded `$inc` may share its document with other transactions' increments, in place of waiting.
+        /// Only with `may_advance`, and if every read so far has a pin; see `Written::shared`.
+        may_share: bool,
+        /// The pins of its reads in this group. Neither advancing nor sharing can help it with these documents.
+        pins: Vec<Pin>,
     },
 }
 
@@ -67,6 +72,8 @@ pub enum Change {
         target: Target,
         image: bool,
     },
+    /// Locks the document and changes nothing; see `Page::contended`.
+    Lock(Target),
 }
 
 /// The first document that matches the query.
@@ -90,10 +97,13 @@ pub struct Written {
     /// `SearchTooLong`.
     pub results: Vec<StatementResult>,
     pub term: Term,
-    /// The statement ran at this later snapshot, which is now the transaction's. Before it shows the result, the
-    /// router must check that every earlier read, and every earlier statement that matched nothing, is unchanged
+    /// The results hold at this later snapshot, which is now the transaction's. Before it shows them, the
+    /// router must check that every earlier read, and every other statement that matched nothing, is unchanged
     /// since the old one, and that its other groups still hold its locks; otherwise it must abort.
     pub advanced_to: Option<Timestamp>,
+    /// The statement shares its document, and takes effect on whatever that holds at the commit time. So the
+    /// transaction may commit only if all its reads, earlier and later, are in some group's `Seal::pins`.
+    pub shared: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

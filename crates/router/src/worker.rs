@@ -83,6 +83,7 @@ impl Worker {
                 self.process().clock.observe(clock);
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
+            NodeMessage::Queued { id } => self.0.links.borrow_mut().handle_queued(id),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
         }
     }

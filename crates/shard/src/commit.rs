@@ -12,7 +12,8 @@ use waybill_protocol::{
 use waybill_storage::{Store, StoreError};
 
 use crate::halt::{Result, fail};
-use crate::locks::LockKey;
+use crate::keys::DocumentKey;
+use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::sealed::Unsealed;
@@ -24,6 +25,10 @@ const FENCED: &str = "its status was asked for, it was settled without its route
 
 fn refused(reason: &str) -> Vote {
     Vote::Refused { reason: reason.to_owned() }
+}
+
+fn pinned(seal: &Seal) -> Vec<DocumentKey> {
+    seal.pins.iter().map(|pin| DocumentKey::from_row(&pin.0)).collect()
 }
 
 impl Shard {
@@ -44,24 +49,25 @@ impl Shard {
             return Ok(self.refuse(store, id, reason)?);
         }
 
-        let (edits, mut locks) =
-            self.open.remove(attempt).map(|open| (open.writes.edits, open.locks)).unwrap_or_default();
-        let edits = edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
+        let (writes, mut locks) = self.open.remove(attempt).map(|open| (open.writes, open.locks)).unwrap_or_default();
+        let pins = pinned(seal).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
+        locks.extend(pins.filter(|lock| self.locks.acquire(lock.clone(), Mode::Pin, attempt)));
+        let edits = writes.edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
         if let Some(Receipt { id, statement, .. }) = seal.receipt {
-            self.locks.acquire(LockKey::Receipt(id, statement), attempt);
+            self.locks.acquire(LockKey::Receipt(id, statement), Mode::Exclusive, attempt);
             locks.push(LockKey::Receipt(id, statement));
         }
-        let contents = Unsealed { id, edits, receipt: seal.receipt.clone(), locks };
+        let contents = Unsealed { id, attempt, edits, shares: writes.shares, receipt: seal.receipt.clone(), locks };
         self.timeline.observe(seal.snapshot);
         let time = self.tick();
         self.overlay.count_operation();
-        if seal.groups == [self.group] {
+        // An increment must wait its turn, and only a prepared transaction can.
+        if seal.groups == [self.group] && contents.shares.is_empty() {
             self.carry_out(store, contents, time, Secrecy::UntilCommitted)?;
             return Ok(Vote::Committed { time: Some(time) });
         }
         let ballot = Ballot { id, attempt, groups: seal.groups.clone() };
-        let doubt_at = self.now.instant + self.config.decision_overdue;
-        self.sealed.prepare(&mut self.overlay, ballot.clone(), time, contents, doubt_at);
+        self.prepare(ballot.clone(), time, contents);
         Ok(Vote::Prepared { ballot, time })
     }
 
@@ -71,12 +77,15 @@ impl Shard {
             _ if !Rule::CountStatements.holds() => None,
             Ok(open) if open.sequence == participation.sequence && open.partial.is_empty() => None,
             Ok(_) => Some("a statement was still running"),
-            // A group that only keeps the receipt was sent no statements.
+            // A group that only keeps the receipt, or pins, was sent no statements.
             Err(LOST_WITH_PRIMARY) if participation.sequence == 0 => None,
             Err(reason) => Some(reason),
         };
+        if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(seal), seal.snapshot)? {
+            return Ok(Some("it shared a counter with other transactions, and a document that it read has changed"));
+        }
         let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
-        let claimed = self.locks.holder(&LockKey::Receipt(receipt.id, receipt.statement)).is_some();
+        let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();
         let unused = matches!(self.look_up_receipt(store, receipt.id, receipt.statement)?, Ok(None));
         Ok((claimed || !unused).then_some("another copy of the same retryable write came first"))
     }
@@ -134,14 +143,14 @@ impl Shard {
         decision: Decision,
         progress: &mut Progress,
     ) -> Result<bool> {
-        match self.sealed.get(attempt) {
-            Some(sealed) if sealed.committed_at.is_none() => {}
+        let shares = match self.sealed.get(attempt) {
+            Some(sealed) if sealed.committed_at.is_none() => sealed.shares.clone(),
             Some(_) => return Ok(true),
             None => {
                 self.abort_open(attempt, "another group refused it");
                 return Ok(false);
             }
-        }
+        };
         if decision == Decision::Superseded {
             let round = *progress.round.get_or_insert_with(|| self.outbox.request_round());
             if !self.outbox.is_confirmed(round) {
@@ -152,20 +161,24 @@ impl Shard {
             Decision::Commit(time) => Some(time),
             Decision::Abort | Decision::Superseded => None,
         };
+        if let Some(time) = committed_at {
+            if Rule::CommitRaisesClock.holds() {
+                self.timeline.observe(time);
+                self.timeline.cover(&mut self.overlay, self.now, time);
+            }
+            self.await_turn(attempt, &shares, time)?;
+        }
         let doubt_at = self.now.instant + self.config.decision_overdue;
         let contents = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
         self.overlay.count_operation();
         match committed_at {
-            Some(time) => {
-                if Rule::CommitRaisesClock.holds() {
-                    self.timeline.observe(time);
-                    self.timeline.cover(&mut self.overlay, self.now, time);
-                }
-                self.carry_out(store, contents, time, Secrecy::Decided)?;
-            }
+            Some(time) => self.carry_out(store, contents, time, Secrecy::Decided)?,
             None => {
                 self.sessions.refuse(store, &mut self.overlay, contents.id)?;
-                self.locks.release(contents.locks);
+                for key in &contents.shares {
+                    self.escrow.withdraw(key, attempt);
+                }
+                self.locks.release(contents.locks, attempt);
             }
         }
         Ok(true)
@@ -182,11 +195,16 @@ impl Shard {
         for edit in contents.edits {
             self.stage_edit(edit, time, secrecy);
         }
+        for key in contents.shares {
+            if let Some(edit) = self.redeem(store, key, contents.attempt, time)? {
+                self.stage_edit(edit, time, secrecy);
+            }
+        }
         self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new())?;
         if let Some(Receipt { id, statement, result }) = contents.receipt {
             self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)])?;
         }
-        self.locks.release(contents.locks);
+        self.locks.release(contents.locks, contents.attempt);
         self.counters.transactions_committed += 1;
         Ok(())
     }
@@ -198,7 +216,7 @@ impl Shard {
         statement: u32,
     ) -> Result<Option<StatementResult>> {
         let lock = LockKey::Receipt(id, statement);
-        if self.locks.holder(&lock).is_some() {
+        if !self.locks.holders(&lock).is_empty() {
             return Err(Wait::ToRead(lock).into());
         }
         self.look_up_receipt(store, id, statement)?

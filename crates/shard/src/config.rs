@@ -16,6 +16,8 @@ pub struct ShardConfig {
     pub rows_per_turn: u32,
     /// Writes are refused while this much waits for a majority.
     pub overlay_bytes_max: usize,
+    /// Whether transactions may increment one document at once; see `escrow`.
+    pub share_increments: bool,
     pub transaction_bytes_max: usize,
     pub transaction_lifetime: Duration,
     /// How long a transaction's statement waits for a lock.
@@ -35,6 +37,7 @@ impl Default for ShardConfig {
             deltas_max: 16,
             rows_per_turn: 1000,
             overlay_bytes_max: 64 << 20,
+            share_increments: true,
             transaction_bytes_max: 32 << 20,
             transaction_lifetime: Duration::from_secs(60),
             lock_wait_max: Duration::from_secs(2),

@@ -41,7 +41,8 @@ impl Shard {
             let Some(index) = collection.index(index) else { continue };
             let Build::Running { since, next } = &index.state.build else { continue };
             // Transactions prepared before the index was defined will write no entries for it.
-            let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since);
+            let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
+                && !self.escrow.pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
             let build = if drained { self.build_step(store, &collection, index, *since, next)? } else { None };
             if !matches!(build, Some(Build::Ready(_) | Build::Failed(_))) {
                 self.builds.insert((collection.id(), index.id));

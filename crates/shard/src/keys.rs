@@ -14,6 +14,9 @@
 //!            t                                        the ceiling
 //! ```
 
+use std::collections::btree_map::{BTreeMap, Range};
+use std::ops::Bound;
+
 use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -75,6 +78,11 @@ impl std::borrow::Borrow<[u8]> for DocumentKey {
 /// What the keys of all of a collection's documents and index entries start with.
 pub(crate) fn collection_prefix(collection: CollectionId) -> [u8; COLLECTION_BYTES] {
     collection.0.to_be_bytes()
+}
+
+pub(crate) fn in_collection<V>(map: &BTreeMap<DocumentKey, V>, collection: CollectionId) -> Range<'_, DocumentKey, V> {
+    let start = collection_prefix(collection);
+    map.range::<[u8], _>((Bound::Included(&start[..]), Bound::Excluded(&prefix_end(&start)[..])))
 }
 
 pub(crate) fn index_prefix(collection: CollectionId, index: IndexId) -> [u8; INDEX_PREFIX_BYTES] {

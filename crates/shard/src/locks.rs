@@ -1,12 +1,13 @@
-//! Exclusive locks, held by open and prepared transactions, and the queues behind them.
+//! Locks, held by open and prepared transactions, and the queues behind them.
 //!
 //! A write outside a transaction takes none: it runs and is staged in one step, once the locks that it needs are free.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use waybill_protocol::{Attempt, TransactionId};
+use smallvec::SmallVec;
+use waybill_protocol::{Attempt, Timestamp, TransactionId};
 
 use crate::edit::EntryChange;
 use crate::keys::{DocumentKey, EntryKey};
@@ -19,6 +20,15 @@ pub(crate) enum LockKey {
     Unique(Bytes),
     /// One statement of a retryable write, which a prepared transaction is carrying out.
     Receipt(TransactionId, u32),
+}
+
+/// Holders in the same mode share a lock, unless that mode is `Exclusive`. See `escrow` for the other two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Mode {
+    #[default]
+    Exclusive,
+    Increment,
+    Pin,
 }
 
 impl LockKey {
@@ -36,16 +46,22 @@ impl LockKey {
 #[derive(Default)]
 pub(crate) struct Locks {
     by_key: FxHashMap<LockKey, Lock>,
-    /// Locks whose waiters have not had their turn since the last release.
+    /// They only want a holder's outcome, so they all go first.
+    woken_readers: VecDeque<Ticket>,
+    /// Locks whose writers have not had their turn since the last release.
     released: VecDeque<LockKey>,
+    /// The lock whose first writer is being run.
+    turn: Option<LockKey>,
 }
 
 #[derive(Default)]
 struct Lock {
-    holder: Option<Attempt>,
-    /// They only want the holder's outcome, so they all go first.
-    readers: VecDeque<Ticket>,
-    writers: VecDeque<Ticket>,
+    holders: SmallVec<[Attempt; 1]>,
+    mode: Mode,
+    readers: Vec<Ticket>,
+    /// Oldest first. In order of arrival, a transaction that holds one busy document would queue for the next behind
+    /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
+    writers: BTreeSet<(Timestamp, Ticket)>,
 }
 
 impl Locks {
@@ -53,52 +69,96 @@ impl Locks {
         self.by_key.len()
     }
 
-    pub(crate) fn holder(&self, key: &LockKey) -> Option<Attempt> {
-        self.by_key.get(key)?.holder
+    pub(crate) fn holders(&self, key: &LockKey) -> &[Attempt] {
+        self.by_key.get(key).map_or(&[], |lock| &lock.holders)
+    }
+
+    pub(crate) fn mode_held_by(&self, key: &LockKey, attempt: Attempt) -> Option<Mode> {
+        self.by_key.get(key).filter(|lock| lock.holders.contains(&attempt)).map(|lock| lock.mode)
     }
 
     pub(crate) fn check_free(&self, key: LockKey, asker: Option<Attempt>) -> Result<(), Wait> {
-        match self.holder(&key) {
-            Some(holder) if Some(holder) != asker => Err(Wait::ToWrite(key)),
-            _ => Ok(()),
-        }
+        if self.holders(&key).iter().all(|&holder| Some(holder) == asker) { Ok(()) } else { Err(Wait::ToWrite(key)) }
+    }
+
+    /// Nobody joins ahead of an older waiter, or a writer that needs the document to itself would never get it.
+    pub(crate) fn may_share(&self, key: &LockKey, mode: Mode, attempt: Attempt, age: Timestamp) -> bool {
+        self.by_key.get(key).is_none_or(|lock| {
+            let compatible = lock.holders.is_empty() || (lock.mode == mode && !lock.holders.contains(&attempt));
+            compatible && lock.writers.first().is_none_or(|&(oldest, _)| age <= oldest)
+        })
     }
 
     /// Returns whether the lock is new to this holder.
-    pub(crate) fn acquire(&mut self, key: LockKey, holder: Attempt) -> bool {
-        let previous = self.by_key.entry(key).or_default().holder.replace(holder);
-        assert!(previous.is_none_or(|previous| previous == holder), "{holder:?} took a lock that {previous:?} holds");
-        previous.is_none()
+    pub(crate) fn acquire(&mut self, key: LockKey, mode: Mode, holder: Attempt) -> bool {
+        let lock = self.by_key.entry(key).or_default();
+        if lock.holders.contains(&holder) {
+            return false;
+        }
+        let compatible = lock.holders.is_empty() || (lock.mode == mode && mode != Mode::Exclusive);
+        assert!(compatible, "{holder:?} took a lock that {:?} hold", lock.holders);
+        lock.holders.push(holder);
+        lock.mode = mode;
+        true
     }
 
-    pub(crate) fn release(&mut self, keys: Vec<LockKey>) {
+    pub(crate) fn release(&mut self, keys: Vec<LockKey>, holder: Attempt) {
         for key in keys {
             let Some(lock) = self.by_key.get_mut(&key) else { continue };
-            if lock.readers.is_empty() && lock.writers.is_empty() {
-                self.by_key.remove(&key);
-            } else {
-                lock.holder = None;
+            lock.holders.retain(|other| *other != holder);
+            self.woken_readers.extend(lock.readers.drain(..));
+            if !lock.writers.is_empty() {
                 self.released.push_back(key);
+            } else if lock.holders.is_empty() {
+                self.by_key.remove(&key);
             }
         }
     }
 
-    pub(crate) fn enqueue(&mut self, wait: &Wait, ticket: Ticket) {
+    pub(crate) fn wake_readers(&mut self, key: &LockKey) {
+        self.woken_readers.extend(self.by_key.get_mut(key).into_iter().flat_map(|lock| lock.readers.drain(..)));
+    }
+
+    pub(crate) fn enqueue(&mut self, wait: &Wait, ticket: Ticket, age: Timestamp) {
         match wait {
-            Wait::ToRead(key) => self.by_key.entry(key.clone()).or_default().readers.push_back(ticket),
-            Wait::ToWrite(key) => self.by_key.entry(key.clone()).or_default().writers.push_back(ticket),
+            Wait::ToRead(key) => self.by_key.entry(key.clone()).or_default().readers.push(ticket),
+            Wait::ToWrite(key) => {
+                // It had its turn too soon, and so would everyone behind it.
+                if self.turn.as_ref() == Some(key) {
+                    self.released.pop_front();
+                }
+                self.by_key.entry(key.clone()).or_default().writers.insert((age, ticket));
+            }
             Wait::Until(_) => {}
         }
     }
 
-    /// The next waiter on a lock that is free. Once a woken writer takes it, the rest keep their places.
+    /// For a waiter that will not be run. Those that it was holding back may be able to join the holders.
+    pub(crate) fn dequeue(&mut self, key: &LockKey, ticket: Ticket, age: Timestamp) {
+        if self.by_key.get_mut(key).is_some_and(|lock| lock.writers.remove(&(age, ticket))) {
+            self.released.push_back(key.clone());
+        }
+    }
+
+    pub(crate) fn oldest_writer(&self, key: &LockKey) -> Option<Ticket> {
+        self.by_key.get(key)?.writers.first().map(|&(_, ticket)| ticket)
+    }
+
+    /// The next waiter to run. Call it until there is none.
     pub(crate) fn next_woken(&mut self) -> Option<Ticket> {
+        self.turn = None;
+        if let Some(ticket) = self.woken_readers.pop_front() {
+            return Some(ticket);
+        }
         loop {
             let key = self.released.front()?;
-            if let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.holder.is_none()) {
-                match lock.readers.pop_front().or_else(|| lock.writers.pop_front()) {
-                    Some(ticket) => return Some(ticket),
-                    None => drop(self.by_key.remove(key)),
+            if let Some(lock) = self.by_key.get_mut(key) {
+                let may_be_had = lock.holders.is_empty() || lock.mode == Mode::Increment;
+                if may_be_had && let Some((_, ticket)) = lock.writers.pop_first() {
+                    self.turn = Some(key.clone());
+                    return Some(ticket);
+                } else if lock.holders.is_empty() && lock.readers.is_empty() {
+                    self.by_key.remove(key);
                 }
             }
             self.released.pop_front();

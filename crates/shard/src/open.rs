@@ -34,14 +34,16 @@ pub(crate) struct Open {
     /// The results so far of a request that had to wait part-way. They are kept here and not with the request, since
     /// a copy of it may arrive on another link.
     pub(crate) partial: Vec<StatementResult>,
+    /// The later snapshot that those statements have moved to.
+    pub(crate) advanced_to: Option<Timestamp>,
     /// For a repeat of the last request.
     pub(crate) last_reply: Option<Written>,
     /// The latest entry that its statements have seen.
     pub(crate) seen: EntryNumber,
-    /// What its router last said, and when.
+    /// As last seen here or reported by its router, and since when.
     pub(crate) stall: (Stall, Instant),
-    /// Its request that is waiting for a lock here, and since when.
-    pub(crate) parked: Option<(Ticket, Instant)>,
+    /// Its request that is waiting for a lock here.
+    pub(crate) parked: Option<Ticket>,
 }
 
 /// A transaction's own changes, arranged for its reads to merge in.
@@ -50,6 +52,8 @@ pub(crate) struct Writes {
     pub(crate) edits: BTreeMap<DocumentKey, Edit>,
     /// Every index entry that an edit has gained. Like stored entries, they are checked against their documents.
     pub(crate) entries: BTreeSet<EntryKey>,
+    /// The documents that it is incrementing along with others.
+    pub(crate) shares: Vec<DocumentKey>,
     pub(crate) bytes: usize,
 }
 
@@ -97,7 +101,8 @@ impl OpenTransactions {
     }
 
     pub(crate) fn writing_to(&self, collection: CollectionId) -> Vec<Attempt> {
-        let writes_to = |open: &Open| open.writes.edits.keys().any(|key| key.collection() == collection);
+        let writes_to =
+            |open: &Open| open.writes.edits.keys().chain(&open.writes.shares).any(|key| key.collection() == collection);
         self.iter().filter(|(_, open)| writes_to(open)).map(|(attempt, _)| attempt).collect()
     }
 
@@ -170,6 +175,7 @@ impl Shard {
             locks: Vec::new(),
             sequence,
             partial: Vec::new(),
+            advanced_to: None,
             last_reply: None,
             seen: EntryNumber::NONE,
             stall: (Stall::Running, self.now.instant),
@@ -194,9 +200,12 @@ impl Shard {
             self.open.ended_order.push_back((self.now.instant, attempt));
         }
         if let Some(open) = self.open.remove(attempt) {
-            self.locks.release(open.locks);
-            if let Some((ticket, _)) = open.parked {
-                self.waiting.interrupt(ticket, self.now.instant);
+            for key in &open.writes.shares {
+                self.escrow.withdraw(key, attempt);
+            }
+            self.locks.release(open.locks, attempt);
+            if let Some(ticket) = open.parked {
+                self.waiting.interrupt(&mut self.locks, ticket, self.now.instant);
             }
         }
     }

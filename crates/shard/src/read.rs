@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Projection, field, trusted};
-use waybill_protocol::{Document, Page, Read, ReadTime, Timestamp, Yield, decode, encode};
+use waybill_protocol::{Document, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
@@ -31,7 +31,9 @@ impl Shard {
                 let search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
                 // A transaction prepared before this read arrived may have been acknowledged already, with a commit
                 // time far above our clock. Its decision raises the clock, so the time is picked only after that.
-                if let Some(lock) = search.overlapping(&self.sealed, *progress.arrival_time.get_or_insert(time)) {
+                if let Some(lock) =
+                    search.overlapping(&self.sealed, &self.escrow, *progress.arrival_time.get_or_insert(time))
+                {
                     return Err(Wait::ToRead(lock).into());
                 }
                 (*progress.read_time.insert(time), search)
@@ -39,7 +41,7 @@ impl Shard {
         };
         self.read_at(&search.collection, time)?;
         if progress.arrival_time != Some(time)
-            && let Some(lock) = search.overlapping(&self.sealed, time)
+            && let Some(lock) = search.overlapping(&self.sealed, &self.escrow, time)
         {
             return Err(Wait::ToRead(lock).into());
         }
@@ -80,6 +82,8 @@ impl Shard {
             unchanged_since: self.timeline.horizon().max(search.collection.definition.placed_at),
             ordered,
             resume: None,
+            pin: None,
+            contended: false,
             index: search.index(),
             examined: 0,
         };
@@ -87,7 +91,7 @@ impl Shard {
         // Out of order, a page is cut down to the limit afterwards, so it may as well take in all that it can.
         let top = search.sort.as_ref().filter(|_| !ordered && read.limit.is_some());
         let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
-        let (mut found, mut bytes) = (Vec::new(), 0);
+        let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
         let source = Source {
             view: self.overlay.view(store),
             documents: &mut self.documents,
@@ -95,8 +99,9 @@ impl Shard {
             time,
             rows_max: self.config.rows_per_turn,
         };
-        let searched = search.run(source, bookmark.as_ref(), &mut |_, body| {
+        let searched = search.run(source, bookmark.as_ref(), &mut |key, body| {
             page.matched += 1;
+            last_match = Some(key);
             if !matches!(read.yields, Yield::Count) {
                 bytes += body.len();
                 found.push(body);
@@ -107,6 +112,12 @@ impl Shard {
                 ControlFlow::Continue(())
             })
         })?;
+        self.check_unshared(&searched)?;
+        // When any one match will do, the answer stands for as long as that document does.
+        let any_one = last_match.as_ref().filter(|_| limit == 1 && search.sort.is_none() && bookmark.is_none());
+        if let (ReadTime::At(_), Some(key)) = (read.time, search.point().or(any_one)) {
+            (page.pin, page.contended) = (Some(Pin(key.bytes().clone())), self.read_then_written.contains(key));
+        }
         if let Some(sort) = top.filter(|_| found.len() as u64 > limit) {
             let keyed = found.into_iter().map(|body| Ok((sort.key(trusted(&body))?, body)));
             let mut keyed = keyed.collect::<Result<Vec<_>>>()?;

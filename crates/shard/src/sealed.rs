@@ -8,7 +8,6 @@
 //! one: another participant may still need the commit time.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -17,8 +16,9 @@ use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::edit::{SealedEdit, StoredEdit};
 use crate::halt::decode_row;
-use crate::keys::{self, DocumentKey, collection_prefix, prefix_end};
-use crate::locks::LockKey;
+use crate::increment::Increment;
+use crate::keys::{self, DocumentKey};
+use crate::locks::{LockKey, Mode};
 use crate::overlay::Overlay;
 use crate::shard::Shard;
 use crate::upkeep::Marks;
@@ -27,7 +27,7 @@ use crate::upkeep::Marks;
 pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
     let (mut rows, mut prepared) = (stored_rows(store)?, 0);
     while rows.advance()? {
-        prepared += usize::from(matches!(decode_row::<Record>(rows.value())?.stage, Stage::Prepared { .. }));
+        prepared += usize::from(matches!(decode_row::<Record>(rows.value())?.stage, Stage::Prepared(_)));
     }
     Ok(prepared)
 }
@@ -53,8 +53,17 @@ struct Record {
 
 #[derive(Serialize, Deserialize)]
 enum Stage {
-    Prepared { edits: Vec<StoredEdit>, receipt: Option<Receipt> },
+    Prepared(Prepare),
     Committed(Timestamp),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Prepare {
+    edits: Vec<StoredEdit>,
+    increments: Vec<(DocumentKey, Increment)>,
+    /// Documents that it holds without changing them.
+    pins: Vec<DocumentKey>,
+    receipt: Option<Receipt>,
 }
 
 pub(crate) struct Sealed {
@@ -64,6 +73,7 @@ pub(crate) struct Sealed {
     /// When it is next reported as in doubt.
     pub(crate) doubt_at: Instant,
     pub(crate) doubted: bool,
+    pub(crate) shares: Vec<DocumentKey>,
     locks: Vec<LockKey>,
     receipt: Option<Receipt>,
 }
@@ -71,7 +81,9 @@ pub(crate) struct Sealed {
 /// What a prepared transaction leaves to be done once it is decided.
 pub(crate) struct Unsealed {
     pub(crate) id: TransactionId,
+    pub(crate) attempt: Attempt,
     pub(crate) edits: Vec<SealedEdit>,
+    pub(crate) shares: Vec<DocumentKey>,
     pub(crate) receipt: Option<Receipt>,
     pub(crate) locks: Vec<LockKey>,
 }
@@ -127,10 +139,7 @@ impl SealedTransactions {
     }
 
     pub(crate) fn edits_in(&self, collection: CollectionId) -> impl Iterator<Item = (&SealedEdit, Timestamp)> {
-        let start = collection_prefix(collection);
-        let edits =
-            self.edits.range::<[u8], _>((Bound::Included(&start[..]), Bound::Excluded(&prefix_end(&start)[..])));
-        edits.map(|(_, (edit, prepared_at))| (edit, *prepared_at))
+        keys::in_collection(&self.edits, collection).map(|(_, (edit, prepared_at))| (edit, *prepared_at))
     }
 
     /// The lock to wait on, if a prepared transaction is carrying out any statement of this retryable write.
@@ -138,28 +147,21 @@ impl SealedTransactions {
         self.receipts.range((id, 0)..=(id, u32::MAX)).next().map(|&(id, statement)| LockKey::Receipt(id, statement))
     }
 
-    /// Logs the prepare record. The caller holds `contents.locks`.
-    pub(crate) fn prepare(
-        &mut self,
-        overlay: &mut Overlay,
-        ballot: Ballot,
-        prepared_at: Timestamp,
-        contents: Unsealed,
-        doubt_at: Instant,
-    ) {
-        let edits = contents.edits.iter().map(|edit| edit.stored.clone()).collect();
-        let record =
-            Record { ballot, prepared_at, stage: Stage::Prepared { edits, receipt: contents.receipt.clone() } };
-        overlay.log_record(&keys::sealed(prepared_at), &record);
-        self.hold(record.ballot, prepared_at, contents, doubt_at);
-    }
-
     fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed, doubt_at: Instant) {
-        let Unsealed { edits, receipt, locks, .. } = contents;
+        let Unsealed { edits, shares, receipt, locks, .. } = contents;
         self.edits.extend(edits.into_iter().map(|edit| (edit.stored.key.clone(), (edit, prepared_at))));
         self.receipts.extend(receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
         self.prepared += 1;
-        self.insert(Sealed { ballot, prepared_at, committed_at: None, doubt_at, doubted: false, locks, receipt });
+        self.insert(Sealed {
+            ballot,
+            prepared_at,
+            committed_at: None,
+            doubt_at,
+            doubted: false,
+            shares,
+            locks,
+            receipt,
+        });
     }
 
     fn insert(&mut self, sealed: Sealed) {
@@ -178,6 +180,7 @@ impl SealedTransactions {
     ) -> Unsealed {
         let sealed = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
         let (locks, receipt) = (std::mem::take(&mut sealed.locks), sealed.receipt.take());
+        let shares = std::mem::take(&mut sealed.shares);
         let edits = locks.iter().filter_map(|lock| match lock {
             LockKey::Document(key) => self.edits.remove(key).map(|(edit, _)| edit),
             LockKey::Unique(_) | LockKey::Receipt(..) => None,
@@ -198,7 +201,7 @@ impl SealedTransactions {
             }
             None => self.remove(overlay, attempt),
         }
-        Unsealed { id, edits, receipt, locks }
+        Unsealed { id, attempt, edits, shares, receipt, locks }
     }
 
     pub(crate) fn forget(&mut self, overlay: &mut Overlay, attempt: Attempt) {
@@ -215,6 +218,24 @@ impl SealedTransactions {
 }
 
 impl Shard {
+    /// Logs the prepare record. The attempt holds `contents.locks`.
+    pub(crate) fn prepare(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed) {
+        let edits: Vec<_> = contents.edits.iter().map(|edit| edit.stored.clone()).collect();
+        let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, ballot.attempt, prepared_at));
+        let increments = contents.shares.iter().map(increment).collect();
+        let unchanged = |key: &DocumentKey| {
+            edits.binary_search_by(|edit| edit.key.cmp(key)).is_err() && !contents.shares.contains(key)
+        };
+        let pins = contents.locks.iter().filter_map(|lock| match lock {
+            LockKey::Document(key) if unchanged(key) => Some(key.clone()),
+            _ => None,
+        });
+        let prepare = Prepare { pins: pins.collect(), edits, increments, receipt: contents.receipt.clone() };
+        let record = Record { ballot, prepared_at, stage: Stage::Prepared(prepare) };
+        self.overlay.log_record(&keys::sealed(prepared_at), &record);
+        self.sealed.hold(record.ballot, prepared_at, contents, self.now.instant + self.config.decision_overdue);
+    }
+
     /// Takes over the locks, votes and outcomes of earlier primaries. All are in doubt at once: their routers may have
     /// died too.
     pub(crate) fn inherit(&mut self, store: &dyn Store) -> Result<(), StoreError> {
@@ -230,12 +251,13 @@ impl Shard {
                         committed_at: Some(time),
                         doubt_at,
                         doubted: false,
+                        shares: Vec::new(),
                         locks,
                         receipt,
                     });
                 }
-                Stage::Prepared { edits, receipt } => {
-                    let contents = self.restore(store, &ballot, edits, receipt)?;
+                Stage::Prepared(prepare) => {
+                    let contents = self.restore(store, &ballot, prepared_at, prepare)?;
                     self.sealed.hold(ballot, prepared_at, contents, doubt_at);
                     self.counters.inherited += 1;
                 }
@@ -248,19 +270,31 @@ impl Shard {
         &mut self,
         store: &dyn Store,
         ballot: &Ballot,
-        stored: Vec<StoredEdit>,
-        receipt: Option<Receipt>,
+        prepared_at: Timestamp,
+        prepare: Prepare,
     ) -> Result<Unsealed, StoreError> {
-        let mut locks: Vec<_> = receipt.iter().map(|receipt| LockKey::Receipt(receipt.id, receipt.statement)).collect();
-        let mut edits = Vec::new();
-        for edit in stored.into_iter().filter(|edit| self.collections.live(edit.key.collection()).is_some()) {
-            locks.extend(LockKey::for_edit(&edit.key, &edit.entries));
+        let (&Ballot { id, attempt, .. }, Prepare { mut edits, increments, pins, receipt }) = (ballot, prepare);
+        let mut contents = Unsealed { id, attempt, edits: Vec::new(), shares: Vec::new(), receipt, locks: Vec::new() };
+        let receipt_lock = contents.receipt.iter().map(|receipt| LockKey::Receipt(receipt.id, receipt.statement));
+        let mut locks: Vec<_> = receipt_lock.map(|lock| (lock, Mode::Exclusive)).collect();
+        edits.retain(|edit| self.collections.live(edit.key.collection()).is_some());
+        for edit in edits {
+            locks.extend(LockKey::for_edit(&edit.key, &edit.entries).map(|lock| (lock, Mode::Exclusive)));
             let before = self.documents.latest(self.overlay.view(store), &edit.key)?;
-            edits.push(edit.restore(before)?);
+            contents.edits.push(edit.restore(before)?);
         }
-        if Rule::InheritLocks.holds() {
-            locks.retain(|lock| self.locks.acquire(lock.clone(), ballot.attempt));
+        for (key, increment) in increments {
+            let Some(body) = self.documents.latest(self.overlay.view(store), &key)?.body else { continue };
+            self.escrow.inherit(key.clone(), attempt, increment, prepared_at, body)?;
+            locks.push((LockKey::Document(key.clone()), Mode::Increment));
+            contents.shares.push(key);
         }
-        Ok(Unsealed { id: ballot.id, edits, receipt, locks })
+        locks.extend(pins.into_iter().map(|key| (LockKey::Document(key), Mode::Pin)));
+        for (lock, mode) in locks {
+            if !Rule::InheritLocks.holds() || self.locks.acquire(lock.clone(), mode, attempt) {
+                contents.locks.push(lock);
+            }
+        }
+        Ok(contents)
     }
 }

@@ -12,6 +12,7 @@ use waybill_storage::{IndexEntry, Scan, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
 use crate::documents::{DocumentScan, Documents, Version};
+use crate::escrow::Escrow;
 use crate::halt::{Result, fail};
 use crate::keys::{DocumentKey, EntryKey, collection_prefix, index_prefix};
 use crate::locks::LockKey;
@@ -26,6 +27,7 @@ const CACHED_PER_SEARCH: u32 = 32;
 pub(crate) struct Search {
     pub(crate) collection: Arc<CollectionState>,
     pub(crate) filter: Filter,
+    filter_bytes: Document,
     pub(crate) sort: Option<Sort>,
     access: Access,
     /// The indexes that the plan was chosen among, and whether each was multikey.
@@ -65,6 +67,8 @@ pub(crate) struct Searched {
     pub(crate) changed_at: Timestamp,
     pub(crate) documents: u32,
     pub(crate) rows: u32,
+    /// A document examined that the transaction is incrementing along with others.
+    pub(crate) own_share: Option<DocumentKey>,
 }
 
 type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<ControlFlow<()>>;
@@ -99,7 +103,7 @@ impl Search {
             None => Access::Ranges { index: plan.index.map(|chosen| usable[chosen].0.clone()), plan },
         };
         drop((candidates, usable));
-        let search = Self { collection, filter, sort, access, considered };
+        let search = Self { collection, filter, filter_bytes: query.filter.clone(), sort, access, considered };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
             return Err(fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped"));
         }
@@ -109,7 +113,14 @@ impl Search {
     /// Tests one document against the filter.
     pub(crate) fn only(collection: Arc<CollectionState>, query: &Query, key: DocumentKey) -> Result<Self> {
         let filter = Filter::parse(trusted(&query.filter))?;
-        Ok(Self { collection, filter, sort: None, access: Access::Point(key), considered: Considered::new() })
+        Ok(Self {
+            collection,
+            filter,
+            filter_bytes: query.filter.clone(),
+            sort: None,
+            access: Access::Point(key),
+            considered: Considered::new(),
+        })
     }
 
     pub(crate) fn index(&self) -> Option<IndexId> {
@@ -120,8 +131,12 @@ impl Search {
         }
     }
 
-    pub(crate) fn is_point(&self) -> bool {
-        matches!(self.access, Access::Point(_))
+    /// The only document that can match, if the filter fixes its `_id`.
+    pub(crate) fn point(&self) -> Option<&DocumentKey> {
+        match &self.access {
+            Access::Point(key) => Some(key),
+            Access::Ranges { .. } => None,
+        }
     }
 
     pub(crate) fn is_ordered(&self) -> bool {
@@ -137,17 +152,22 @@ impl Search {
 
     /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
     /// query and not one page, and nothing else: a transaction stuck on an election must not stall unrelated reads.
-    pub(crate) fn overlapping(&self, sealed: &SealedTransactions, time: Timestamp) -> Option<LockKey> {
+    pub(crate) fn overlapping(&self, sealed: &SealedTransactions, escrow: &Escrow, time: Timestamp) -> Option<LockKey> {
         if !Rule::WaitForPrepared.holds() {
             return None;
         }
         let key = match &self.access {
-            Access::Point(key) => sealed.edit_of(key).is_some_and(|prepared_at| prepared_at <= time).then_some(key),
+            Access::Point(key) => {
+                let edited = sealed.edit_of(key).is_some_and(|prepared_at| prepared_at <= time);
+                (edited || escrow.pool(key).is_some_and(|pool| pool.was_prepared_by(time))).then_some(key)
+            }
             Access::Ranges { .. } => {
                 let may_match = |body: &Document| self.filter.matches(trusted(body)).unwrap_or(true);
                 let mut edits = sealed.edits_in(self.collection.id()).filter(|&(_, prepared_at)| prepared_at <= time);
                 let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
-                found.map(|(edit, _)| &edit.stored.key)
+                let mut pools = escrow.pools_in(self.collection.id()).filter(|(_, pool)| pool.was_prepared_by(time));
+                let mut shared = || pools.find(|(_, pool)| may_match(pool.body()) || pool.may_sway(&self.filter_bytes));
+                found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key))
             }
         };
         key.cloned().map(LockKey::Document)
@@ -308,6 +328,9 @@ impl Run<'_, '_, '_> {
         belongs_here: impl FnOnce(&Document) -> Result<bool>,
     ) -> Result<ControlFlow<()>> {
         self.searched.changed_at = self.searched.changed_at.max(committed.time);
+        if self.source.own.is_some_and(|own| own.shares.contains(&key)) {
+            self.searched.own_share = Some(key.clone());
+        }
         let own = self.source.own.and_then(|own| own.edits.get(&key));
         let Some(body) = own.map_or(committed.body, |edit| edit.after.clone()) else {
             return Ok(ControlFlow::Continue(()));

@@ -7,13 +7,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
     CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request, RequestId,
-    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, WriteScope,
+    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope,
 };
 use waybill_storage::{Store, StoreError};
 
 use crate::ShardConfig;
 use crate::collections::Collections;
+use crate::contention::Contention;
 use crate::documents::Documents;
+use crate::escrow::Escrow;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
 use crate::locks::Locks;
@@ -26,6 +28,7 @@ use crate::sessions::Sessions;
 use crate::timeline::Timeline;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
 use crate::waiting::Waiting;
+use crate::write::Liberties;
 
 /// How long an entry that no client is waiting for may wait for one to share its sync.
 const LINGER: Duration = Duration::from_millis(10);
@@ -48,6 +51,11 @@ pub struct Shard {
     pub(crate) open: OpenTransactions,
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
+    pub(crate) escrow: Escrow,
+    /// Documents that transactions read, and then could not write.
+    pub(crate) read_then_written: Contention,
+    /// Documents that transactions shared, and then needed to themselves.
+    pub(crate) shared_in_vain: Contention,
     pub(crate) waiting: Waiting,
     pub(crate) routers: Routers,
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
@@ -90,6 +98,7 @@ pub struct ShardCounters {
     pub wounds: u64,
     pub conflicts: u64,
     pub snapshot_advances: u64,
+    pub shared_increments: u64,
     /// Open transactions dropped with their router, or for their age.
     pub abandoned: u64,
     pub overloaded: u64,
@@ -101,6 +110,8 @@ pub(crate) struct Task {
     pub(crate) id: RequestId,
     pub(crate) request: Request,
     pub(crate) arrived: Instant,
+    /// Its place in queues for locks.
+    pub(crate) age: Timestamp,
     progress: Progress,
 }
 
@@ -139,6 +150,9 @@ impl Shard {
             open: OpenTransactions::default(),
             sealed: SealedTransactions::default(),
             locks: Locks::default(),
+            escrow: Escrow::default(),
+            read_then_written: Contention::default(),
+            shared_in_vain: Contention::default(),
             waiting: Waiting::default(),
             routers: Routers::default(),
             marks: Marks::load(store)?,
@@ -170,7 +184,11 @@ impl Shard {
             }
             RouterMessage::Request { id, .. } if self.waiting.contains(link, id) => {}
             RouterMessage::Request { id, request } => {
-                let task = Task { link, id, request, arrived: now.instant, progress: Progress::default() };
+                let age = match &request {
+                    Request::Write(Write { scope: WriteScope::Transaction { age, .. }, .. }) => *age,
+                    _ => self.timeline.clock().max(now.wall),
+                };
+                let task = Task { link, id, request, age, arrived: now.instant, progress: Progress::default() };
                 if self.must_shed(&task.request) {
                     self.counters.overloaded += 1;
                     self.finish(task, Err(Failure::Overloaded.into()))?;
@@ -178,12 +196,8 @@ impl Shard {
                     self.run(store, task)?;
                 }
             }
-            RouterMessage::Cancel { id } => self.waiting.cancel(link, id),
-            RouterMessage::Stalled { attempt, stall } => {
-                if let Some(open) = self.open.get_mut(attempt).filter(|open| open.stall.0 != stall) {
-                    open.stall = (stall, now.instant);
-                }
-            }
+            RouterMessage::Cancel { id } => self.waiting.cancel(&mut self.locks, link, id),
+            RouterMessage::Stalled { attempt, stall } => self.note_stall(attempt, stall),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
         }
         self.run_woken(store)
@@ -192,7 +206,7 @@ impl Shard {
     pub fn handle_link_closed(&mut self, store: &dyn Store, now: Now, link: LinkId) -> Result<(), StoreError> {
         self.now = now;
         self.routers.close(link);
-        self.waiting.cancel_link(link);
+        self.waiting.cancel_link(&mut self.locks, link);
         self.abort_abandoned();
         self.report_doubts();
         self.run_woken(store)
@@ -302,9 +316,10 @@ impl Shard {
                     // An entry that commits proves that we led. A failure is as fresh as a read, and needs the same.
                     (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
                 }
-                WriteScope::Transaction { ref participation, snapshot, age, may_advance } => {
+                WriteScope::Transaction { ref participation, snapshot, age, may_advance, may_share, ref pins } => {
+                    let liberties = Liberties { may_advance, may_share, pins };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
-                    let written = self.write_in_transaction(store, write, participation, snapshot, age, may_advance)?;
+                    let written = self.write_in_transaction(store, write, participation, snapshot, age, liberties)?;
                     (Reply::Written(written), self.gate_on_seen())
                 }
             },

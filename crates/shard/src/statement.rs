@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bson::oid::ObjectId;
 use waybill_document::{Code, Error, Filter, Update, UpdateContext, field, trusted};
-use waybill_protocol::{Attempt, Change, Document, Image, StatementResult, Target, Timestamp};
+use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
 use crate::collections::CollectionState;
@@ -31,6 +31,18 @@ pub(crate) struct Context<'a> {
     pub(crate) snapshot: Timestamp,
     /// It waits for the overlapping transactions that were prepared by then.
     pub(crate) prepared_by: Timestamp,
+    /// The documents that its transaction has read, and the time that it read them at.
+    pub(crate) reads: (&'a [Pin], Timestamp),
+}
+
+impl Context<'_> {
+    pub(crate) fn at(self, snapshot: Timestamp) -> Self {
+        Self { snapshot, prepared_by: snapshot, ..self }
+    }
+
+    pub(crate) fn has_read(&self, key: &DocumentKey) -> bool {
+        self.reads.0.iter().any(|pin| pin.0 == key.bytes())
+    }
 }
 
 pub(crate) struct Executed {
@@ -76,7 +88,7 @@ impl Shard {
                 return Ok(Executed { result: done(true, true, None), edit, unchanged: None, rows_examined: 0 });
             }
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
-            Change::Delete { target, .. } => (target, None),
+            Change::Delete { target, .. } | Change::Lock(target) => (target, None),
         };
         let (search, located, rows_examined) = self.locate(context, target)?;
         let mut unchanged = None;
@@ -96,6 +108,11 @@ impl Shard {
                     None
                 };
                 (done(true, modified, image), edit)
+            }
+            (Located::Found(key, _), Change::Lock(_), _) => {
+                self.claim(context, &key)?;
+                unchanged = Some(key);
+                (done(true, false, None), None)
             }
             (Located::Found(key, old), ..) => {
                 let before = self.claim(context, &key)?;
@@ -128,15 +145,22 @@ impl Shard {
         Some(&self.open.get(attempt?)?.writes)
     }
 
-    fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located, u32)> {
+    pub(crate) fn search_for(&self, context: Context<'_>, target: &Target) -> Result<Search> {
         // An earlier statement of the same batch may have made an index multikey.
         let collection = self.collections.known(context.collection.id()).unwrap_or(context.collection).clone();
-        let search = match &target.only {
-            Some(only) => Search::only(collection, &target.query, key_of(context.collection, only)?)?,
-            None => Search::new(collection, &target.query, context.snapshot, None)?,
-        };
-        if let Some(lock) = search.overlapping(&self.sealed, context.prepared_by) {
-            return Err(if search.is_point() { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
+        match &target.only {
+            Some(only) => Search::only(collection, &target.query, key_of(context.collection, only)?),
+            None => Search::new(collection, &target.query, context.snapshot, None),
+        }
+    }
+
+    fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located, u32)> {
+        let search = self.search_for(context, target)?;
+        if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, context.prepared_by) {
+            // In the writers' queue, a transaction that shares the document would be waiting for itself.
+            let queues = search.point().is_some()
+                && context.attempt.is_none_or(|attempt| self.locks.mode_held_by(&lock, attempt).is_none());
+            return Err(if queues { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
         }
         let source = Source {
             view: self.overlay.view(context.store),
@@ -154,6 +178,7 @@ impl Shard {
             }
             Ok(if sort.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
+        self.check_unshared(&searched)?;
         let located = match first {
             Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => Located::Found(key, body),
             None if searched.stopped_at.is_none() => Located::Nothing,
@@ -167,8 +192,16 @@ impl Shard {
         if let Some(edit) = self.own_writes(context.attempt).and_then(|own| own.edits.get(key)) {
             return Ok(edit.before.clone());
         }
-        self.locks.check_free(LockKey::Document(key.clone()), context.attempt)?;
+        if self.own_writes(context.attempt).is_some_and(|own| own.shares.contains(key)) {
+            return Err(conflict());
+        }
         let latest = self.documents.latest(self.overlay.view(context.store), key)?;
+        // Neither waiting nor a later snapshot can help with a document that was read before it changed.
+        if context.has_read(key) && latest.time > context.reads.1 {
+            self.read_then_written.note(key, self.now.instant);
+            return Err(conflict());
+        }
+        self.locks.check_free(LockKey::Document(key.clone()), context.attempt)?;
         if latest.time > context.snapshot { Err(conflict()) } else { Ok(latest) }
     }
 

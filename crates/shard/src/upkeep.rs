@@ -41,6 +41,8 @@ impl Shard {
         if now >= self.history_due {
             self.history_due = now + (self.config.history / 4).min(Duration::from_secs(1));
             self.advance_horizon();
+            self.read_then_written.forget_calm(now);
+            self.shared_in_vain.forget_calm(now);
         }
         self.remove_deleted(store)
     }

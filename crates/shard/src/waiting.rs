@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Instant, LinkId, Request, RequestId, Stall, Timestamp, WriteScope};
+use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, WriteScope};
 use waybill_storage::{Store, StoreError};
 
 use crate::halt::fail;
-use crate::locks::LockKey;
+use crate::locks::{LockKey, Locks};
+use crate::outbox::Gate;
 use crate::shard::{Shard, Task};
 
-/// How long a transaction must have been stalled before an older waiter may wound it.
-const SUSPECT_DEADLOCK: Duration = Duration::from_millis(3);
+/// A transaction that has waited this long for a lock counts as stalled, and an older waiter may wound it.
+const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
 
 /// After this long any waiter may. It is probably behind a transaction that needs an electing group, and the queue
 /// that forms behind it would spread that outage to healthy groups.
@@ -62,29 +63,33 @@ impl Waiting {
         self.reviews.first().map(|&(at, _)| at)
     }
 
-    /// The ticket may stay in a lock's queue, where it is skipped.
-    pub(crate) fn take(&mut self, ticket: Ticket) -> Option<Task> {
-        let Parked { task, review_at, .. } = self.parked.remove(&ticket)?;
+    fn take(&mut self, locks: &mut Locks, ticket: Ticket) -> Option<Task> {
+        let Parked { task, wait, review_at, .. } = self.parked.remove(&ticket)?;
         self.reviews.remove(&(review_at, ticket));
         self.by_request.remove(&(task.link, task.id));
+        if let Wait::ToWrite(key) = &wait {
+            locks.dequeue(key, ticket, task.age);
+        }
         Some(task)
     }
 
-    pub(crate) fn cancel(&mut self, link: LinkId, id: RequestId) {
+    pub(crate) fn cancel(&mut self, locks: &mut Locks, link: LinkId, id: RequestId) {
         if let Some(&ticket) = self.by_request.get(&(link, id)) {
-            self.take(ticket);
+            self.take(locks, ticket);
         }
     }
 
-    pub(crate) fn cancel_link(&mut self, link: LinkId) {
+    pub(crate) fn cancel_link(&mut self, locks: &mut Locks, link: LinkId) {
         let ids: Vec<_> = self.by_request.keys().filter(|(from, _)| *from == link).copied().collect();
-        ids.into_iter().for_each(|(link, id)| self.cancel(link, id));
+        ids.into_iter().for_each(|(link, id)| self.cancel(locks, link, id));
     }
 
     /// Has the request run again at once, whatever it was waiting for.
-    pub(crate) fn interrupt(&mut self, ticket: Ticket, now: Instant) {
+    pub(crate) fn interrupt(&mut self, locks: &mut Locks, ticket: Ticket, now: Instant) {
         if let Some(parked) = self.parked.get_mut(&ticket) {
-            parked.wait = Wait::Until(now);
+            if let Wait::ToWrite(key) = std::mem::replace(&mut parked.wait, Wait::Until(now)) {
+                locks.dequeue(&key, ticket, parked.task.age);
+            }
             self.review(ticket, now);
         }
     }
@@ -115,15 +120,18 @@ impl Shard {
         let review_at = match wait {
             Wait::Until(at) => at,
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {
-                assert!(self.locks.holder(key).is_some(), "a request would wait for ever on {key:?}, which is free");
+                assert!(!self.locks.holders(key).is_empty(), "a request would wait for ever on {key:?}, which is free");
                 self.counters.lock_waits += 1;
-                if let Some(open) = writer(&task.request).and_then(|(attempt, _)| self.open.get_mut(attempt)) {
-                    open.parked = Some((ticket, task.arrived));
-                }
-                self.now.instant + SUSPECT_DEADLOCK
+                let open = writer(&task.request).and_then(|(attempt, _)| self.open.get_mut(attempt));
+                // Only a transaction holds locks, so nothing else can be in a deadlock.
+                self.now.instant
+                    + open.map_or(SUSPECT_OUTAGE / 10, |open| {
+                        open.parked = Some(ticket);
+                        SUSPECT_DEADLOCK
+                    })
             }
         };
-        self.locks.enqueue(&wait, ticket);
+        self.locks.enqueue(&wait, ticket, task.age);
         self.waiting.by_request.insert((task.link, task.id), ticket);
         self.waiting.reviews.insert((review_at, ticket));
         self.waiting.parked.insert(ticket, Parked { task, wait, review_at });
@@ -131,7 +139,7 @@ impl Shard {
 
     pub(crate) fn run_woken(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         while let Some(ticket) = self.locks.next_woken() {
-            if let Some(task) = self.waiting.take(ticket) {
+            if let Some(task) = self.waiting.take(&mut self.locks, ticket) {
                 self.run(store, task)?;
             }
         }
@@ -152,19 +160,32 @@ impl Shard {
     fn review_waiter(&mut self, store: &dyn Store, ticket: Ticket) -> Result<(), StoreError> {
         let Some(Parked { task, wait, .. }) = self.waiting.parked.get(&ticket) else { return Ok(()) };
         let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
-            return self.waiting.take(ticket).map_or(Ok(()), |task| self.run(store, task));
+            return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run(store, task));
         };
+        let mut newly_stalled = None;
         let (waiter, waited) = (writer(&task.request), self.now.instant - task.arrived);
-        let holder = self.locks.holder(key);
-        self.waiting.review(ticket, self.now.instant + (waited / 2).clamp(SUSPECT_DEADLOCK, SUSPECT_OUTAGE));
-        if let Some(holder) = holder
-            && let Some(reason) = self.grounds_to_wound(holder, waiter)
+        if let Some((attempt, _)) = waiter
+            && self.open.get(attempt).is_some_and(|open| open.stall.0 == Stall::Running)
         {
-            self.counters.wounds += 1;
-            self.abort_open(holder, reason);
+            self.outbox.send(task.link, NodeMessage::Queued { id: task.id }, Gate::default());
+            newly_stalled = Some(attempt);
+        }
+        let others =
+            self.locks.holders(key).iter().filter(|&&holder| waiter.is_none_or(|(attempt, _)| attempt != holder));
+        let victims: Vec<_> =
+            others.filter_map(|&holder| Some((holder, self.grounds_to_wound(holder, waiter)?))).collect();
+        // A reader waits only for holders that are prepared.
+        let victims = if matches!(wait, Wait::ToWrite(_)) { victims } else { Vec::new() };
+        self.waiting.review(ticket, self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE));
+        if let Some(attempt) = newly_stalled {
+            self.note_stall(attempt, Stall::Waiting);
+        }
+        if !victims.is_empty() {
+            self.counters.wounds += victims.len() as u64;
+            victims.into_iter().for_each(|(holder, reason)| self.abort_open(holder, reason));
         } else if let Some((attempt, _)) = waiter
             && waited >= self.config.lock_wait_max
-            && let Some(task) = self.waiting.take(ticket)
+            && let Some(task) = self.waiting.take(&mut self.locks, ticket)
         {
             const REASON: &str = "it waited too long for a document that another transaction holds";
             self.abort_open(attempt, REASON);
@@ -173,23 +194,27 @@ impl Shard {
         Ok(())
     }
 
+    /// Whoever is first in line for a stalled transaction's locks looks at once at whether it may wound it.
+    pub(crate) fn note_stall(&mut self, attempt: Attempt, stall: Stall) {
+        let Some(open) = self.open.get_mut(attempt).filter(|open| open.stall.0 != stall) else { return };
+        open.stall = (stall, self.now.instant);
+        for ticket in
+            open.locks.iter().filter(|_| stall != Stall::Running).filter_map(|key| self.locks.oldest_writer(key))
+        {
+            self.waiting.review(ticket, self.now.instant);
+        }
+    }
+
     fn grounds_to_wound(&self, holder: Attempt, waiter: Option<(Attempt, Timestamp)>) -> Option<&'static str> {
         let open = self.open.get(holder)?;
-        let stalled_for = match (open.stall, open.parked) {
-            ((Stall::Stranded, _), _) => return Some("it held a lock while it waited for a group with no primary"),
-            (_, Some((_, since))) => self.now.instant - since,
-            // The router waited some milliseconds before it said so.
-            ((Stall::Waiting, since), None) => self.now.instant - since + SUSPECT_DEADLOCK,
-            ((Stall::Running, _), None) => return None,
-        };
-        if stalled_for >= SUSPECT_OUTAGE {
-            Some("it held a lock that was wanted while it waited a long time for another")
-        } else if stalled_for >= SUSPECT_DEADLOCK
-            && waiter.is_some_and(|(attempt, age)| (age, attempt) < (open.age, holder))
-        {
-            Some("it may have been in a deadlock with an older transaction")
-        } else {
-            None
+        match open.stall {
+            (Stall::Running, _) => None,
+            (Stall::Stranded, _) => Some("it held a lock while it waited for a group with no primary"),
+            (Stall::Waiting, _) if waiter.is_some_and(|(attempt, age)| (age, attempt) < (open.age, holder)) => {
+                Some("it may have been in a deadlock with an older transaction")
+            }
+            (Stall::Waiting, since) => (self.now.instant - since >= SUSPECT_OUTAGE)
+                .then_some("it held a lock that was wanted while it waited a long time for another"),
         }
     }
 }

@@ -2,13 +2,14 @@
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Change, Failure, Participation, Rule, Stall, StatementResult, Timestamp, TransactionId, Write, Written,
+    Attempt, Change, Failure, Participation, Pin, Rule, Stall, StatementResult, Timestamp, TransactionId, Write,
+    Written,
 };
 use waybill_storage::Store;
 
 use crate::commit::too_old;
 use crate::halt::{Halt, Result, fail};
-use crate::locks::LockKey;
+use crate::locks::{LockKey, Mode};
 use crate::open::{Open, aborted};
 use crate::overlay::Secrecy;
 use crate::sessions::{Fate, Receipts, Session};
@@ -18,6 +19,14 @@ use crate::waiting::Wait;
 
 /// A statement takes about as long as examining this many rows.
 const ROWS_PER_STATEMENT: u32 = 8;
+
+/// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
+#[derive(Clone, Copy)]
+pub(crate) struct Liberties<'a> {
+    pub(crate) may_advance: bool,
+    pub(crate) may_share: bool,
+    pub(crate) pins: &'a [Pin],
+}
 
 impl Shard {
     pub(crate) fn write_alone(
@@ -38,7 +47,12 @@ impl Shard {
             session.commit(store, &mut self.overlay, id.number, receipts)?;
         }
         self.sessions.put_back(session);
-        ran.map(|()| Written { results: std::mem::take(&mut progress.results), term: self.term, advanced_to: None })
+        ran.map(|()| Written {
+            results: std::mem::take(&mut progress.results),
+            term: self.term,
+            advanced_to: None,
+            shared: false,
+        })
     }
 
     fn run_alone(
@@ -57,7 +71,14 @@ impl Shard {
         let collection = self.collections.routed(&self.overlay, write.collection)?;
         // Transactions prepared after the request arrived were not acknowledged before it, and need not be seen.
         let prepared_by = *progress.arrival_time.get_or_insert(self.timeline.clock());
-        let context = Context { store, collection: &collection, attempt: None, snapshot: Timestamp::MAX, prepared_by };
+        let context = Context {
+            store,
+            collection: &collection,
+            attempt: None,
+            snapshot: Timestamp::MAX,
+            prepared_by,
+            reads: (&[], Timestamp::MAX),
+        };
         let mut rows = 0;
         for statement in &write.statements[progress.results.len()..] {
             if rows >= self.config.rows_per_turn {
@@ -98,7 +119,7 @@ impl Shard {
         participation: &Participation,
         snapshot: Timestamp,
         age: Timestamp,
-        may_advance: bool,
+        liberties: Liberties<'_>,
     ) -> Result<Written> {
         let attempt = participation.attempt;
         // A router that is told its route is stale plans afresh and uses this sequence number again, perhaps for other
@@ -117,17 +138,26 @@ impl Shard {
         let collection = routed?;
         self.join(store, participation, snapshot, age)?;
         let open = self.open.get_mut(attempt).expect("just joined");
-        (open.parked, open.stall.0) = (None, Stall::Running);
+        open.parked = None;
 
-        let context =
-            Context { store, collection: &collection, attempt: Some(attempt), snapshot, prepared_by: snapshot };
-        let ran = self.run_in_transaction(context, attempt, write, may_advance && write.statements.len() == 1);
+        let context = Context {
+            store,
+            collection: &collection,
+            attempt: Some(attempt),
+            snapshot,
+            prepared_by: snapshot,
+            reads: (liberties.pins, snapshot),
+        };
+        let ran = self.run_in_transaction(context, attempt, write, liberties);
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.seen = open.seen.max(self.overlay.take_seen());
         self.overlay.note_seen(open.seen);
         match ran {
-            Ok(advanced_to) => {
-                let written = Written { results: std::mem::take(&mut open.partial), term: self.term, advanced_to };
+            Ok(()) => {
+                open.stall.0 = Stall::Running;
+                let advanced_to = open.advanced_to.take();
+                let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
+                let written = Written { results, term: self.term, advanced_to, shared };
                 open.sequence += 1;
                 open.last_reply = Some(written.clone());
                 if let Some(StatementResult::Failed(_)) = written.results.last() {
@@ -144,37 +174,31 @@ impl Shard {
         }
     }
 
-    /// Returns the later snapshot that it ran at, if it needed one.
     fn run_in_transaction(
         &mut self,
-        mut context: Context<'_>,
+        context: Context<'_>,
         attempt: Attempt,
         write: &Write,
-        may_advance: bool,
-    ) -> Result<Option<Timestamp>> {
-        let (mut advanced_to, mut rows) = (None, 0);
+        liberties: Liberties<'_>,
+    ) -> Result<()> {
+        let mut rows = 0;
         let finished = self.open.get(attempt).map_or(0, |open| open.partial.len());
         for statement in write.statements.iter().skip(finished) {
             if rows >= self.config.rows_per_turn {
                 return Err(Wait::Until(self.now.instant).into());
             }
-            let mut executed = self.execute_at_snapshot(context, &statement.change);
-            if may_advance
-                && matches!(&executed, Err(Halt::Fail(Failure::Error(error))) if error.code == Code::WriteConflict)
-            {
-                let time = *advanced_to.insert(self.timeline.clock());
-                context = Context { snapshot: time, prepared_by: time, ..context };
-                executed = self.execute_at_snapshot(context, &statement.change);
-                self.counters.snapshot_advances += 1;
-            }
-            let Executed { result, edit, unchanged, rows_examined } = executed?;
+            let context =
+                context.at(self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(context.snapshot));
+            let executed = self.execute_at_snapshot(context, &statement.change);
+            let Executed { result, edit, unchanged, rows_examined } =
+                executed.or_else(|obstacle| self.get_past(obstacle, context, attempt, &statement.change, liberties))?;
             rows += ROWS_PER_STATEMENT + rows_examined;
             self.counters.statements += 1;
 
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
             let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
             let locks = locks.chain(unchanged.map(LockKey::Document));
-            open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), attempt)));
+            open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));
             if let Some(edit) = edit {
                 open.writes.insert(edit);
             }
@@ -191,7 +215,42 @@ impl Shard {
                 break;
             }
         }
-        Ok(advanced_to)
+        Ok(())
+    }
+
+    /// Tries to save a statement that has met another transaction's lock or write.
+    fn get_past(
+        &mut self,
+        obstacle: Halt,
+        context: Context<'_>,
+        attempt: Attempt,
+        change: &Change,
+        liberties: Liberties<'_>,
+    ) -> Result<Executed> {
+        let conflict = matches!(&obstacle, Halt::Fail(Failure::Error(error)) if error.code == Code::WriteConflict);
+        let blocked = conflict || matches!(obstacle, Halt::Wait(_));
+        if blocked && liberties.may_share && self.config.share_increments && self.try_share(context, attempt, change)? {
+            let result = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
+            return Ok(Executed { result, edit: None, unchanged: None, rows_examined: 0 });
+        }
+        // A lock protects what an earlier statement found, but not its finding nothing.
+        let matched = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
+        if !(conflict
+            && liberties.may_advance
+            && self.open.get(attempt).is_some_and(|open| open.partial.iter().all(matched)))
+        {
+            return Err(obstacle);
+        }
+        let time = self.timeline.clock();
+        let executed = self.execute_at_snapshot(context.at(time), change)?;
+        if let Some(open) = self.open.get_mut(attempt) {
+            open.advanced_to = Some(time);
+        }
+        self.counters.snapshot_advances += 1;
+        if let (Change::Lock(_), Some(key)) = (change, &executed.unchanged) {
+            self.read_then_written.note(key, self.now.instant);
+        }
+        Ok(executed)
     }
 
     fn execute_at_snapshot(&mut self, context: Context<'_>, change: &Change) -> Result<Executed> {

@@ -77,14 +77,23 @@ impl Scan {
         let targets = route.targets(trusted(&plan.query.filter))?;
         let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
         let mut scan = Self { route, plan, sort, time: Timestamp::ZERO, streams, _pin: None };
-        let pages = scan.first_pages(operation).await?;
+        let mut pages = scan.first_pages(operation).await?;
+        if matches!(&pages[..], [page] if page.contended) && operation.transaction().is_some_and(|it| it.may_advance())
+        {
+            Box::pin(operation.lock_before_reading(&scan.route, targets[0], &scan.plan.query)).await?;
+            pages = scan.first_pages(operation).await?;
+        }
+        let pin = match &mut pages[..] {
+            [page] => page.pin.take(),
+            _ => None,
+        };
         scan.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
 
         operation.read_time = scan.time;
         if let Some(transaction) = operation.transaction_mut() {
             for stream in &scan.streams {
                 let limit = scan.plan.limit.map(|documents| Limit { documents, index: stream.index });
-                transaction.note_read(&scan.route, stream.group, &scan.plan.query, limit);
+                transaction.note_read(&scan.route, stream.group, &scan.plan.query, limit, pin.clone());
             }
         }
         if scan.streams.iter().any(|stream| stream.resume.is_some()) {

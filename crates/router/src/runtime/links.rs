@@ -24,7 +24,8 @@ const SWEEP_GAP: Duration = Duration::from_millis(5);
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
 const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
-const STALLED_AFTER: Duration = Duration::from_millis(5);
+/// A group says when a request is queued for a lock. This is for a word that was lost, or a primary that has paused.
+const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -215,6 +216,13 @@ impl Links {
                 self.answer(id, Err(Cause::new(Code::IngressRequestRateLimitExceeded, message).into()));
             }
             result => self.answer(id, result),
+        }
+    }
+
+    pub(crate) fn handle_queued(&mut self, id: RequestId) {
+        if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_unanswered()) {
+            flight.stalled = true;
+            flight.report(Stall::Waiting, &mut self.outbox);
         }
     }
 

@@ -19,7 +19,8 @@ use crate::runtime::Answer;
 const PAGES_MAX: usize = 8;
 
 impl Operation {
-    pub(crate) async fn advance(&mut self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
+    /// It is `optional` if the statement has shown the client nothing, and the transaction can go on where it was.
+    pub(crate) async fn advance(&mut self, to: Timestamp, advanced_by: GroupId, optional: bool) -> Result<(), Cause> {
         let Some(transaction) = self.transaction() else { return Ok(()) };
         if Rule::ValidateAdvance.holds() {
             let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
@@ -29,7 +30,14 @@ impl Operation {
                 self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
             });
             let reads = readings.iter().map(|reading| self.check(reading, transaction.snapshot, to));
-            try_join(try_join_all(locks), try_join_all(reads)).await?;
+            match try_join(try_join_all(locks), try_join_all(reads)).await {
+                Err(cause) if optional && cause.code == Code::WriteConflict => {
+                    // It now holds a lock on a document that has changed since its snapshot, which no pin would notice.
+                    self.transaction_mut().into_iter().for_each(|transaction| transaction.note_uncheckable_read());
+                    return Ok(());
+                }
+                checked => checked?,
+            };
         }
         self.worker.process().advanced.increment();
         if let Some(transaction) = self.transaction_mut() {

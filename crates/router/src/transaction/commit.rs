@@ -38,7 +38,12 @@ impl Worker {
         report: impl FnOnce(Outcome) + 'static,
     ) {
         let mut groups = transaction.voters();
-        groups.extend(receipt.as_ref().map(|(home, _)| *home).filter(|home| !groups.contains(home)));
+        let pinning = transaction.pins().filter(|_| transaction.shared).map(|(group, _)| group);
+        for group in pinning.chain(receipt.as_ref().map(|(home, _)| *home)) {
+            if !groups.contains(&group) {
+                groups.push(group);
+            }
+        }
         let others: Groups = transaction.groups().into_iter().filter(|group| !groups.contains(group)).collect();
         self.release(transaction.attempt, &others);
         if groups.is_empty() {
@@ -72,8 +77,8 @@ impl Commit {
             self.park(HoldPoint::AfterFirstDecide).await;
         }
         report(tally.refusal.map_or(Outcome::Committed, Outcome::Aborted));
-        // A lone group's vote is its commit.
-        if self.groups.len() > 1 {
+        // A lone group's vote is its commit, unless an increment must wait its turn.
+        if self.groups.len() > 1 || self.transaction.shared {
             worker.announce(attempt, &self.groups, tally.decision).await;
         }
     }
@@ -101,7 +106,9 @@ impl Commit {
     }
 
     fn seal(&self, group: GroupId) -> Request {
+        let pins = self.transaction.pins().filter(|(read_at, _)| self.transaction.shared && *read_at == group);
         Request::Seal(Seal {
+            pins: pins.map(|(_, pin)| pin.clone()).collect(),
             participation: self.transaction.participation(group),
             groups: self.groups.to_vec(),
             snapshot: self.transaction.snapshot,

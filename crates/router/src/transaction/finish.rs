@@ -16,6 +16,8 @@ use crate::{Advice, Error, RecoveryToken, Result, Worker};
 
 const IN_USE_PAUSE_MAX: Duration = Duration::from_millis(50);
 
+const UNSHARED_SPELL: Duration = Duration::from_secs(10);
+
 /// What this router can say of a transaction that it is asked to end.
 enum Found {
     /// Now the caller's to commit.
@@ -106,6 +108,13 @@ impl Worker {
         {
             self.abort_session(session, "its client went on with it through another router");
             return Found::Elsewhere;
+        }
+        if matches!(&session.stage, Stage::Open(open) if commit && open.shared && !open.is_all_pinned()) {
+            self.abort_session(
+                session,
+                "it shared a counter with other transactions, and then read a range of documents",
+            );
+            session.shares_from = session.used + UNSHARED_SPELL;
         }
         match &session.stage {
             Stage::Open(open) => {

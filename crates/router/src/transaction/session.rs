@@ -26,6 +26,8 @@ pub(super) struct Session {
     pub(super) stage: Stage,
     /// The age of a transaction that lost a conflict. The next keeps it, so that a rerun cannot starve.
     pub(super) age: Option<Timestamp>,
+    /// Its transactions share no documents until then, because one that did could not commit.
+    pub(super) shares_from: Instant,
     pub(super) used: Instant,
 }
 
@@ -111,7 +113,7 @@ impl Worker {
         let mut is_new = false;
         let session = shard.entry(id.session).or_insert_with(|| {
             is_new = true;
-            Session { number: id.number, stage: Stage::Write, age: None, used: now }
+            Session { number: id.number, stage: Stage::Write, age: None, shares_from: now, used: now }
         });
         session.used = now;
         if self.move_on(session, id.number)? || is_new {
@@ -119,6 +121,7 @@ impl Worker {
                 let tick = self.tick();
                 let mut transaction =
                     Transaction::new(self, id, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
+                transaction.may_share = now >= session.shares_from;
                 if at.is_some() {
                     transaction.note_uncheckable_read();
                 }

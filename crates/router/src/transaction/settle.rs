@@ -39,12 +39,10 @@ impl Worker {
     /// Returns once the decision is known. The groups are told afterwards.
     pub(super) async fn settle(&self, ballot: Ballot) -> Result<Decision, Cause> {
         let decision = self.poll(&ballot).await?;
-        if ballot.groups.len() > 1 {
-            self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
-                worker.announce(ballot.attempt, &ballot.groups, decision).await;
-                Ok(())
-            });
-        }
+        self.start_chore(Chore::Settle(ballot.attempt), async move |worker| {
+            worker.announce(ballot.attempt, &ballot.groups, decision).await;
+            Ok(())
+        });
         Ok(decision)
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, GroupId, IndexId, Instant, Participation, Query, Request, Term, Timestamp, TransactionId, WriteScope,
+    Attempt, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp, TransactionId, WriteScope,
+    Written,
 };
 
 use crate::runtime::Watch;
@@ -27,6 +28,10 @@ pub(crate) struct Transaction {
     pub(super) readings: Option<Vec<Reading>>,
     /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
     pub(crate) witness: Option<GroupId>,
+    /// False if sharing has lately done its session no good.
+    pub(super) may_share: bool,
+    /// Some group has let it increment a document along with other transactions.
+    pub(super) shared: bool,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
     pub(super) namespaces: Vec<String>,
@@ -42,6 +47,7 @@ pub(super) struct Reading {
     pub(super) route: Arc<Route>,
     pub(super) group: GroupId,
     pub(super) query: Query,
+    pin: Option<Pin>,
     pub(super) limit: Option<Limit>,
 }
 
@@ -63,6 +69,8 @@ impl Transaction {
             participants: SmallVec::new(),
             readings: Some(Vec::new()),
             witness: None,
+            may_share: false,
+            shared: false,
             cursors: Vec::new(),
             namespaces: Vec::new(),
         })
@@ -102,29 +110,53 @@ impl Transaction {
         }
     }
 
-    /// `lone` says that the request has one statement, and that nothing else is in flight.
-    pub(crate) fn write_scope(&self, group: GroupId, lone: bool) -> WriteScope {
+    /// `movable` says that the results of the statements in flight could be carried to a later snapshot.
+    pub(crate) fn write_scope(&self, group: GroupId, movable: bool) -> WriteScope {
+        let may_advance = movable && self.may_advance();
         WriteScope::Transaction {
             participation: self.participation(group),
             snapshot: self.snapshot,
             age: self.age,
-            may_advance: lone && self.readings.is_some() && self.cursors.is_empty(),
+            may_advance,
+            may_share: may_advance && self.may_share && self.is_all_pinned(),
+            pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),
         }
     }
 
-    pub(crate) fn note_written(&mut self, group: GroupId, term: Term) {
+    pub(crate) fn may_advance(&self) -> bool {
+        self.readings.is_some() && self.cursors.is_empty()
+    }
+
+    /// Whether groups could keep all that it has read from changing, as they must if it has shared a document.
+    pub(super) fn is_all_pinned(&self) -> bool {
+        self.readings.as_ref().is_some_and(|readings| readings.iter().all(|reading| reading.pin.is_some()))
+    }
+
+    pub(super) fn pins(&self) -> impl Iterator<Item = (GroupId, &Pin)> {
+        self.readings.iter().flatten().filter_map(|reading| Some((reading.group, reading.pin.as_ref()?)))
+    }
+
+    pub(crate) fn note_written(&mut self, group: GroupId, written: &Written) {
+        self.shared |= written.shared;
         for participant in self.participants.iter_mut().filter(|participant| participant.group == group) {
             participant.sequence += 1;
-            participant.term.get_or_insert(term);
+            participant.term.get_or_insert(written.term);
         }
     }
 
-    pub(crate) fn note_read(&mut self, route: &Arc<Route>, group: GroupId, query: &Query, limit: Option<Limit>) {
+    pub(crate) fn note_read(
+        &mut self,
+        route: &Arc<Route>,
+        group: GroupId,
+        query: &Query,
+        limit: Option<Limit>,
+        pin: Option<Pin>,
+    ) {
         // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
         let limit = limit.filter(|_| self.writes_at(group).is_none());
         match &mut self.readings {
             Some(readings) if readings.len() < READINGS_MAX => {
-                readings.push(Reading { route: route.clone(), group, query: query.clone(), limit });
+                readings.push(Reading { route: route.clone(), group, query: query.clone(), limit, pin });
             }
             readings => *readings = None,
         }

@@ -1,9 +1,7 @@
 //! A command's writes, sent in as few rounds as their order allows.
 //!
 //! Writes that must happen in order go one group at a time. Those of an unordered batch go to all groups at once, and
-//! so do a transaction's, where a failure undoes them all and nobody can see the order. The exception is a
-//! transaction's short batch of updates, which goes one at a time: only a lone statement may move the snapshot forward,
-//! and one that cannot would starve on a busy document behind those that can.
+//! so do a transaction's, where a failure undoes them all and nobody can see the order.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -20,9 +18,6 @@ use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::{Scope, perform};
 use crate::transaction::Transaction;
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
-
-/// A longer batch is a bulk job, for which the round trips would cost more than a retry.
-const ONE_AT_A_TIME_MAX: usize = 8;
 
 struct Batch {
     writes: Vec<WriteOp>,
@@ -114,13 +109,8 @@ impl Operation {
     /// Sends as many of the next writes as can go together, or runs the next one alone.
     async fn step(&mut self, batch: &mut Batch, route: &Arc<Route>, id: Option<TransactionId>) -> Result<(), Cause> {
         let one_group = batch.strict && self.transaction().is_none();
-        let one_at_a_time = self.transaction().is_some()
-            && batch.writes.len() <= ONE_AT_A_TIME_MAX
-            && batch.writes.iter().any(|write| write.query().is_some());
         let mut round = Round::default();
-        while let Some((index, search)) =
-            batch.peek().filter(|_| round.is_empty() || !(one_at_a_time || round.is_full()))
-        {
+        while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
             let path = if search { Ok(Path::Search) } else { write.path(route, || self.new_id(number)) };
             let result = match path {
@@ -178,7 +168,7 @@ impl Operation {
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), batch.writes[index].query())
                 && result.as_ref().is_ok_and(|applied| applied.matched == 0 || query.sort.is_some())
             {
-                transaction.note_read(route, run.group, query, None);
+                transaction.note_read(route, run.group, query, None, None);
             }
             batch.record(index, result)?;
         }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
-use waybill_protocol::{GroupId, SessionId, Statement, StatementResult, TransactionId, Write, WriteScope};
+use waybill_document::Code;
+use waybill_protocol::{
+    Change, GroupId, Query, SessionId, Statement, StatementResult, Target, TransactionId, Write, WriteScope, Written,
+};
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::Scope;
@@ -91,10 +94,13 @@ impl Operation {
             round.runs.iter().for_each(|(group, _)| transaction.enlist(&self.worker, route, *group));
         }
 
-        let (this, lone) = (&*self, round.statements == 1);
+        let changes = || round.runs.iter().flat_map(|(_, run)| run).map(|statement| &statement.change);
+        let only_locks = changes().all(|change| matches!(change, Change::Lock(_)));
+        // A lock protects the document that a statement found, but not its coming first.
+        let (this, movable) = (&*self, round.statements == 1 || !changes().any(is_sorted));
         let mut requests = round.runs.into_iter().map(|(group, statements)| async move {
             let scope = match (this.transaction(), id) {
-                (Some(transaction), _) => transaction.write_scope(group, lone),
+                (Some(transaction), _) => transaction.write_scope(group, movable),
                 (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
@@ -107,17 +113,41 @@ impl Operation {
         };
         drop(requests);
 
-        let mut runs = SmallVec::new();
-        for (group, numbers, written) in answers {
-            if let (Some(transaction), Some(written)) = (self.transaction_mut(), &written) {
-                transaction.note_written(group, written.term);
-                if let Some(time) = written.advanced_to {
-                    Box::pin(self.advance(time, group)).await?;
-                }
-            }
-            runs.push(RunResult { group, numbers, results: written.map(|written| written.results) });
+        let written = || answers.iter().filter_map(|(group, _, written)| Some((*group, written.as_ref()?)));
+        if let Some(transaction) = self.transaction_mut() {
+            written().for_each(|(group, written)| transaction.note_written(group, written));
         }
-        Ok(runs)
+        if let Some((time, group)) = written().filter_map(|(group, written)| Some((written.advanced_to?, group))).max()
+        {
+            let locked = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
+            if !written().all(|(_, written)| written.advanced_to == Some(time) || written.results.iter().all(locked)) {
+                return Err(Cause::new(
+                    Code::WriteConflict,
+                    "another transaction changed a document that this one writes",
+                ));
+            }
+            Box::pin(self.advance(time, group, only_locks)).await?;
+        }
+        let run = |(group, numbers, written): (_, _, Option<Written>)| RunResult {
+            group,
+            numbers,
+            results: written.map(|written| written.results),
+        };
+        Ok(answers.into_iter().map(run).collect())
+    }
+
+    /// Queues for a document that the transaction will probably write, before the client has seen any version of it.
+    pub(crate) async fn lock_before_reading(
+        &mut self,
+        route: &Arc<Route>,
+        group: GroupId,
+        query: &Query,
+    ) -> Result<(), Fault> {
+        let change = Change::Lock(Target { query: query.clone(), only: None });
+        match self.write_one(route, group, Statement { number: 0, change }).await? {
+            StatementResult::Failed(cause) => Err(cause.into()),
+            _ => Ok(()),
+        }
     }
 
     /// In the operation's transaction, or else under a lent id.
@@ -131,5 +161,14 @@ impl Operation {
         round.push(group, statement, 0);
         let run = self.send_round(route, round, None, true).await?.pop();
         Ok(run.and_then(|run| run.results).ok_or(Fault::Moved)?.pop().ok_or_else(unexpected_reply)?)
+    }
+}
+
+fn is_sorted(change: &Change) -> bool {
+    match change {
+        Change::Insert(_) => false,
+        Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock(target) => {
+            target.query.sort.is_some()
+        }
     }
 }

@@ -156,5 +156,11 @@ fn metrics(core: &Core, mut page: Page) -> Response {
         let help = format!("Since the process started: {}", name.replace('_', " "));
         page.counter(name, &help, count.as_u64().unwrap_or_default());
     }
+    for (name, count) in
+        status.shard.iter().flat_map(|shard| serde_json::json!(shard.counters).as_object().cloned()).flatten()
+    {
+        let help = format!("Since this member became primary: {}", name.replace('_', " "));
+        page.counter(&name, &help, count.as_u64().unwrap_or_default());
+    }
     page.into_response()
 }

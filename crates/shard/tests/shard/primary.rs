@@ -30,6 +30,7 @@ pub(crate) struct Primary {
 pub(crate) struct Transaction {
     pub(crate) participation: Participation,
     pub(crate) snapshot: Timestamp,
+    pub(crate) may_share: bool,
 }
 
 pub(crate) fn bytes(document: RawDocumentBuf) -> Document {
@@ -173,16 +174,25 @@ impl Primary {
         Transaction {
             participation: Participation { id, attempt, sequence: 0, term: None },
             snapshot: self.now.wall.max(self.clock),
+            may_share: false,
         }
     }
 
     pub(crate) fn send_in(&mut self, transaction: &mut Transaction, change: Change, may_advance: bool) -> RequestId {
-        let Transaction { participation, snapshot } = *transaction;
+        let Transaction { participation, snapshot, .. } = *transaction;
         transaction.participation.sequence += 1;
         transaction.participation.term.get_or_insert(self.term);
-        self.send(
-            self.write_request(WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance }, change),
-        )
+        self.send(self.write_request(
+            WriteScope::Transaction {
+                participation,
+                snapshot,
+                age: snapshot,
+                may_advance,
+                may_share: transaction.may_share,
+                pins: Vec::new(),
+            },
+            change,
+        ))
     }
 
     pub(crate) fn write_in(&mut self, transaction: &mut Transaction, change: Change) -> StatementResult {
@@ -191,8 +201,14 @@ impl Primary {
     }
 
     pub(crate) fn seal(&mut self, transaction: &Transaction, groups: &[GroupId]) -> Vote {
-        let Transaction { participation, snapshot } = *transaction;
-        vote(self.call(Request::Seal(Seal { participation, groups: groups.to_vec(), snapshot, receipt: None })))
+        let Transaction { participation, snapshot, .. } = *transaction;
+        vote(self.call(Request::Seal(Seal {
+            participation,
+            groups: groups.to_vec(),
+            snapshot,
+            receipt: None,
+            pins: Vec::new(),
+        })))
     }
 
     pub(crate) fn read_request(&self, query: Query, time: ReadTime, transaction: Option<&Transaction>) -> Read {

@@ -66,7 +66,7 @@ impl World {
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
         let (stage, path) = match message {
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
-            NodeMessage::Leadership { .. } => (None, None),
+            NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } => (None, None),
             NodeMessage::Reply { result, .. } => match result {
                 Ok(Reply::Vote(Vote::Prepared { .. })) => (Some(Stage::Vote), Some(Path::Prepared)),
                 Ok(Reply::Vote(Vote::Refused { .. })) => (None, Some(Path::Refused)),

@@ -1,0 +1,261 @@
+//! Documents that several transactions are incrementing at once.
+//!
+//! Invariant: to every reader, it is as if each of those transactions had run alone at its commit time.
+//!
+//! - Its increment's guard holds then, whatever the others do; see `increment`.
+//! - All that it read is unchanged then, because its prepare *pins* those documents, or is refused. So an application
+//!   that increments a shared document in order to force a conflict is as safe as it would be with an exclusive lock.
+//! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
+//!   for every increment that might commit before it.
+//!
+//! Sharing is tried only when a statement would otherwise wait or conflict, so a quiet document never pays for it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use waybill_document::{Code, Filter, field, trusted};
+use waybill_protocol::{Attempt, Change, CollectionId, Document, Rule, Target, Timestamp};
+use waybill_storage::{Store, StoreError};
+
+use crate::collections::CollectionState;
+use crate::edit::{Edit, SealedEdit};
+use crate::halt::{Result, damaged, fail};
+use crate::increment::{Increment, Roles, Terms, root};
+use crate::keys::DocumentKey;
+use crate::locks::{LockKey, Mode};
+use crate::search::{Searched, Source};
+use crate::shard::Shard;
+use crate::statement::Context;
+use crate::waiting::Wait;
+
+#[derive(Default)]
+pub(crate) struct Escrow {
+    pools: BTreeMap<DocumentKey, Pool>,
+}
+
+/// The increments pending on one document.
+#[derive(Default)]
+pub(crate) struct Pool {
+    roles: Roles,
+    /// Some version since the pool began. They differ only in the fields that change.
+    body: Document,
+    shares: Vec<Share>,
+}
+
+struct Share {
+    attempt: Attempt,
+    increment: Increment,
+    terms: Terms,
+    prepared_at: Option<Timestamp>,
+    /// Known, but waiting its turn.
+    commits_at: Option<Timestamp>,
+}
+
+impl Share {
+    fn earliest_commit(&self) -> Option<Timestamp> {
+        self.commits_at.or(self.prepared_at)
+    }
+}
+
+impl Pool {
+    /// Whether the increments might change which documents this filter matches. It errs towards yes.
+    pub(crate) fn may_sway(&self, filter: &[u8]) -> bool {
+        let mentions = |word: &str| filter.windows(word.len().max(1)).any(|window| window == word.as_bytes());
+        self.roles.changing().chain(["$expr", "$jsonSchema"]).any(mentions)
+    }
+
+    pub(crate) fn body(&self) -> &Document {
+        &self.body
+    }
+    pub(crate) fn was_prepared_by(&self, time: Timestamp) -> bool {
+        self.shares.iter().any(|share| share.prepared_at.is_some_and(|prepared_at| prepared_at <= time))
+    }
+}
+
+impl Escrow {
+    pub(crate) fn pool(&self, key: &DocumentKey) -> Option<&Pool> {
+        self.pools.get(key)
+    }
+
+    pub(crate) fn pools_in(&self, collection: CollectionId) -> impl Iterator<Item = (&DocumentKey, &Pool)> {
+        crate::keys::in_collection(&self.pools, collection)
+    }
+
+    fn share_mut(&mut self, key: &DocumentKey, attempt: Attempt) -> &mut Share {
+        let shares = self.pools.get_mut(key).into_iter().flat_map(|pool| &mut pool.shares);
+        shares.into_iter().find(|share| share.attempt == attempt).expect("a transaction lists only its own shares")
+    }
+
+    /// Returns the increment, for the prepare record.
+    pub(crate) fn prepare(&mut self, key: &DocumentKey, attempt: Attempt, time: Timestamp) -> Increment {
+        let share = self.share_mut(key, attempt);
+        share.prepared_at = Some(time);
+        share.increment.clone()
+    }
+
+    pub(crate) fn inherit(
+        &mut self,
+        key: DocumentKey,
+        attempt: Attempt,
+        increment: Increment,
+        prepared_at: Timestamp,
+        body: Document,
+    ) -> Result<(), StoreError> {
+        let pool = self.pools.entry(key).or_default();
+        pool.body = body;
+        let terms = increment.terms(&mut pool.roles).ok_or_else(|| damaged("a prepared increment"))?;
+        pool.shares.push(Share { attempt, increment, terms, prepared_at: Some(prepared_at), commits_at: None });
+        Ok(())
+    }
+
+    pub(crate) fn withdraw(&mut self, key: &DocumentKey, attempt: Attempt) -> Option<Increment> {
+        let pool = self.pools.get_mut(key)?;
+        let share = pool.shares.swap_remove(pool.shares.iter().position(|share| share.attempt == attempt)?);
+        if pool.shares.is_empty() {
+            self.pools.remove(key);
+        }
+        Some(share.increment)
+    }
+}
+
+impl Shard {
+    /// Fails a search that met a document that its own transaction shares, whose value is not known until the others
+    /// are decided. That document is not shared for a while, so the transaction will do better when it is run again.
+    pub(crate) fn check_unshared(&mut self, searched: &Searched) -> Result<()> {
+        let Some(key) = &searched.own_share else { return Ok(()) };
+        self.shared_in_vain.note(key, self.now.instant);
+        Err(fail(Code::WriteConflict, "Write conflict: this transaction needs a document that others are incrementing"))
+    }
+    /// Takes the statement as a share of its document, if it can be.
+    pub(crate) fn try_share(&mut self, context: Context<'_>, attempt: Attempt, change: &Change) -> Result<bool> {
+        let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
+        let increment = Increment { filter: target.query.filter.clone(), update: update.clone(), wall: self.now.wall };
+        if target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
+            return Ok(false);
+        }
+        let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };
+        let lock = LockKey::Document(key.clone());
+        if context.has_read(&key)
+            || self.shared_in_vain.contains(&key)
+            || !self.locks.may_share(&lock, Mode::Increment, attempt, self.age_of(attempt))
+        {
+            return Ok(false);
+        }
+        let Some(body) = self.documents.latest(self.overlay.view(context.store), &key)?.body else { return Ok(false) };
+        // Even a transaction that goes on to abort must be told only what was true at its snapshot.
+        let at_snapshot = self.documents.at(self.overlay.view(context.store), &key, context.snapshot, true)?.body;
+        if !at_snapshot.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
+            return Ok(false);
+        }
+        let pool = self.escrow.pools.get(&key);
+        let mut roles = pool.map(|pool| pool.roles.clone()).unwrap_or_default();
+        let Some(terms) = increment.terms(&mut roles) else { return Ok(false) };
+        let pending = pool.into_iter().flat_map(|pool| &pool.shares).map(|share| &share.terms).chain([&terms]);
+        let guards_hold = roles.all_hold(&body, pending) || !Rule::EscrowGuards.holds();
+        if !guards_hold || changes_a_key(context.collection, &roles) || increment.apply(&body).is_err() {
+            return Ok(false);
+        }
+
+        let pool = self.escrow.pools.entry(key.clone()).or_default();
+        (pool.roles, pool.body) = (roles, body);
+        pool.shares.push(Share { attempt, increment, terms, prepared_at: None, commits_at: None });
+        self.locks.acquire(lock.clone(), Mode::Increment, attempt);
+        let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+        open.locks.push(lock);
+        open.writes.shares.push(key);
+        self.counters.shared_increments += 1;
+        Ok(true)
+    }
+
+    fn age_of(&self, attempt: Attempt) -> Timestamp {
+        self.open.get(attempt).map_or(Timestamp::MAX, |open| open.age)
+    }
+
+    /// No prepared write is waited for. Any match will do, and the caller checks that nothing else holds this one.
+    fn latest_match(&mut self, context: Context<'_>, target: &Target) -> Result<Option<(DocumentKey, Filter)>> {
+        let search = self.search_for(context.at(Timestamp::MAX), target)?;
+        let source = Source {
+            view: self.overlay.view(context.store),
+            documents: &mut self.documents,
+            own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
+            time: Timestamp::MAX,
+            rows_max: self.config.rows_per_turn,
+        };
+        let mut found = None;
+        search.run(source, None, &mut |key, _| {
+            found = Some(key);
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(found.map(|key| (key, search.filter)))
+    }
+
+    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues, so it is now or never.
+    pub(crate) fn may_pin(
+        &mut self,
+        store: &dyn Store,
+        attempt: Attempt,
+        pins: &[DocumentKey],
+        snapshot: Timestamp,
+    ) -> Result<bool, StoreError> {
+        for key in pins.iter().filter(|_| Rule::PinReads.holds()) {
+            let lock = LockKey::Document(key.clone());
+            // Taking an exclusive lock showed the document unchanged.
+            if self.locks.mode_held_by(&lock, attempt) == Some(Mode::Exclusive) {
+                continue;
+            }
+            let changed_at = self.documents.latest(self.overlay.view(store), key)?.time.max(self.timeline.horizon());
+            if changed_at > snapshot
+                || !self.locks.may_share(&lock, Mode::Pin, attempt, self.age_of(attempt).min(snapshot))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Ties are broken by attempt, so that every primary would apply the increments in the same order.
+    pub(crate) fn await_turn(&mut self, attempt: Attempt, shares: &[DocumentKey], time: Timestamp) -> Result<(), Wait> {
+        for key in shares {
+            if self.escrow.share_mut(key, attempt).commits_at.replace(time) != Some(time) {
+                self.locks.wake_readers(&LockKey::Document(key.clone()));
+            }
+        }
+        let earlier = |share: &Share| share.earliest_commit().is_some_and(|at| (at, share.attempt) < (time, attempt));
+        match shares
+            .iter()
+            .find(|key| Rule::IncrementsInOrder.holds() && self.escrow.pools[*key].shares.iter().any(earlier))
+        {
+            Some(key) => Err(Wait::ToRead(LockKey::Document(key.clone()))),
+            None => Ok(()),
+        }
+    }
+
+    /// Runs an increment whose turn has come. Returns nothing if its collection has been dropped.
+    pub(crate) fn redeem(
+        &mut self,
+        store: &dyn Store,
+        key: DocumentKey,
+        attempt: Attempt,
+        time: Timestamp,
+    ) -> Result<Option<SealedEdit>, StoreError> {
+        let increment = self.escrow.withdraw(&key, attempt);
+        let Some(increment) = increment.filter(|_| self.collections.live(key.collection()).is_some()) else {
+            return Ok(None);
+        };
+        let before = self.documents.latest(self.overlay.view(store), &key)?;
+        let after = before.body.as_ref().and_then(|body| increment.apply(body).ok());
+        assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
+        // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
+        let deltas_max = if before.time == time { 0 } else { self.config.deltas_max };
+        Ok(Some(Edit { key, before, after, entries: Vec::new() }.seal(deltas_max)))
+    }
+}
+
+/// Index entries are planned when a statement runs, and an increment's result is not known then.
+fn changes_a_key(collection: &CollectionState, roles: &Roles) -> bool {
+    let is_partial = |index: &waybill_protocol::Index| field(trusted(&index.spec), "partialFilterExpression").is_some();
+    let patterns = collection.indexes.iter().map(|index| index.spec.pattern()).chain(collection.shard_key.as_deref());
+    let mut keyed = patterns.flat_map(|pattern| pattern.paths()).map(root).chain(["_id"]);
+    collection.definition.indexes.iter().any(is_partial)
+        || keyed.any(|name| roles.changing().any(|changing| changing == name))
+}

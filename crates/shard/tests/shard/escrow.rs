@@ -1,0 +1,109 @@
+//! Many transactions incrementing one document at once.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::{Code, trusted};
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::primary::*;
+
+const TWO_GROUPS: [GroupId; 2] = [GROUP, GroupId(1)];
+
+fn take(amount: i32) -> Change {
+    update(rawdoc! { "_id": 1, "count": { "$gte": amount } }, rawdoc! { "$inc": { "count": -amount } })
+}
+
+/// Transactions that will all share document 1, which holds 10: it has changed since they began.
+fn contenders<const N: usize>() -> (Primary, [Transaction; N]) {
+    let mut primary = Primary::new(ShardConfig::default());
+    for id in [1, 2] {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "count": 11, "text": "x".repeat(300) })));
+    }
+    let transactions = [(); N].map(|()| Transaction { may_share: true, ..primary.begin() });
+    primary.pass(1);
+    primary.write(take(1));
+    (primary, transactions)
+}
+
+fn share(primary: &mut Primary, transaction: &mut Transaction, change: Change) {
+    let write = primary.send_in(transaction, change, true);
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { shared: true, .. }))));
+}
+
+fn prepare(primary: &mut Primary, transaction: &Transaction) -> (Attempt, Timestamp) {
+    let Vote::Prepared { ballot, time } = primary.seal(transaction, &TWO_GROUPS) else { panic!("refused") };
+    (ballot.attempt, time)
+}
+
+fn count_at(primary: &mut Primary, time: Timestamp) -> i32 {
+    let (documents, _) = primary.read(primary.read_request(query(rawdoc! { "_id": 1 }), ReadTime::At(time), None));
+    trusted(&documents[0]).get_i32("count").unwrap()
+}
+
+#[test]
+fn increments_decided_out_of_order_are_exact_at_every_time_even_across_a_failover() {
+    let (mut primary, mut transactions) = contenders::<4>();
+    for (transaction, amount) in transactions.iter_mut().zip([1, 2, 4, 3]) {
+        share(&mut primary, transaction, take(amount));
+    }
+    let [first, second, third, fourth] = transactions.map(|transaction| prepare(&mut primary, &transaction));
+    primary.fail_over();
+    let (early, late) = (fourth.1.after(Duration::from_secs(1)), fourth.1.after(Duration::from_secs(2)));
+    let decisions =
+        [(first, late), (second, early), (third, late)].map(|((attempt, _), time)| (attempt, Decision::Commit(time)));
+    let decisions = decisions.into_iter().chain([(fourth.0, Decision::Abort)]);
+    let sent: Vec<_> =
+        decisions.map(|(attempt, decision)| primary.send(Request::Decide { attempt, decision })).collect();
+    sent.into_iter().for_each(|id| drop(primary.await_answer(id).unwrap()));
+    primary.fail_over();
+    assert_eq!([fourth.1, early, late].map(|time| count_at(&mut primary, time)), [10, 8, 3]);
+}
+
+#[test]
+fn a_guard_that_depends_on_the_others_waits_for_them() {
+    let (mut primary, [mut first, mut second]) = contenders();
+    share(&mut primary, &mut first, take(7));
+    let write = primary.send_in(&mut second, take(7), true);
+    primary.pass(50);
+    assert!(primary.answer(write).is_none());
+    let (attempt, time) = prepare(&mut primary, &first);
+    primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
+    assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
+}
+
+#[test]
+fn a_writer_that_needs_the_document_to_itself_is_not_overtaken() {
+    let (mut primary, [mut first, mut second]) = contenders();
+    share(&mut primary, &mut first, take(1));
+    let recount = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 0 } }));
+    let (recount, write) = (primary.send(recount), primary.send_in(&mut second, take(1), true));
+    primary.send(Request::Release { attempt: first.participation.attempt });
+    primary.await_answer(recount).unwrap();
+    assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
+}
+
+#[test]
+fn sharing_a_counter_does_not_let_write_skew_through() {
+    let (mut primary, [mut reader, mut writer]) = contenders();
+    let read = primary.read_request(query(rawdoc! { "_id": 2 }), ReadTime::At(reader.snapshot), None);
+    let pins = vec![page(primary.call(Request::Read(read))).pin.unwrap()];
+    share(&mut primary, &mut reader, take(1));
+    share(&mut primary, &mut writer, take(1));
+    primary.write_in(&mut writer, delete(rawdoc! { "_id": 2 }));
+    prepare(&mut primary, &writer);
+    let Transaction { participation, snapshot, .. } = reader;
+    let seal = Seal { participation, groups: TWO_GROUPS.to_vec(), snapshot, receipt: None, pins };
+    assert!(matches!(vote(primary.call(Request::Seal(seal))), Vote::Refused { .. }));
+}
+
+#[test]
+fn a_transaction_cannot_read_a_document_that_it_shares() {
+    let (mut primary, [mut first]) = contenders();
+    share(&mut primary, &mut first, take(1));
+    let read = primary.read_request(query(rawdoc! {}), ReadTime::At(first.snapshot), Some(&first));
+    assert!(
+        matches!(primary.call(Request::Read(read)), Err(Failure::Error(error)) if error.code == Code::WriteConflict)
+    );
+}
