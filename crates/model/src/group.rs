@@ -67,7 +67,8 @@ pub(crate) struct State {
     restarts: u8,
     disk_losses: u8,
     terms_with_primary: u8,
-    acknowledged: Log,
+    /// Entries that a majority held in their own term. Those before them in the log follow.
+ acknowledged: Log,
     two_primaries: bool,
     rolled_back: bool,
 }
@@ -242,7 +243,7 @@ impl Model for Group {
                     state.two_primaries |= state.terms_with_primary & 1 << disk.term != 0;
                     state.terms_with_primary |= 1 << disk.term;
                 } else {
-                    state.acknowledged |= disk.log;
+                    state.acknowledged |= 1 << disk.term;
                 }
             }
             Action::Append { primary, backup } => {
@@ -292,7 +293,7 @@ impl Model for Group {
             }),
             Property::sometimes("rolls back", |_, state: &State| state.rolled_back),
             Property::sometimes("takes writes again after a lost disk and a restart", |model: &Self, state: &State| {
-                let whole = state.disks.iter().all(|disk| disk.log == state.acknowledged);
+                let whole = state.disks.iter().all(|disk| state.acknowledged & !disk.log == 0);
                 state.disk_losses > 0 && state.restarts > 0 && whole && end(state.acknowledged) == model.term_max
             }),
         ]
