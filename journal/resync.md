@@ -25,5 +25,8 @@ sends that along. So an old primary that resyncs reports the same `rolled_back_o
 a store of about 1 GB and 64 MiB of retention. It was a backup again 18.9 s later, after one resync from the other backup.
 There was no election, and the longest pause in a probe's writes was 81 ms.
 
+In another run, at 8 MiB a second, the member was killed 60 MiB into a copy and was back at that point 1.5 s after its
+restart. The donor was then killed too, and the copy still finished.
+
 **Not done.** The pace is fixed, and does not adapt to the donor's load. Damage that the donor has not yet noticed is
 copied, and is found by the scrub that follows the install.
