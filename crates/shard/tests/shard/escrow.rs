@@ -74,11 +74,14 @@ fn a_guard_that_depends_on_the_others_waits_for_them() {
 }
 
 #[test]
-fn a_writer_that_needs_the_document_to_itself_is_not_overtaken() {
-    let (mut primary, [mut first, mut second]) = contenders();
+fn a_writer_that_needs_the_document_to_itself_is_not_overtaken_by_a_younger_one() {
+    let (mut primary, [mut first]) = contenders();
     share(&mut primary, &mut first, take(1));
     let recount = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 0 } }));
-    let (recount, write) = (primary.send(recount), primary.send_in(&mut second, take(1), true));
+    let recount = primary.send(recount);
+    primary.pass(1);
+    let mut second = Transaction { may_share: true, ..primary.begin() };
+    let write = primary.send_in(&mut second, take(1), true);
     primary.send(Request::Release { attempt: first.participation.attempt });
     primary.await_answer(recount).unwrap();
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
