@@ -93,7 +93,7 @@ pub struct GroupReport {
 pub struct BurstReport {
     pub began_unix_ms: u64,
     pub txn_p99_ms: Option<f64>,
-    /// The move p99 that counts as recovered: 25 ms, or twice the p99 before the burst if that is more.
+    /// The move p99 that counts as recovered: twice the p99 before the burst, but between 25 and 100 ms.
     pub recovered_p99_ms: f64,
     /// From the end of the burst until all its work was done and a second began whose moves had recovered.
     /// Null if that did not happen before the run ended.

@@ -19,6 +19,8 @@ pub(crate) struct Measurements {
 
 const FAILOVER_WINDOW: Duration = Duration::from_secs(30);
 const TARGET_P99_MS: f64 = 25.0;
+/// A server that was already behind before the burst must not pass by staying there.
+const RECOVERED_P99_MS_MAX: f64 = 100.0;
 
 impl Report {
     pub(crate) fn new(args: &Args, stage: &Stage, load: Duration, measured: Measurements, audit: Audit) -> Self {
@@ -126,7 +128,7 @@ fn groups(stage: &Stage, moves: &[MoveSample]) -> Vec<GroupReport> {
 
 fn burst(record: &Record, window: Range<Duration>, start_unix_ms: u64) -> BurstReport {
     let calm_p99_ms = percentile_ms(due_in(&record.moves, Duration::ZERO..window.start), 0.99).unwrap_or(0.0);
-    let recovered_p99_ms = TARGET_P99_MS.max(2.0 * calm_p99_ms);
+    let recovered_p99_ms = (2.0 * calm_p99_ms).clamp(TARGET_P99_MS, RECOVERED_P99_MS_MAX);
     let has_recovered = |&second: &u64| {
         percentile_ms(due_in_second(&record.moves, second), 0.99).is_some_and(|ms| ms <= recovered_p99_ms)
     };
@@ -179,6 +181,7 @@ mod tests {
     #[test]
     fn a_burst_has_drained_when_its_work_is_done_and_latency_is_back() {
         assert_eq!(drain_ms(|_| 5), Some(0.0));
+        assert_eq!(drain_ms(|_| 900), None);
         assert_eq!(drain_ms(|second| if (10..24).contains(&second) { 900 } else { 5 }), Some(4000.0));
         assert_eq!(drain_ms(|second| if second == 19 { 7000 } else { 5 }), Some(6000.0));
         assert_eq!(drain_ms(|second| if second >= 10 { 900 } else { 5 }), None);
