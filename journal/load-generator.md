@@ -67,5 +67,17 @@ runs each, alternately, on a machine busy with other work (load average 45 to 80
 | 300 moves a second offered | 301 and 153; 189 and 7,056 ms; 416 and 5,239 | 303 and 303; 64 and 108 ms; 11 and 7 |
 | 64 clients | 288 and 297; 4.5 and 4.4 s; 2,459 and 2,457 | 232 and 180; 3.1 and 3.8 s; 792 and 580 |
 
-The last row is slower than before, and is still open. All its retries are now wounds: a move that queues for the hot
-document while holding another is taken for a deadlock or an outage, and loses its place.
+The last row was slower than before. All its retries were now wounds: a move that queues for the hot document while
+holding another was taken for a deadlock or an outage, and lost its place. These figures are from before increments
+could share a document.
+
+**Deadlocks fed themselves.** After a burst on an overloaded machine, 455 operations failed, and the slowest 1% of moves
+took over two minutes, long after the load had stopped. Most retries were deadlock wounds. Moves in opposite directions
+lock two stock documents in opposite orders; the older one wounded the holder, but the lock went to the head of the
+queue, which closed the same cycle again. We tried letting the wounder go first. Offered far more than the busy machine
+could take (12,000 writes a second and a burst, one run each, so only a rough comparison), 1,485 started operations
+failed without that and none with it, and throughput was 4,400 and 9,100 a second. Queueing for locks by age has since
+replaced it, and the test for it remains.
+
+The same runs showed a fault in the generator: it called a burst drained when latency was merely no worse than before,
+however bad that had been.

@@ -154,6 +154,18 @@ fn a_deadlock_costs_the_younger_transaction_only() {
 }
 
 #[test]
+fn the_winner_of_a_deadlock_gets_the_lock_ahead_of_the_queue() {
+    let mut primary = with_stock();
+    let (mut older, mut younger, mut queued) = (primary.begin(), primary.begin(), primary.begin());
+    primary.write_in(&mut older, set(1, 5));
+    primary.write_in(&mut younger, set(2, 6));
+    primary.send_in(&mut queued, set(2, 7), false);
+    let of_older = primary.send_in(&mut older, set(2, 5), false);
+    primary.send_in(&mut younger, set(1, 6), false);
+    primary.await_answer(of_older).unwrap();
+}
+
+#[test]
 fn a_changed_document_is_a_conflict_unless_the_snapshot_may_advance() {
     let mut primary = with_stock();
     let (mut strict, mut flexible) = (primary.begin(), primary.begin());
