@@ -68,7 +68,7 @@ pub(crate) struct State {
     disk_losses: u8,
     terms_with_primary: u8,
     /// Entries that a majority held in their own term. Those before them in the log follow.
- acknowledged: Log,
+    acknowledged: Log,
     two_primaries: bool,
     rolled_back: bool,
 }

@@ -87,6 +87,9 @@ pub enum NodeMessage {
         id: RequestId,
     },
     InDoubt(InDoubt),
+    /// This router's transactions that have been open here for a while. It releases those that it has ended: a
+    /// `Release` may have been lost, or overtaken by the statement that opened one.
+    StillOpen(Vec<(TransactionId, Attempt)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -128,6 +128,8 @@ pub(crate) struct Heartbeat {
     pub(crate) base: LogPosition,
     /// Every member holds this much.
     pub(crate) replicated: LogIndex,
+    /// Too few backups can take entries, so nothing commits until one has resynced.
+    pub(crate) starved: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

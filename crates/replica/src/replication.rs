@@ -280,13 +280,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         for backup in &mut leading.backups {
             backup.unanswered_heartbeats = backup.unanswered_heartbeats.saturating_add(1);
         }
+        let starved = leading.backups.iter().filter(|b| b.is_responsive() && !b.health.out_of_reach).count() < needed;
         let committed = self.majority_committed();
         let target = if self.raft.commit_to_current_term() { committed } else { self.log().end().index };
         let (term, base, replicated) = (self.term(), self.log().base(), self.replicated());
         for place in 0..self.peers.len() {
             let member = self.peers[place].member;
             let commit = committed.min(self.matched(member));
-            self.send(member, Body::Heartbeat(Heartbeat { term, commit, target, base, replicated }));
+            self.send(member, Body::Heartbeat(Heartbeat { term, commit, target, base, replicated, starved }));
         }
     }
 

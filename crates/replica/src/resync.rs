@@ -167,7 +167,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// The throttle is for the sake of live traffic, and a group that is waiting for this copy has none.
+    fn resync_rate(&self) -> u64 {
+        let serving = self.primary().is_some() && self.following.heartbeat.is_some_and(|heartbeat| !heartbeat.starved);
+        if serving { self.config.resync_bytes_per_second } else { u64::MAX }
+    }
+
     pub(crate) fn fetch_chunks(&mut self) {
+        let rate = self.resync_rate();
         while self.resync.next_fetch().is_some_and(|due| due <= self.now)
             && let Some((donor, copy)) = self.resync.copy_mut()
         {
@@ -180,7 +187,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             copy.next.offset += length;
             let staged = self.store.read_staged(&file.name, chunk.offset, length as usize).ok();
             let staged = staged.filter(|bytes| bytes.len() as u64 == length).map(|bytes| crc32c::crc32c(&bytes));
-            let cost = transfer_time(length, self.config.resync_bytes_per_second);
+            let cost = transfer_time(length, rate);
             let earliest = Instant(self.now.0.saturating_sub(BURST));
             copy.paid_until = copy.paid_until.max(earliest) + staged.map_or(cost, |_| cost / CHECK_DISCOUNT);
             let length = length as u32;
@@ -196,6 +203,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn handle_chunk(&mut self, from: MemberId, chunk: ChunkId, checksum: u32, bytes: Option<Bytes>) {
+        let rate = self.resync_rate();
         let Some(Source { copy: Some(copy), .. }) = self.resync.heard_from(from, self.now) else { return };
         let Some(&Fetch { length, staged, .. }) = copy.outstanding.get(&chunk) else { return };
         match bytes {
@@ -207,8 +215,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                     return self.handle_store_error(error);
                 }
                 if staged.is_some() {
-                    copy.paid_until =
-                        copy.paid_until + transfer_time(length.into(), self.config.resync_bytes_per_second);
+                    copy.paid_until = copy.paid_until + transfer_time(length.into(), rate);
                 }
                 self.counters.resync_bytes_copied += u64::from(length);
             }

@@ -85,6 +85,7 @@ impl Worker {
             }
             NodeMessage::Queued { id } => self.0.links.borrow_mut().handle_queued(id),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
+            NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
         }
     }
 

@@ -20,6 +20,7 @@ use crate::locks::LockKey;
 use crate::overlay::EntryNumber;
 use crate::sessions::Fate;
 use crate::shard::Shard;
+use crate::upkeep::QUERY_PERIOD;
 use crate::waiting::Ticket;
 
 pub(crate) struct Open {
@@ -27,6 +28,8 @@ pub(crate) struct Open {
     pub(crate) age: Timestamp,
     pub(crate) snapshot: Timestamp,
     pub(crate) began: Instant,
+    /// When its router is next asked whether it still wants it.
+    pub(crate) query_at: Instant,
     pub(crate) writes: Writes,
     pub(crate) locks: Vec<LockKey>,
     /// How many requests have been answered.
@@ -93,6 +96,10 @@ impl OpenTransactions {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Attempt, &Open)> {
         self.by_attempt.iter().map(|(&attempt, open)| (attempt, open))
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (Attempt, &mut Open)> {
+        self.by_attempt.iter_mut().map(|(&attempt, open)| (attempt, open))
     }
 
     /// The attempt that a session has open, and its number.
@@ -171,6 +178,7 @@ impl Shard {
             age,
             snapshot,
             began: self.now.instant,
+            query_at: self.now.instant + QUERY_PERIOD,
             writes: Writes::default(),
             locks: Vec::new(),
             sequence,

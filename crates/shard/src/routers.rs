@@ -60,10 +60,13 @@ impl Routers {
         let alive = self.alive();
         self.turn += 1;
         let scrambled = rustc_hash::FxBuildHasher.hash_one(self.turn) as usize;
-        let router = alive.get(scrambled.checked_rem(alive.len())?)?;
+        self.link_to(*alive.get(scrambled.checked_rem(alive.len())?)?)
+    }
+
+    pub(crate) fn link_to(&self, router: RouterId) -> Option<LinkId> {
         self.links
             .iter()
-            .filter(|(_, link)| link.router == *router)
+            .filter(|(_, link)| link.router == router)
             .max_by_key(|(_, link)| link.heard)
             .map(|(&id, _)| id)
     }

@@ -39,7 +39,7 @@ pub(crate) struct Session {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Head {
-    /// The highest number that has committed here.
+    /// The highest number that has committed here, or has left a receipt.
     highest: u64,
     /// The block that `highest` is in.
     block: Block,
@@ -155,7 +155,7 @@ impl Session {
         })
     }
 
-    /// Whether a later number has committed here, and with that replaced this one's receipts.
+    /// Whether a later number has been used here, and with that replaced this one's receipts.
     pub(crate) fn has_passed(&self, number: u64) -> bool {
         number < self.head.highest
     }
@@ -168,6 +168,7 @@ impl Session {
         latest.map(|(_, result)| result).or_else(|| self.earlier_receipts.get(&statement))
     }
 
+    /// A retryable write whose statements have all failed keeps their receipts, and has no fate yet.
     pub(crate) fn commit(
         &mut self,
         store: &dyn Store,
@@ -175,6 +176,8 @@ impl Session {
         number: u64,
         receipts: Receipts,
     ) -> Result<(), StoreError> {
+        let all_failed =
+            !receipts.is_empty() && receipts.iter().all(|(_, it)| matches!(it, StatementResult::Failed(_)));
         if number > self.head.highest {
             self.move_to(store, overlay, number)?;
         }
@@ -187,7 +190,11 @@ impl Session {
                 self.keep_earlier(earlier);
             }
         }
-        self.change_block(store, overlay, number, |block| block.committed.insert(number))
+        self.change_block(store, overlay, number, |block| {
+            if !all_failed {
+                block.committed.insert(number);
+            }
+        })
     }
 
     fn move_to(&mut self, store: &dyn Store, overlay: &mut Overlay, number: u64) -> Result<(), StoreError> {

@@ -313,7 +313,7 @@ impl Shard {
             Request::Write(write) => match write.scope {
                 WriteScope::Alone { id, floor } => {
                     let written = self.write_alone(store, write, id, floor, progress)?;
-                    // An entry that commits proves that we led. A failure is as fresh as a read, and needs the same.
+                    // An entry that commits proves that we led. An answer without one is as fresh as a read.
                     (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
                 }
                 WriteScope::Transaction { ref participation, snapshot, age, may_advance, may_share, ref pins } => {

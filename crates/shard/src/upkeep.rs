@@ -1,5 +1,6 @@
 //! What a primary does unasked: it clears up after lost routers, and lets go of history.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ pub(crate) const UPKEEP_PERIOD: Duration = Duration::from_millis(100);
 
 /// How long a router gets to settle a ballot before another is asked.
 const DOUBT_PERIOD: Duration = Duration::from_millis(700);
+
+/// How often a router is asked about a transaction that stays open. Most have ended long before.
+pub(crate) const QUERY_PERIOD: Duration = Duration::from_secs(1);
 
 const BALLOTS_PER_MESSAGE: usize = 1000;
 
@@ -36,6 +40,7 @@ impl Shard {
         let now = self.now.instant;
         self.routers.close_silent(now, self.config.router_silence_max);
         self.abort_abandoned();
+        self.query_open();
         self.report_doubts();
         self.open.forget_ended(|ended| now - ended >= self.config.transaction_lifetime);
         if now >= self.history_due {
@@ -60,6 +65,22 @@ impl Shard {
         for (attempt, reason) in abandoned.collect::<Vec<_>>() {
             self.counters.abandoned += 1;
             self.abort_open(attempt, reason);
+        }
+    }
+
+    fn query_open(&mut self) {
+        let (now, mut by_router) = (self.now.instant, BTreeMap::<_, Vec<_>>::new());
+        for (attempt, open) in self.open.iter_mut().filter(|(_, open)| now >= open.query_at) {
+            open.query_at = now + QUERY_PERIOD;
+            // One that is waiting here is not idle, and may be a router's own, which has no session to vouch for it.
+            if open.parked.is_none_or(|ticket| !self.waiting.is_parked(ticket)) {
+                by_router.entry(attempt.router).or_default().push((open.id, attempt));
+            }
+        }
+        for (router, attempts) in by_router {
+            if let Some(link) = self.routers.link_to(router) {
+                self.outbox.send(link, NodeMessage::StillOpen(attempts), Gate::default());
+            }
         }
     }
 

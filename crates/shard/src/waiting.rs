@@ -59,6 +59,10 @@ impl Waiting {
         self.by_request.contains_key(&(link, id))
     }
 
+    pub(crate) fn is_parked(&self, ticket: Ticket) -> bool {
+        self.parked.contains_key(&ticket)
+    }
+
     pub(crate) fn next_review(&self) -> Option<Instant> {
         self.reviews.first().map(|&(at, _)| at)
     }

@@ -88,6 +88,9 @@ impl Shard {
             {
                 self.counters.replayed_statements += 1;
                 progress.results.push(result.clone());
+                if write.ordered && matches!(result, StatementResult::Failed(_)) {
+                    break;
+                }
                 continue;
             }
             let Executed { result, edit, rows_examined, .. } =
@@ -100,10 +103,18 @@ impl Shard {
                 }
                 self.overlay.count_operation();
                 self.counters.statements += 1;
+            }
+            // A failure has a receipt too, or a late copy could succeed after its client was told of a duplicate key.
+            // Only a full disk is spared, whose reserve is for decisions.
+            let (logged, stops) = match &result {
+                StatementResult::Done { .. } => (true, false),
+                StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
+                StatementResult::SearchTooLong => (false, true),
+            };
+            if logged {
                 receipts.push((statement.number, result.clone()));
             }
-            progress.last_statement_logged = matches!(result, StatementResult::Done { .. });
-            let stops = result == StatementResult::SearchTooLong || (write.ordered && !progress.last_statement_logged);
+            progress.last_statement_logged = logged;
             progress.results.push(result);
             if stops {
                 break;

@@ -29,6 +29,9 @@ paths! {
     DuplicateKey,
     GetMore,
     IndexBuilt,
+    Rearranged,
+    Dropped,
+    GroupAdded,
     // In the messages between routers and nodes.
     Prepared,
     Refused,

@@ -24,6 +24,8 @@ pub(crate) enum Fault {
     Pause,
     /// A node is cut off from its peers, while routers still reach it.
     CutFromPeers,
+    /// A primary and one router stall and are cut off together, and wake with slow clocks and no news of an election.
+    Depose,
     Isolate,
     Split,
     Storm,
@@ -33,6 +35,8 @@ pub(crate) enum Fault {
     HarmDisk,
     /// One member lags, a second is harmed, and the third, which alone has everything, is down.
     HarmDiskWhileAlone,
+    /// A member's disk is harmed, and it or a peer dies part-way through the resync that follows.
+    InterruptResync,
     FailSync,
     FillDisk,
     SlowDisk,
@@ -81,6 +85,7 @@ impl Weather {
             Handover,
             Pause,
             CutFromPeers,
+            Depose,
             Isolate,
             Split,
             Storm,
@@ -89,6 +94,7 @@ impl Weather {
             ClockJump,
             HarmDisk,
             HarmDiskWhileAlone,
+            InterruptResync,
             FailSync,
             FillDisk,
             SlowDisk,
@@ -190,6 +196,18 @@ impl Nemesis {
                 let peers = self.dice.pick(&[&peers[..], &peers[..], &peers[..1], &peers[1..]]);
                 self.cut(world, &[Process::Node(node)], peers);
             }
+            Fault::Depose => {
+                let pair = [Process::Node(world.primary(node).unwrap_or(node)), Process::Router(router)];
+                let others: Vec<_> = world.processes().into_iter().filter(|process| !pair.contains(process)).collect();
+                let cut = world.network.cut(between(&pair, &others, true), false);
+                let wakes = world.now() + millis(self.dice.within(1200..2500));
+                self.repairs.at(wakes + self.dice.span(millis(100)..=seconds(1)), Repair::Mend(cut));
+                for process in pair {
+                    world.machine(process).paused = true;
+                    world.machine(process).clock.wall_error_ms -= 3000;
+                    self.repairs.at(wakes, Repair::Resume(process));
+                }
+            }
             Fault::Isolate => self.cut(world, &[either], &world.processes()),
             Fault::Split => {
                 let mut processes = world.processes();
@@ -221,6 +239,15 @@ impl Nemesis {
                     self.harm(world, other, death);
                 }
                 world.mend(cut);
+            }
+            Fault::InterruptResync => {
+                self.harm(world, node, death);
+                world.start(Process::Node(node))?;
+                let staged_bytes = self.dice.pick(&[1, 2 << 10, 8 << 10]);
+                if world.run_until(seconds(2), |world| world.nodes[node].disk.drive().staged_bytes() >= staged_bytes)? {
+                    let victim = self.dice.pick(&[Process::Node(node), Process::Node(node), peers[0], peers[1]]);
+                    self.stop(world, victim, death);
+                }
             }
             Fault::FailSync => {
                 world.nodes[node].disk.drive().fail_next_sync = true;
@@ -271,8 +298,11 @@ impl Nemesis {
     }
 
     fn take_backups(&mut self, world: &World) {
-        let harms =
-            self.weather.faults.iter().any(|fault| matches!(fault, Fault::HarmDisk | Fault::HarmDiskWhileAlone));
+        let harms = self
+            .weather
+            .faults
+            .iter()
+            .any(|fault| matches!(fault, Fault::HarmDisk | Fault::HarmDiskWhileAlone | Fault::InterruptResync));
         for (node, host) in world.nodes.iter().enumerate().filter(|_| harms) {
             if !self.backups.contains_key(&node) || self.dice.chance(0.3) {
                 self.backups.insert(node, host.disk.drive().back_up());

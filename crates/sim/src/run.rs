@@ -43,7 +43,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));
 
     let patient = world.patient_habits();
-    world.register_groups()?;
+    world.register_groups(workload.groups)?;
     let installer = spawn(&mut world, &workload, patient, Client::set_up);
     world.finish(&[installer], PROGRESS_LIMIT, "creating the collections")?;
 
@@ -51,9 +51,16 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     if workload.changes_indexes {
         clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
     }
+    if workload.rearranges {
+        let habits = Habits { timeout: seconds(1), causal: false, retries: 1, ..patient };
+        clients.push(spawn(&mut world, &workload, habits, Client::rearrange));
+        clients.push(spawn(&mut world, &workload, habits, Client::populate));
+    }
     for owner in 0..workload.clients {
         let timeout = millis(dice.pick(&[300, 1000, 1000, 3000]));
-        let habits = Habits { causal: dice.chance(0.6), timeout, retries: dice.pick(&[1, 1, 4]), ..patient };
+        let time_limit_max = dice.chance(0.2).then_some(timeout);
+        let habits =
+            Habits { causal: dice.chance(0.6), timeout, time_limit_max, retries: dice.pick(&[1, 1, 4]), ..patient };
         clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
     }
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
@@ -68,9 +75,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     world.finish(&last, seconds(120), "the audit")?;
     check(&world.ledger.borrow().history)?;
 
-    world.poll_until(PROGRESS_LIMIT, |world| world.check_at_rest().is_ok())?;
-    world.check_at_rest()?;
-    world.compare_replicas()?;
+    world.settle()?;
 
     (0..world.nodes.len()).for_each(|node| world.tally_node(node));
     let ledger = world.ledger.borrow();

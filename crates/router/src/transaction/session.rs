@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Ballot, Instant, SessionId, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Ballot, GroupId, Instant, SessionId, Timestamp, TransactionId};
 
 use super::Transaction;
 use crate::Worker;
@@ -166,6 +166,19 @@ impl Worker {
             session.stage = Stage::Aborted { attempt: Some(transaction.attempt), reason: cause.message.clone() };
             session.age = is_transient(cause.code).then_some(transaction.age);
             self.process().aborted.increment();
+        }
+    }
+
+    /// A mistake here costs only a rerun: a group that has dropped an attempt refuses it.
+    pub(crate) fn release_ended(&self, group: GroupId, attempts: Vec<(TransactionId, Attempt)>) {
+        for (id, attempt) in attempts {
+            let is_live = |session: &Session| {
+                session.stage.attempt() == Some(attempt)
+                    && !matches!(session.stage, Stage::Aborted { .. } | Stage::InDoubt(_))
+            };
+            if !self.process().sessions.0.shard(&id.session).get(&id.session).is_some_and(is_live) {
+                self.release(attempt, &[group]);
+            }
         }
     }
 

@@ -127,7 +127,7 @@ impl Operation {
                 }
                 _ if !round.is_empty() => break,
                 Ok(Path::Many) => Box::pin(self.write_many(route, write)).await,
-                _ => Box::pin(self.search_and_write(route, write, number)).await.map(Some),
+                _ => Box::pin(self.search_and_write(route, write, id, number)).await.map(Some),
             };
             match result {
                 Err(Fault::Moved) | Ok(None) => {}

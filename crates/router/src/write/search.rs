@@ -40,12 +40,13 @@ impl Operation {
         &mut self,
         route: &Arc<Route>,
         write: &WriteOp,
+        id: Option<TransactionId>,
         number: u32,
     ) -> Result<Applied, Fault> {
         let result = if self.transaction().is_some() {
             self.search_in_transaction(route, write).await?
         } else {
-            self.search_alone(route, write, number).await?
+            self.search_alone(route, write, id, number).await?
         };
         Ok(Applied::from_result(result)?)
     }
@@ -70,10 +71,12 @@ impl Operation {
         &mut self,
         route: &Arc<Route>,
         write: &WriteOp,
+        id: Option<TransactionId>,
         number: u32,
     ) -> Result<StatementResult, Fault> {
         let targets = route.targets(trusted(&write.query().ok_or_else(unexpected_reply)?.filter))?;
-        let home = self.retryable_id().map(|id| {
+        // Even a write that its client will not retry has a rival, if a late copy of its direct request can still run.
+        let home = id.filter(|_| self.retryable_id().is_some() || targets.len() == 1).map(|id| {
             // A write that has one target may also be sent there directly, and then leaves its receipt there.
             let group = if let [group] = targets[..] { group } else { route.receipt_group(id.session) };
             Home { group, id, statement: number }

@@ -10,7 +10,9 @@ use waybill_protocol::{SessionId, TransactionId};
 use super::{Port, frame};
 use crate::dice::{Dice, millis};
 use crate::history::Outcome;
+use crate::model::Collection;
 use crate::violation::{Promise, Violation, ensure, violation};
+use crate::workload::PASSING;
 
 pub(crate) const DATABASE: &str = "larkspur";
 pub(crate) const ADMIN: &str = "admin";
@@ -41,6 +43,8 @@ pub(crate) struct Habits {
     pub timeout: Duration,
     /// How often a write or a commit is sent again before its outcome is left unknown.
     pub retries: u32,
+    /// Some commands carry a `maxTimeMS` of up to this.
+    pub time_limit_max: Option<Duration>,
 }
 
 /// A reply's body; absent after a network error.
@@ -103,6 +107,11 @@ impl Driver {
         command.insert("lsid", lsid(self.session.session));
         if let Some((_, gossip)) = &self.cluster_time {
             command.insert("$clusterTime", gossip);
+        }
+        if let Some(most) =
+            self.habits.time_limit_max.filter(|_| !command.contains_key("getMore") && self.dice.chance(0.5))
+        {
+            command.insert("maxTimeMS", self.dice.span(millis(1)..=most).as_millis() as i64);
         }
         self.requests += 1;
         let request = frame::encode(self.requests, &command);
@@ -258,6 +267,7 @@ impl Reply {
     /// Whether faults or other clients could explain the error, if there is one.
     fn is_expected(&self, command: &Document) -> bool {
         let sent = |field| command.contains_key(field);
+        let subject = command.values().next().and_then(Bson::as_str).unwrap_or_default();
         match self.error() {
             None => self.0.is_none() || self.success().is_some(),
             Some(
@@ -272,9 +282,13 @@ impl Reply {
                 | Code::OutOfDiskSpace,
             ) => true,
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
-            Some(Code::DuplicateKey) => command.values().next().and_then(Bson::as_str) == Some("items"),
+            Some(Code::DuplicateKey) => subject == Collection::Items.name(),
             Some(Code::CursorNotFound) => sent("getMore"),
-            Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
+            Some(Code::MaxTimeMSExpired) => sent("maxTimeMS") || sent("getMore"),
+            // The collection was dropped, or gained a document, before it could be rearranged.
+            Some(Code::NotImplemented | Code::NamespaceNotFound | Code::NamespaceNotSharded) => {
+                subject.contains(PASSING) && (sent("shardCollection") || sent("split") || sent("moveChunk"))
+            }
             Some(Code::BadValue) => sent("hint") || sent("getMore"),
             Some(Code::IndexNotFound | Code::IndexBuildAborted | Code::ConflictingOperationInProgress) => {
                 sent("dropIndexes") || sent("createIndexes")

@@ -55,7 +55,12 @@ impl LogFiles for Disk {
         let directory = &mut drive.contents.log;
         let file = directory.files.entry(file).or_default();
         if std::mem::take(&mut drive.fail_next_sync) {
+            // Linux marks the pages clean, so they may go on being read although no later sync will write them.
+            let cached = file.cached.clone();
             drive.synced_writes.extend(WriteId::found_in(file.tear(&mut drive.dice)));
+            if drive.dice.chance(0.5) {
+                file.cached = cached;
+            }
             drive.has_failed = true;
             return Err(io::Error::other("a simulated I/O error"));
         }

@@ -119,6 +119,11 @@ impl Drive {
         }
     }
 
+    /// How much of a peer's checkpoint has been copied and not yet installed.
+    pub(crate) fn staged_bytes(&self) -> usize {
+        self.contents.store.staged.values().map(Vec::len).sum()
+    }
+
     /// Damage that nothing has read yet.
     pub(crate) fn hides_damage(&self) -> bool {
         self.contents.store.damaged.is_some()

@@ -38,7 +38,7 @@ enum Readiness {
 pub(super) struct Files {
     flushed: State,
     unflushed: Vec<(Vec<Bytes>, LogPosition)>,
-    staged: BTreeMap<String, Vec<u8>>,
+    pub staged: BTreeMap<String, Vec<u8>>,
     /// Reading this table fails its checksums.
     pub damaged: Option<Table>,
 }
@@ -77,11 +77,16 @@ impl SimulatedStore {
         sweep(&mut self.live.rows, horizon, || drive.dice.chance(share))
     }
 
+    /// What a compaction reports if it reads a bad block.
+    pub(crate) fn stumble_on_damage(&self) -> Option<StoreError> {
+        self.disk.drive().contents.store.damaged.map(damage)
+    }
+
     fn verify(&self, table: Table) -> Result<(), StoreError> {
         let mut drive = self.disk.drive();
         if drive.contents.store.damaged == Some(table) {
             drive.has_failed = true;
-            return Err(StoreError::Damaged(format!("a simulated bad block in {table:?}")));
+            return Err(damage(table));
         }
         Ok(())
     }
@@ -251,6 +256,10 @@ pub(crate) fn rows_after_compaction(rows: &MemoryStore) -> Vec<(Table, Bytes, By
         });
     }
     all
+}
+
+fn damage(table: Table) -> StoreError {
+    StoreError::Damaged(format!("a simulated bad block in {table:?}"))
 }
 
 fn horizon(rows: &MemoryStore) -> Timestamp {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `cluster groups=N routers=N [log_retention=BYTES]` | Forms a cluster. Document `g1/pallet` lives in group `g1`. |
 //! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
-//! | `cut NAME from NAME`, `mend` | Cuts a process off from another or from its `peers`, both ways; mends every cut. |
+//! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers` or the `catalog`, both ways; mends every cut. |
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
 //! | `clock NAME behind=SPAN` | Sets a wall clock wrong. |
 //! | `hold POINT`, `lift POINT` | Parks commits on every router at one of its `HoldPoint`s. |
@@ -75,14 +75,14 @@ impl Story {
             shape.node.replica.log_retention_bytes = bytes.parse()?;
         }
         let mut world = World::new(shape, Dice::new(0), false)?;
-        world.register_groups()?;
+        world.register_groups(groups)?;
         requests::create_collection(&mut world)?;
         let (names, backups, primaries, requests) = Default::default();
         let mut story = Self { world, names, backups, primaries, requests };
         for group in 0..groups as usize {
             story.elect(group * MEMBERS)?;
         }
-        story.run("settle", arguments)?;
+        story.world.settle()?;
         Ok(story)
     }
 
@@ -106,6 +106,7 @@ impl Story {
                 let (one, _from) = (self.process(next(arguments)?)?, next(arguments)?);
                 let others = match (one, next(arguments)?) {
                     (Process::Node(node), "peers") => World::members(node).map(Process::Node).collect(),
+                    (_, "catalog") => World::members(self.world.nodes.len() - 1).map(Process::Node).collect(),
                     (_, name) => vec![self.process(name)?],
                 };
                 self.world.network.cut(between(&[one], &others, true), false);
@@ -130,11 +131,7 @@ impl Story {
             }
             "wait" => self.world.run_for(span(next(arguments)?)?)?,
             "elect" => return self.elect(group(next(arguments)?)?),
-            "settle" => {
-                self.world.poll_until(LIMIT, |world| world.check_at_rest().is_ok())?;
-                self.world.check_at_rest()?;
-                self.world.compare_replicas()?;
-            }
+            "settle" => self.world.settle()?,
             "show" => return self.show(next(arguments)?),
             _ => return self.requests.run(&mut self.world, command, arguments),
         }

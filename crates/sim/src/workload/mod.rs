@@ -2,6 +2,7 @@
 
 mod audit;
 mod client;
+mod placement;
 mod reads;
 mod schema;
 mod transactions;
@@ -12,6 +13,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use client::Client;
+pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
 
 use crate::client::ClusterTime;
@@ -23,7 +25,11 @@ use crate::model::{Collection, Key, WriteId};
 /// A seed's choice of data and traffic.
 #[derive(Clone, Debug)]
 pub(crate) struct Workload {
+    /// Those that the catalog knows from the start.
     pub groups: u32,
+    /// One more group is running, to be added under load.
+    pub has_spare_group: bool,
+    pub rearranges: bool,
     pub accounts: i32,
     pub accounts_sharding: Sharding,
     pub items_sharding: Sharding,
@@ -90,8 +96,12 @@ impl Workload {
         ]);
         kinds.extend(dice.swarm(&[ReadOnlyTransaction, PointRead, Scan, SnapshotSession]));
         use Sharding::*;
+        let rearranges = dice.chance(0.3);
+        let has_spare_group = rearranges && groups > 2 && dice.chance(0.5);
         Self {
-            groups,
+            groups: groups - u32::from(has_spare_group),
+            has_spare_group,
+            rearranges,
             accounts: dice.pick(&[3, 6, 10, 16]),
             accounts_sharding: dice
                 .pick(&[HashedSite, HashedSite, HashedId, HashedId, RangedSite, RangedSite, Unsharded]),

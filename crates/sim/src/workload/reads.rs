@@ -85,6 +85,9 @@ impl Client {
         if filter.tags.is_some() && dice.chance(0.5) {
             command.insert("hint", doc! {"tag": 1});
         }
+        if dice.chance(0.2) {
+            command = as_aggregate(command);
+        }
         match &view {
             View::Fresh => command = self.driver.causally(command),
             View::Snapshot(None) => drop(command.insert("readConcern", doc! {"level": "snapshot"})),
@@ -147,6 +150,16 @@ impl Client {
             self.driver.port.sleep(pause).await;
         }
     }
+}
+
+fn as_aggregate(mut find: Document) -> Document {
+    let stages = [("filter", "$match"), ("sort", "$sort"), ("limit", "$limit")];
+    let pipeline: Vec<_> =
+        stages.iter().filter_map(|&(field, stage)| Some(doc! {stage: find.remove(field)?})).collect();
+    let cursor = doc! {"batchSize": find.remove("batchSize")};
+    let mut aggregate = doc! {"aggregate": find.remove("find"), "pipeline": pipeline, "cursor": cursor};
+    aggregate.extend(find);
+    aggregate
 }
 
 fn parse_cursor(body: &Document) -> Option<(&Document, i64, Vec<Document>)> {

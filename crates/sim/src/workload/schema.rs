@@ -50,9 +50,13 @@ impl Client {
                 (Collection::Accounts, doc! {"tag": 1}, false),
                 (Collection::Accounts, doc! {"tag": -1, "balance": 1}, false),
                 (Collection::Items, doc! {"tag": 1}, false),
+                (Collection::Items, doc! {"tag": 1, "log": 1}, false),
                 (Collection::Items, doc! {"site": 1, "tag": 1, "code": 1}, true),
             ]);
             self.driver.call(DATABASE, doc! {"dropIndexes": collection.name(), "index": &key}).await?;
+            if self.driver.dice.chance(0.3) {
+                continue;
+            }
             if self.driver.call(DATABASE, create_index(collection, key, unique)).await?.success().is_some() {
                 self.count(Path::IndexBuilt);
             }

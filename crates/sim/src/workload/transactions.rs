@@ -121,7 +121,8 @@ impl Client {
 
     /// Says whether the client knows that it committed.
     pub(super) async fn finish(&mut self, open: Open) -> Result<bool, Violation> {
-        let Open { index, transaction, failed, unsure } = open;
+        let Open { index, mut transaction, failed, unsure } = open;
+        transaction.recovery_token.take_if(|_| self.driver.dice.chance(0.1));
         if failed {
             self.conclude(index, Outcome::Aborted);
             if !self.driver.abort(&transaction).await? || unsure {

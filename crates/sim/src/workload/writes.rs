@@ -21,8 +21,10 @@ impl Client {
     pub(super) async fn unkeyed_update(&mut self) -> Result<(), Violation> {
         let tag = self.driver.dice.within(0..TAGS);
         let effect = self.addition();
-        let write = self.new_write(Filter { tags: Some(tag..=tag + 1), ..Filter::all(Collection::Accounts) }, effect);
-        self.write_alone(write).await
+        let site = Some(self.account().site()).filter(|_| self.driver.dice.chance(0.4));
+        let write =
+            self.new_write(Filter { tags: Some(tag..=tag + 2), site, ..Filter::all(Collection::Accounts) }, effect);
+        if self.driver.dice.chance(0.3) { self.write_once(write).await } else { self.write_alone(write).await }
     }
 
     pub(super) async fn item_write(&mut self) -> Result<(), Violation> {

@@ -62,7 +62,7 @@ impl World {
     }
 
     pub(crate) fn patient_habits(&self) -> Habits {
-        Habits { routers: self.routers.len(), causal: true, timeout: seconds(30), retries: 3 }
+        Habits { routers: self.routers.len(), causal: true, timeout: seconds(30), retries: 3, time_limit_max: None }
     }
 
     /// Runs the clients to their end, which must come within `limit`.
@@ -74,9 +74,8 @@ impl World {
         Ok(())
     }
 
-    /// Tells the catalog about each group, as `waybill cluster up` does.
-    pub(crate) fn register_groups(&mut self) -> Result<(), Violation> {
-        let groups = self.shape.groups;
+    /// Tells the catalog about the first groups, as `waybill cluster up` does.
+    pub(crate) fn register_groups(&mut self, groups: u32) -> Result<(), Violation> {
         let operator = self.spawn(self.patient_habits(), async move |mut driver| {
             for group in 0..groups {
                 let members = Self::addresses(GroupId(group)).join(",");

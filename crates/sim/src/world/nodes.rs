@@ -235,6 +235,9 @@ impl World {
         let host = &mut self.nodes[node];
         let Some(process) = host.process.as_mut().filter(|_| !host.machine.paused) else { return Ok(()) };
         let dropped = process.core.store_mut().work_in_background(self.dice.chance(0.05), self.dice.chance(0.1));
+        if let Some(damage) = process.core.store().stumble_on_damage().filter(|_| self.dice.chance(0.1)) {
+            process.core.handle_store_error(damage);
+        }
         let free_bytes = if host.disk.drive().short_of_space { 0 } else { u64::MAX };
         self.ledger.borrow_mut().coverage.add(Path::RowCompacted, dropped);
         self.tell_node(node, Input::FreeSpace(free_bytes));

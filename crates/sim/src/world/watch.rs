@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_node::State;
+use waybill_node::ShardStatus;
 use waybill_protocol::{
     Failure, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall, StatementResult, Term, Vote,
 };
 use waybill_storage::LogPosition;
 
-use super::{MEMBERS, World};
+use super::{MEMBERS, NodeHost, World};
 use crate::coverage::Path;
+use crate::dice::seconds;
 use crate::disk::rows_after_compaction;
 use crate::network::Process;
 use crate::violation::{Promise, Violation, ensure, violation};
@@ -66,7 +67,7 @@ impl World {
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
         let (stage, path) = match message {
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
-            NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } => (None, None),
+            NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {
                 Ok(Reply::Vote(Vote::Prepared { .. })) => (Some(Stage::Vote), Some(Path::Prepared)),
                 Ok(Reply::Vote(Vote::Refused { .. })) => (None, Some(Path::Refused)),
@@ -145,7 +146,7 @@ impl World {
     /// A write that a client has just been told of must already be synced on a majority of some group.
     pub(super) fn watch_acknowledged(&mut self) -> Result<(), Violation> {
         for write in self.ledger.borrow_mut().acknowledged.drain(..) {
-            let holders = |group: &[super::NodeHost]| {
+            let holders = |group: &[NodeHost]| {
                 group.iter().filter(|host| host.disk.drive().synced_writes.contains(&write)).count()
             };
             let copies = self.nodes.chunks(MEMBERS).map(holders).max().unwrap_or(0);
@@ -158,30 +159,47 @@ impl World {
         Ok(())
     }
 
-    /// Checks that the cluster has come to rest. Only the lack of that can be cured by waiting.
-    pub(crate) fn check_at_rest(&self) -> Result<(), Violation> {
-        for host in &self.nodes {
-            let status = host.status().filter(|status| status.replica.state != State::Recovering);
-            let status =
-                status.ok_or_else(|| violation!(Promise::Progress, "{} is {}", host.name(), host.summary()))?;
-            let held =
-                status.shard.as_ref().map_or(0, |shard| shard.open + shard.outcomes + shard.locks + shard.waiting);
-            ensure!(status.prepared + held == 0, Promise::NothingLeft, "{} is {status:?}", host.name());
+    /// Once work has ended, waits for the cluster to come to rest, and then compares the members of each group.
+    pub(crate) fn settle(&mut self) -> Result<(), Violation> {
+        // A resync takes as long as its throttle says, and only the rest is promised in a set time.
+        let stages: [(_, fn(&Self) -> _); 2] =
+            [(seconds(10), Self::check_nothing_left), (seconds(60), Self::check_level)];
+        for (limit, check) in stages {
+            self.poll_until(limit, |world| check(world).is_ok())?;
+            check(self)?;
         }
+        self.compare_replicas()
+    }
+
+    fn check_nothing_left(&self) -> Result<(), Violation> {
         for group in self.nodes.chunks(MEMBERS) {
-            let applied: Vec<_> = group.iter().filter_map(|host| Some(host.status()?.replica.applied)).collect();
-            ensure!(
-                applied.iter().all(|&index| index == applied[0]),
-                Promise::Progress,
-                "{}'s group is at {applied:?}",
-                group[0].name()
-            );
+            let shards: Vec<_> = group.iter().filter_map(|host| host.status()?.shard).collect();
+            let held = |shard: &ShardStatus| shard.prepared + shard.open + shard.outcomes + shard.locks + shard.waiting;
+            let idle = matches!(&shards[..], [shard] if held(shard) == 0);
+            ensure!(idle, Promise::NothingLeft, "the primaries of {}'s group are {shards:?}", group[0].name());
         }
         Ok(())
     }
 
-    /// For when the cluster is at rest.
-    pub(crate) fn compare_replicas(&self) -> Result<(), Violation> {
+    fn check_level(&self) -> Result<(), Violation> {
+        for group in self.nodes.chunks(MEMBERS) {
+            let applied = |host: &NodeHost| host.status().map(|status| status.replica.applied);
+            for host in group {
+                let level = host.has_caught_up() && applied(host) == applied(&group[0]);
+                ensure!(
+                    level,
+                    Promise::Progress,
+                    "{} is {}, and its peer {}",
+                    host.name(),
+                    host.summary(),
+                    group[0].summary()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn compare_replicas(&self) -> Result<(), Violation> {
         for group in self.nodes.chunks(MEMBERS) {
             let copies: Vec<_> =
                 group.iter().filter_map(|host| Some(rows_after_compaction(host.store()?.rows()))).collect();

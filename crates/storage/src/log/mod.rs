@@ -69,8 +69,12 @@ impl<F: LogFiles> Log<F> {
         let mut listing = files.list().map_err(|error| LogError::Failed(format!("listing its files: {error}")))?;
         listing.sort_unstable();
         let recovered = recovery::recover(&files, &listing, applied)?;
-        // After a process crash the last frame may be readable and yet not durable.
+        // After a process crash the last frame may be readable and yet not durable. A sync alone would not do: after
+        // a failed one, Linux keeps the pages and counts them as clean.
         if let Some(last) = recovered.segments.back() {
+            let bytes = files.read(last.file, 0, last.used_bytes as usize);
+            let bytes = bytes.map_err(|error| LogError::Failed(format!("reading file {}: {error}", last.file.0)))?;
+            LogStep::Write { file: last.file, offset: 0, bytes: bytes.into() }.run(&mut files)?;
             LogStep::Sync { file: last.file }.run(&mut files)?;
         }
         let log = Self {
