@@ -141,7 +141,8 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     }
     let worker = call.worker();
     if let Some(time) = call.options.latest_time() {
-        worker.observe(time)?;
+        // A commit needs no time, and may be the repeat of one that succeeded: refusing it would read as a failure.
+        worker.observe(time).or_else(|error| if command.kind == Kind::EndTransaction { Ok(()) } else { Err(error) })?;
     }
     let context = call.options.context()?;
     match command.handler {

@@ -8,8 +8,13 @@ use waybill_protocol::Timestamp;
 
 use crate::error::Cause;
 
-/// Far more than any honest skew, and far less than would use the clock up.
-const CLIENT_LEAD_MAX: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+/// How far a client's cluster time may be ahead of this machine's wall clock, as in MongoDB.
+const WALL_LEAD_MAX: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+/// Or ahead of the times that this router has seen: one wrong clock can carry the whole cluster's beyond that year,
+/// and its clients then bring honest times from other routers.
+const CLUSTER_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
+/// The year 2097. No number of small steps may use the clock up.
+const CLIENT_SECONDS_MAX: u32 = 0xF000_0000;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -28,8 +33,13 @@ impl SharedClock {
     }
 
     pub(crate) fn observe_from_client(&self, seen: Timestamp, wall: Timestamp) -> Result<(), Cause> {
-        if seen > self.latest() && seen > wall.after(CLIENT_LEAD_MAX) {
-            let message = format!("the cluster time {seen:?} is more than 30 days ahead of this router's clock");
+        let latest = self.latest();
+        let believable = || {
+            seen <= wall.after(WALL_LEAD_MAX).max(latest.after(CLUSTER_LEAD_MAX))
+                && seen.seconds() <= CLIENT_SECONDS_MAX
+        };
+        if seen > latest && !believable() {
+            let message = format!("the cluster time {seen:?} is too far ahead of this router's, which is {latest:?}");
             return Err(Cause::new(Code::ClusterTimeFailsRateLimiter, message));
         }
         self.observe(seen);
@@ -41,4 +51,13 @@ impl SharedClock {
         let (Ok(before) | Err(before)) = self.0.fetch_update(SeqCst, SeqCst, |latest| Some(next(latest)));
         Timestamp(next(before))
     }
+}
+
+#[test]
+fn a_cluster_whose_clock_has_jumped_believes_its_own_times() {
+    let (clock, wall) = (SharedClock::default(), Timestamp::new(1_800_000_000, 0));
+    let jumped = wall.after(2 * WALL_LEAD_MAX);
+    assert!(clock.observe_from_client(jumped, wall).is_err());
+    clock.observe(jumped);
+    assert!(clock.observe_from_client(jumped.after(Duration::from_secs(1)), wall).is_ok());
 }
