@@ -217,15 +217,14 @@ impl Shard {
     pub(crate) fn await_turn(&mut self, attempt: Attempt, shares: &[DocumentKey], time: Timestamp) -> Result<(), Wait> {
         for key in shares {
             if self.escrow.share_mut(key, attempt).commits_at.replace(time) != Some(time) {
-                self.locks.wake_readers(&LockKey::Document(key.clone()));
+                self.locks.wake_readers(&LockKey::Turn(attempt));
             }
         }
-        let earlier = |share: &Share| share.earliest_commit().is_some_and(|at| (at, share.attempt) < (time, attempt));
-        match shares
-            .iter()
-            .find(|key| Rule::IncrementsInOrder.holds() && self.escrow.pools[*key].shares.iter().any(earlier))
-        {
-            Some(key) => Err(Wait::ToRead(LockKey::Document(key.clone()))),
+        // Waiting on the document would wake every decided transaction each time that one went.
+        let others = shares.iter().flat_map(|key| &self.escrow.pools[key].shares);
+        let places = others.filter_map(|share| Some((share.earliest_commit()?, share.attempt)));
+        match places.filter(|&place| place < (time, attempt) && Rule::IncrementsInOrder.holds()).max() {
+            Some((_, previous)) => Err(Wait::ToRead(LockKey::Turn(previous))),
             None => Ok(()),
         }
     }

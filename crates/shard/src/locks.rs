@@ -20,6 +20,8 @@ pub(crate) enum LockKey {
     Unique(Bytes),
     /// One statement of a retryable write, which a prepared transaction is carrying out.
     Receipt(TransactionId, u32),
+    /// A prepared transaction's place in the order of increments. The next in that order waits on it.
+    Turn(Attempt),
 }
 
 /// Holders in the same mode share a lock, unless that mode is `Exclusive`. See `escrow` for the other two.

@@ -183,7 +183,7 @@ impl SealedTransactions {
         let shares = std::mem::take(&mut sealed.shares);
         let edits = locks.iter().filter_map(|lock| match lock {
             LockKey::Document(key) => self.edits.remove(key).map(|(edit, _)| edit),
-            LockKey::Unique(_) | LockKey::Receipt(..) => None,
+            _ => None,
         });
         let edits = edits.collect();
         if let Some(receipt) = &receipt {
@@ -233,7 +233,15 @@ impl Shard {
         let prepare = Prepare { pins: pins.collect(), edits, increments, receipt: contents.receipt.clone() };
         let record = Record { ballot, prepared_at, stage: Stage::Prepared(prepare) };
         self.overlay.log_record(&keys::sealed(prepared_at), &record);
-        self.sealed.hold(record.ballot, prepared_at, contents, self.now.instant + self.config.decision_overdue);
+        self.hold(record.ballot, prepared_at, contents, self.now.instant + self.config.decision_overdue);
+    }
+
+    fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, mut contents: Unsealed, doubt_at: Instant) {
+        if !contents.shares.is_empty() {
+            self.locks.acquire(LockKey::Turn(ballot.attempt), Mode::Exclusive, ballot.attempt);
+            contents.locks.push(LockKey::Turn(ballot.attempt));
+        }
+        self.sealed.hold(ballot, prepared_at, contents, doubt_at);
     }
 
     /// Takes over the locks, votes and outcomes of earlier primaries. All are in doubt at once: their routers may have
@@ -258,7 +266,7 @@ impl Shard {
                 }
                 Stage::Prepared(prepare) => {
                     let contents = self.restore(store, &ballot, prepared_at, prepare)?;
-                    self.sealed.hold(ballot, prepared_at, contents, doubt_at);
+                    self.hold(ballot, prepared_at, contents, doubt_at);
                     self.counters.inherited += 1;
                 }
             }
