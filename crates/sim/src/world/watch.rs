@@ -15,7 +15,7 @@ use crate::coverage::Path;
 use crate::dice::seconds;
 use crate::disk::rows_after_compaction;
 use crate::network::Process;
-use crate::violation::{Promise, Violation, ensure, violation};
+use crate::violation::{Promise, Violation, ensure};
 
 #[derive(Default)]
 pub(crate) struct Watch {
