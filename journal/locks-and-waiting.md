@@ -7,8 +7,9 @@ queue instead, and queues can deadlock across groups, where no one group sees th
 aborts a younger holder whenever an older transaction arrives, though that holder is usually about to commit.
 
 **Chosen: wound-wait, but only a stalled holder is wounded.** Every member of a deadlock is waiting, so this still
-breaks them all. A group sees a holder that waits in its own queues, and a router tells the other groups when a
-statement has been out for some milliseconds. Two further rules keep one group's outage from spreading: a holder that
+breaks them all. A group sees a holder that waits in its own queues, and says so after a millisecond to the router, which
+tells the other groups. (Queues go by age; [hot-documents.md](hot-documents.md) has the collapse that taught us why.)
+Two further rules keep one group's outage from spreading: a holder that
 waits for a group with no primary, or that has waited 100 ms for anything, may be wounded by anyone.
 
 **Having waited**, a transaction finds the document newer than its snapshot. The group runs the statement at its
