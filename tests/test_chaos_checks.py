@@ -103,6 +103,19 @@ def test_a_pallet_in_no_place_or_two(pallets):
     assert broken(plain(pallets=list(pallets))) == {"pallets-conserved"}
 
 
+@pytest.mark.parametrize("stock", [[9, 10, 10, 10, 10, 10], [-1, 21, 10, 10, 10, 10], []])
+def test_stock_that_does_not_add_up(stock):
+    assert broken(plain(stock=stock)) == {"stock-conserved"}
+
+
+def test_stock_that_differs_from_the_moves():
+    audit = Operation("audit", outcome=OK, stock=[7, 13, 10, 10, 10, 10])
+    move = Operation("transfer", in_transaction=True, wrote=True, transfer=[0, 1, 3], answers=called("committed"))
+    assert not rules(Record([move, audit]))
+    move.answers = called("aborted")
+    assert rules(Record([move, audit])) == {"stock-matches-moves"}
+
+
 def test_g0():
     writers = transaction(append(X, 1), append(Y, 1)), transaction(append(X, 2), append(Y, 2))
     assert broken(*writers, x=[1, 2], y=[2, 1]) == {"G0"}

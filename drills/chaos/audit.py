@@ -44,7 +44,7 @@ def ask_statuses(connections: Connections, operations: list[Operation], when: st
 
 
 def read_everything(connections: Connections, record: Record, when: str) -> None:
-    """Reads every list, by index and then by key, and counts the pallets. The last such read is the final state."""
+    """Reads every list, by index and then by key, and counts the pallets and the stock. The last such read is the final state."""
     database = connections.any_router[schema.DATABASE]
     keys = dict.fromkeys(sorted({key for operation in record.operations for _, key, _ in operation.steps}))
     for query, hint in [({"bay": {"$gte": 0}}, schema.BAY_INDEX), ({}, None)]:
@@ -56,6 +56,7 @@ def read_everything(connections: Connections, record: Record, when: str) -> None
                     for key in filter(lambda key: key < 0, keys):
                         documents += schema.home_of(key, database.lists).find()
                     operation.pallets = [document["pallet"] for document in database.pallets.find()]
+                    operation.stock = schema.count_stock(database)
                 schema.note_read(operation, keys, documents)
                 operation.outcome, operation.end = OK, time.monotonic()
             except PyMongoError as error:

@@ -28,8 +28,9 @@ class Drill:
     skipped: dict[str, str] = field(default_factory=dict)
 
     def run(self) -> None:
-        # A short log makes a member that was away resync rather than catch up.
-        settings = {"log_retention_mib": random.Random(self.seed).choice([1, 4, 256]), "cache_mib": 256}
+        # A short log makes a member that was away resync rather than catch up, and a small cache fills store files.
+        draw = random.Random(self.seed)
+        settings = {"log_retention_mib": draw.choice([1, 4, 256]), "cache_mib": draw.choice([8, 8, 256])}
         with Cluster(self.port, groups=3, routers=3, settings=settings) as cluster, Disks(cluster) as disks:
             try:
                 disks.mount_all()

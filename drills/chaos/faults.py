@@ -331,8 +331,7 @@ def corrupt_store(scene: Scene) -> None:
 
 def _corrupt(scene: Scene, part: str) -> None:
     member = scene.member()
-    # Only a clean stop is sure to leave store files behind.
-    (scene.terminate if part == "store" else scene.random.choice([scene.kill, scene.terminate]))(member)
+    scene.random.choice([scene.kill, scene.terminate])(member)
     scene.note(f"damage the {part} of {member.name}: {scene.disks.damage(member, part, scene.random)}")
     scene.start(member)
     _nurse(scene, member)

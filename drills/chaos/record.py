@@ -46,6 +46,9 @@ class Operation:
     replies: list = field(default_factory=list)
     # The pallets that a census found.
     pallets: list | None = None
+    # `[from, to, amount]`, if it moved stock; and the count of each stock document, if it read them all.
+    transfer: list | None = None
+    stock: list | None = None
     # Ways in which a reply was wrong on its face, such as a document returned twice.
     defects: list = field(default_factory=list)
     # For diagnosis only.
@@ -92,6 +95,8 @@ class Record:
     incidents: list = field(default_factory=list)
     # When the probes began and ended.
     load: list[float] = field(default_factory=lambda: [0.0, 0.0])
+    # Each node process's `resyncs` and `rolled_back_ops`, by pid, as status last gave them.
+    repairs: dict = field(default_factory=dict)
     # `[key, group]` for every key.
     placement: list = field(default_factory=list)
 

@@ -82,6 +82,8 @@ def recover(cluster: Cluster, record: Record) -> None:
     def healthy() -> bool:
         processes = cluster.status()
         for process in processes:
+            if process.resyncs or process.rolled_back_ops:
+                record.repairs[str(process.pid)] = [process.resyncs or 0, process.rolled_back_ops or 0]
             if not process.pid and process.name not in restarted:
                 record.incidents.append([time.monotonic(), f"{process.name} exited unasked"])
                 restarted.add(process.name)

@@ -3,6 +3,7 @@
 `lists` holds append-only lists of unique elements, so that one read shows the whole order of a document's writes.
 A list with a negative key has a collection to itself, which its first write creates, so the catalog is written too.
 `pallets` holds one document per pallet, which a move deletes from one site and inserts at another.
+`stock` holds a few hot counters, between which transactions move amounts with a guarded `$inc`.
 `probes` holds one document per group and router, which nothing else touches.
 """
 
@@ -19,15 +20,18 @@ KEYS_PER_BAY = 8
 BAY_INDEX = [("bay", 1), ("length", 1)]
 PALLETS = 24
 SITES = 16
+STOCKS = 6
+FIRST_COUNT = 10
 
 
 def create(database: Database, sharded: bool) -> None:
     if sharded:
-        for collection, key in [("lists", "key"), ("pallets", "site"), ("probes", "key")]:
+        for collection, key in [("lists", "key"), ("pallets", "site"), ("stock", "key"), ("probes", "key")]:
             database.client.admin.command("shardCollection", f"{DATABASE}.{collection}", key={key: "hashed"})
     database.lists.create_index(BAY_INDEX)
     database.pallets.create_index("pallet")
     database.pallets.insert_many([pallet_at(pallet, pallet % SITES) for pallet in range(PALLETS)])
+    database.stock.insert_many([{**by_shard_key(key), "count": FIRST_COUNT} for key in range(STOCKS)])
 
 
 def locate(database: Database, collection: str, keys: range) -> list[str]:
@@ -39,6 +43,10 @@ def home_of(key: int, lists: Collection) -> Collection:
         return lists
     options = lists.codec_options, lists.read_preference, lists.write_concern, lists.read_concern
     return lists.database.get_collection(f"list{key}", *options)
+
+
+def count_stock(database: Database, **options) -> list[int]:
+    return [document["count"] for document in database.stock.find(sort=[("_id", 1)], **options)]
 
 
 def pallet_at(pallet: int, site: int) -> dict:

@@ -54,7 +54,8 @@ class Client:
             self.batch: 3,
             self.unacknowledged_write: 1,
             self.move_pallet: 4,
-            self.census: 3,
+            self.move_stock: 6,
+            self.census: 4,
             self.hop: 9,
             self.deliver_late: 1,
         }
@@ -157,12 +158,27 @@ class Client:
             else:
                 operation.defects.append(f"pallet {pallet} was at no site")
 
+    def move_stock(self) -> None:
+        database, session = self.driver[schema.DATABASE], self.session
+        (source, target), amount = self.random.sample(range(schema.STOCKS), 2), self.random.randint(1, 6)
+        with self._transaction("transfer") as operation:
+            operation.wrote = True
+            enough = {**schema.by_shard_key(source), "count": {"$gte": amount}}
+            if database.stock.update_one(enough, {"$inc": {"count": -amount}}, session=session).matched_count:
+                database.stock.update_one(schema.by_shard_key(target), {"$inc": {"count": amount}}, session=session)
+                operation.transfer = [source, target, amount]
+            if self._chance(0.2):
+                operation.stock = schema.count_stock(database, session=session)
+            if self._chance(0.3):
+                self._append(operation, database.lists, self._key(), session)
+
     def census(self) -> None:
         pallets = self.driver[schema.DATABASE].pallets
         query = self.random.choice([{}, {"pallet": {"$gte": 0}}])
         with self._operation("census", None, pallets) as operation:
             cursor = pallets.find(query, batch_size=self.random.choice([0, 7]))
             operation.pallets = [document["pallet"] for document in cursor]
+            operation.stock = schema.count_stock(pallets.database, batch_size=self.random.choice([0, 2]))
 
     def deliver_late(self) -> None:
         """Repeats a command from long ago, perhaps from before a failover or from before its ID was called aborted."""

@@ -1,7 +1,7 @@
 """Judges a record against the promises. Nothing here touches a cluster; PROMISES.md says which rule tests what."""
 
 from ..record import Record
-from . import availability, coverage, isolation, order, status, writes
+from . import availability, coverage, inventory, isolation, order, status, writes
 from .history import History, Violation
 
 
@@ -13,5 +13,5 @@ def judge(record: Record) -> tuple[list[Violation], dict]:
 
 
 def find_violations(history: History) -> list[Violation]:
-    checks = (availability, writes, order, isolation, status)
+    checks = (availability, writes, inventory, order, isolation, status)
     return [violation for module in checks for violation in module.check(history)]

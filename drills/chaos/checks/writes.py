@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 
-from .. import schema
 from ..record import FAILED, OK, Operation
 from .history import History, Violation, snapshot_reads
 
@@ -15,8 +14,6 @@ def check(history: History) -> Iterator[Violation]:
         yield from _check_reads(history, operation)
         for defect in operation.defects:
             yield Violation("sound-replies", defect, [operation])
-        if operation.pallets is not None and sorted(operation.pallets) != list(range(schema.PALLETS)):
-            yield Violation("pallets-conserved", "a census did not find each pallet once", [sorted(operation.pallets)])
         if any(reply != operation.replies[0] for reply in operation.replies):
             yield Violation("exactly-once", "a repeated write got a different reply", [operation])
 
