@@ -209,6 +209,20 @@ def test_a_write_that_matches_nothing_anywhere_still_commits_for_good(cluster, s
             assert status(router, transaction_id(session)) == "committed"
 
 
+@pytest.mark.waybill_only
+def test_a_transaction_that_only_read_has_no_record_even_if_it_took_a_lock(client, sharded, keys, session):
+    session.start_transaction()
+    sharded.find_one({"_id": keys[0]}, session=session)
+    add(sharded, keys[0], 1)
+    with fails(112, TRANSIENT):
+        add(sharded, keys[0], 1, session)
+    session.abort_transaction()
+    # The document is now known to be fought over, so reading it locks it.
+    with session.start_transaction():
+        sharded.find_one({"_id": keys[0]}, session=session)
+    assert status(client, transaction_id(session)) == "aborted"
+
+
 @pytest.mark.parametrize("asked", [0, 1])
 def test_asking_for_its_status_settles_an_open_transaction(cluster, sharded, keys, asked):
     with cluster.router(0) as owner, cluster.router(asked) as other, owner.start_session() as session:

@@ -28,6 +28,8 @@ pub(crate) struct Transaction {
     pub(super) readings: Option<Vec<Reading>>,
     /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
     pub(crate) witness: Option<GroupId>,
+    /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
+    pub(crate) has_written: bool,
     /// False if sharing has lately done its session no good.
     pub(super) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
@@ -69,6 +71,7 @@ impl Transaction {
             participants: SmallVec::new(),
             readings: Some(Vec::new()),
             witness: None,
+            has_written: false,
             may_share: false,
             shared: false,
             cursors: Vec::new(),
@@ -193,7 +196,7 @@ impl Transaction {
 
     /// The groups that have answered a write, and the witness. They will all vote.
     pub(super) fn voters(&self) -> Groups {
-        let answered = self.participants.iter().filter(|participant| participant.sequence > 0);
+        let answered = self.participants.iter().filter(|participant| self.has_written && participant.sequence > 0);
         let mut voters: Groups = answered.map(|participant| participant.group).collect();
         voters.extend(self.witness.filter(|witness| !voters.contains(witness)));
         voters

@@ -52,6 +52,9 @@ impl Operation {
             return Err(Cause::new(Code::InvalidOptions, "a write cannot have read concern snapshot"));
         }
         let create = writes.iter().any(WriteOp::may_insert);
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.has_written = true;
+        }
         let first_number = self.statements;
         self.statements += writes.len() as u32;
         self.read_only = false;

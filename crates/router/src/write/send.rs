@@ -115,6 +115,7 @@ impl Operation {
 
         let written = || answers.iter().filter_map(|(group, _, written)| Some((*group, written.as_ref()?)));
         if let Some(transaction) = self.transaction_mut() {
+            transaction.has_written |= !only_locks;
             written().for_each(|(group, written)| transaction.note_written(group, written));
         }
         if let Some((time, group)) = written().filter_map(|(group, written)| Some((written.advanced_to?, group))).max()
