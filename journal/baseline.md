@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against the commit whose subject starts with `Baseline:`, which is `HASH`.
+Later versions are measured against the commit whose subject starts with `Baseline:`, which is `33904f0`.
 
 These figures are from `8816067`, a few fixes earlier, on a quiet 32-core machine (AMD EPYC; a log sync takes 0.25 ms).
 `waybill bench` ran on five groups and on MongoDB 6.0.5 alternately, for 5 to 8 seconds on 30,000 documents, with every
