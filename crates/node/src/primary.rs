@@ -12,10 +12,20 @@ pub(crate) struct Primary {
     pub(crate) term: Term,
     pub(crate) shard: Shard,
     /// Proposed and not yet applied, oldest first.
-    in_flight: VecDeque<(LogIndex, EntryNumber)>,
+    in_flight: VecDeque<Proposal>,
+    /// Whether the last entry was applied within `PACE`.
+    is_brisk: bool,
     /// While an entry is in flight, the next waits until then.
     paced_until: Option<Instant>,
     confirming: Option<Round>,
+}
+
+struct Proposal {
+    index: LogIndex,
+    number: EntryNumber,
+    proposed: Instant,
+    /// A leadership check that began before it was proposed. A majority that takes the entry has answered that too.
+    round: Option<Round>,
 }
 
 /// Each member syncs one batch at a time, so a second entry in flight would commit little sooner, and waiting for the
@@ -24,7 +34,7 @@ const PACE: Duration = Duration::from_millis(4);
 
 impl Primary {
     pub(crate) fn new(term: Term, shard: Shard) -> Self {
-        Self { term, shard, in_flight: VecDeque::new(), paced_until: None, confirming: None }
+        Self { term, shard, in_flight: VecDeque::new(), is_brisk: true, paced_until: None, confirming: None }
     }
 
     /// Only while the replica is still primary in this term, which makes its entries at these indexes ours.
@@ -33,8 +43,10 @@ impl Primary {
         replica: &mut Replica<S, F, M>,
         now: Now,
     ) -> Result<(), StoreError> {
-        while let Some((_, number)) = self.in_flight.pop_front_if(|(index, _)| *index <= replica.applied()) {
-            self.shard.handle_applied(number);
+        while let Some(applied) = self.in_flight.pop_front_if(|proposal| proposal.index <= replica.applied()) {
+            self.shard.handle_applied(applied.number);
+            applied.round.into_iter().for_each(|round| self.shard.handle_confirmed(round));
+            self.is_brisk = now.instant - applied.proposed < PACE;
         }
         if let Some(round) = self.confirming.take_if(|_| !replica.is_confirming()) {
             self.shard.handle_confirmed(round);
@@ -49,10 +61,12 @@ impl Primary {
             && replica.may_propose()
             && let Some((number, entry)) = self.shard.take_entry(now)
         {
-            self.in_flight.push_back((replica.propose(entry), number));
+            let round = self.is_brisk.then(|| self.shard.take_confirmation()).flatten();
+            self.in_flight.push_back(Proposal { index: replica.propose(entry), number, proposed: now.instant, round });
             self.paced_until = Some(now.instant + PACE);
         }
-        if self.confirming.is_none() {
+        // While entries flow briskly, a check waits for the next of them and costs no messages of its own.
+        if self.confirming.is_none() && !(self.is_brisk && self.paced_until.is_some()) {
             self.confirming = self.shard.take_confirmation().inspect(|_| replica.confirm());
         }
         Ok(())
