@@ -224,7 +224,10 @@ impl Shard {
         let others = shares.iter().flat_map(|key| &self.escrow.pools[key].shares);
         let places = others.filter_map(|share| Some((share.earliest_commit()?, share.attempt)));
         match places.filter(|&place| place < (time, attempt) && Rule::IncrementsInOrder.holds()).max() {
-            Some((_, previous)) => Err(Wait::ToRead(LockKey::Turn(previous))),
+            Some((_, previous)) => {
+                self.counters.increments_out_of_turn += 1;
+                Err(Wait::ToRead(LockKey::Turn(previous)))
+            }
             None => Ok(()),
         }
     }

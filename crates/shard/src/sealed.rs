@@ -296,6 +296,7 @@ impl Shard {
             self.escrow.inherit(key.clone(), attempt, increment, prepared_at, body)?;
             locks.push((LockKey::Document(key.clone()), Mode::Increment));
             contents.shares.push(key);
+            self.counters.inherited_increments += 1;
         }
         locks.extend(pins.into_iter().map(|key| (LockKey::Document(key), Mode::Pin)));
         for (lock, mode) in locks {

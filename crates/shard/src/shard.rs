@@ -99,6 +99,9 @@ pub struct ShardCounters {
     pub conflicts: u64,
     pub snapshot_advances: u64,
     pub shared_increments: u64,
+    pub inherited_increments: u64,
+    /// Times that a decided increment waited for one that might commit before it.
+    pub increments_out_of_turn: u64,
     /// Open transactions dropped with their router, or for their age.
     pub abandoned: u64,
     pub overloaded: u64,

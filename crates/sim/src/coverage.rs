@@ -69,6 +69,16 @@ paths! {
     // As the simulator saw them.
     StoppedByFault,
     RowCompacted,
+    // Where transactions share counters.
+    SharedIncrement,
+    SharedInBatch,
+    InheritedIncrement,
+    IncrementOutOfTurn,
+    TiedIncrements,
+    Pinned,
+    PinnedWithoutWriting,
+    PinRefused,
+    LockedWhenRead,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

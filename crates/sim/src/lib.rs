@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! cargo run -p waybill-sim --release -- --seeds 0..100000
+//! cargo run -p waybill-sim --release -- --seeds 1000000000..1000100000  # shared counters; see `counters`
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! ```
 //!
@@ -16,6 +17,7 @@ mod batch;
 mod check;
 mod client;
 mod clock;
+mod counters;
 mod coverage;
 mod dice;
 mod disk;
@@ -31,6 +33,7 @@ mod workload;
 mod world;
 
 pub use batch::{Batch, run_batch};
+pub use counters::COUNTER_SEEDS;
 pub use coverage::{Coverage, Path};
 pub use run::{Report, run};
 pub use script::Script;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::check::check;
 use crate::client::Habits;
+use crate::counters::{self, COUNTER_SEEDS};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Nemesis, Weather};
@@ -23,10 +24,11 @@ pub struct Report {
 }
 
 /// The promised time for a group to take writes again.
-const PROGRESS_LIMIT: Duration = seconds(10);
+pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
 
 /// The same seed on the same code gives the same run. With `print_trace`, every message goes to standard output.
 pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
+    let simulate = if seed < COUNTER_SEEDS { simulate } else { counters::simulate };
     catch_unwind(AssertUnwindSafe(|| simulate(seed, print_trace))).unwrap_or_else(|panic| {
         let message =
             panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());

@@ -1,7 +1,7 @@
 //! Shows that the simulator can fail: with any one rule switched off, a script or a seed notices.
 
 use waybill_protocol::Rule;
-use waybill_sim::{Promise, Script, run};
+use waybill_sim::{COUNTER_SEEDS, Promise, Script, run};
 
 /// The rarest catch comes about once in a hundred seeds.
 const SEEDS_MAX: u64 = 2000;
@@ -24,7 +24,8 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::ConfirmLeadership => "deposed_primary",
         Rule::InheritLocks => "inherited_prepare",
         Rule::RestartGate => "restart_gate",
-        _ => return catch_by_seed(rule),
+        Rule::EscrowGuards | Rule::PinReads | Rule::IncrementsInOrder => return catch_by_seed(rule, COUNTER_SEEDS),
+        _ => return catch_by_seed(rule, 0),
     };
     let recorded = std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap();
     let replayed = std::panic::catch_unwind(|| goldenscript::generate(&mut Script::default(), &recorded).ok());
@@ -32,8 +33,8 @@ fn catch(rule: Rule) -> Option<String> {
 }
 
 /// Only a wrong answer counts, not a stall, and only from a seed that passes with the rule on.
-fn catch_by_seed(rule: Rule) -> Option<String> {
-    let mut failures = (0..SEEDS_MAX).filter_map(|seed| Some((seed, run(seed, false).err()?.promise)));
+fn catch_by_seed(rule: Rule, first: u64) -> Option<String> {
+    let mut failures = (first..first + SEEDS_MAX).filter_map(|seed| Some((seed, run(seed, false).err()?.promise)));
     let (seed, promise) = failures.find(|(_, promise)| *promise != Promise::Progress)?;
     Rule::switch_off(None);
     assert!(run(seed, false).is_ok(), "seed {seed} fails even with {rule:?} on");

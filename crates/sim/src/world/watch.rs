@@ -11,6 +11,7 @@ use waybill_protocol::{
 use waybill_storage::LogPosition;
 
 use super::{MEMBERS, NodeHost, World};
+use crate::counters;
 use crate::coverage::Path;
 use crate::dice::seconds;
 use crate::disk::rows_after_compaction;
@@ -26,6 +27,12 @@ pub(crate) struct Watch {
     pub awaited: Option<Stage>,
     /// The router and node between which the awaited message passed.
     pub sighting: Option<(Process, Process)>,
+}
+
+impl Watch {
+    pub(crate) fn applied_entries(&self) -> impl Iterator<Item = &Bytes> {
+        self.entries.values()
+    }
 }
 
 /// A message that marks a delicate moment.
@@ -62,6 +69,7 @@ impl World {
             _ => (None, None),
         };
         self.sight(router, node, stage, path);
+        self.sight(router, node, None, counters::path_of_request(message));
     }
 
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
@@ -91,6 +99,7 @@ impl World {
             },
         };
         self.sight(router, node, stage, path);
+        self.sight(router, node, None, counters::path_of_reply(message));
     }
 
     fn sight(&mut self, router: Process, node: Process, stage: Option<Stage>, path: Option<Path>) {
@@ -223,6 +232,9 @@ impl World {
         let (counters, coverage) = (status.replica.counters, &mut self.ledger.borrow_mut().coverage);
         if let Some(shard) = status.shard.map(|shard| shard.counters) {
             coverage.add(Path::InheritedPrepare, shard.inherited);
+            coverage.add(Path::SharedIncrement, shard.shared_increments);
+            coverage.add(Path::InheritedIncrement, shard.inherited_increments);
+            coverage.add(Path::IncrementOutOfTurn, shard.increments_out_of_turn);
             coverage.add(Path::Wounded, shard.wounds);
             coverage.add(Path::Abandoned, shard.abandoned);
             coverage.add(Path::Replayed, shard.replayed_statements);
