@@ -91,7 +91,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn report(&self) -> Report {
         let floor = self.floor().filter(|floor| floor.learner).map(|floor| floor.end);
-        Report { term: self.term(), end: self.log().end(), floor, lost: self.gate.is_lost() }
+        // No checkpoint holds an entry that is not committed, so if this member cannot read one back, a floor that
+        // rests on it could never be reached. It answers as it would after a restart: as one that has lost its log.
+        let unreadable = self.log().damaged_through().is_some_and(|index| index > self.majority_committed());
+        let end = if unreadable { LogPosition::default() } else { self.log().end() };
+        Report { term: self.term(), end, floor, lost: self.gate.is_lost() || unreadable }
     }
 
     /// Whether it still has a use for its peers' answers.

@@ -201,3 +201,23 @@ fn a_member_that_holds_writes_given_up_by_vouching_keeps_them_and_says_so() {
     waits_for(&group, primary, "the primary lacks writes");
     assert_eq!(group.members[primary].disk.0.borrow().store.1, kept);
 }
+
+#[test]
+fn rebooted_members_do_not_wait_for_a_tail_that_its_holder_cannot_read() {
+    let mut group = Group::new(9, |config| config.entry_cache_bytes = 0);
+    group.write(10);
+    let [holder, first, second] = group.roles();
+    group.lose_power(first);
+    group.lose_power(second);
+    let before = group.members[holder].disk.0.borrow().log.clone();
+    group.propose(holder);
+    group.run(5000);
+    for (number, file) in &mut group.members[holder].disk.0.borrow_mut().log {
+        let unchanged = file.iter().zip(&before[number]).take_while(|(now, then)| now == then).count();
+        file[unchanged..].fill(0);
+    }
+    group.start(first);
+    group.start(second);
+    group.write(10);
+    group.settle();
+}
