@@ -24,6 +24,9 @@ pub enum RouterMessage {
     Cancel { id: RequestId },
     /// A hint, which may be lost.
     Stalled { attempt: Attempt, stall: Stall },
+    /// A client has aborted this transaction through a router that does not know where it ran. A hint, which may be
+    /// lost, and which does nothing to a transaction that has been sealed.
+    Abandon { id: TransactionId },
     /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
     Forget { attempt: Attempt },
 }

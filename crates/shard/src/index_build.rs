@@ -11,6 +11,8 @@ use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, Index};
 use crate::documents::DocumentScan;
+use crate::edit::index_keys;
+use crate::effort::rows_in;
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
 use crate::locks::LockKey;
@@ -67,12 +69,19 @@ impl Shard {
     ) -> Result<Option<Build>, StoreError> {
         let end = prefix_end(&collection_prefix(collection.id()));
         let mut scan = DocumentScan::new(self.overlay.view(store), next.to_vec(), end, false, Timestamp::MAX);
-        let step = self.config.rows_per_turn as usize / 4 + 2;
-        let documents = std::iter::from_fn(|| scan.next().transpose()).take(step).collect::<Result<Vec<_>, _>>()?;
+        let (mut documents, mut rows) = (Vec::new(), 0);
+        while rows <= self.config.rows_per_turn as usize / 4
+            && let Some((key, version)) = scan.next()?
+        {
+            rows += 1 + rows_in(version.body.as_ref().map_or(0, |body| body.len()));
+            documents.push((key, version));
+        }
+        let following = scan.next()?.map(|(key, _)| key);
         drop(scan);
+        let effort_before = self.effort;
         for (done, (key, version)) in documents.iter().enumerate() {
             let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone() });
-            if done + 1 == step {
+            if self.has_had_turn(effort_before) {
                 return Ok(stop_here());
             }
             let Some(body) = &version.body else { continue };
@@ -83,7 +92,10 @@ impl Shard {
                 Err(Halt::Wait(_) | Halt::Fail(_)) => return Ok(stop_here()),
             }
         }
-        Ok(Some(Build::Ready(self.tick())))
+        Ok(Some(match following {
+            Some(key) => Build::Running { since, next: key.bytes().clone() },
+            None => Build::Ready(self.tick()),
+        }))
     }
 
     fn index_document(
@@ -94,7 +106,8 @@ impl Shard {
         key: &DocumentKey,
         body: &[u8],
     ) -> Result<()> {
-        let keys = index.spec.keys(trusted(body))?;
+        let keys = index_keys(index, key, body)?;
+        self.effort += keys.keys.len();
         let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
         for entry in entries.iter().filter(|_| index.spec.is_unique()) {
             // A transaction that is taking this key checked it before this document had an entry.

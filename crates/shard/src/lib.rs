@@ -15,6 +15,7 @@ mod define;
 mod delta;
 mod documents;
 mod edit;
+mod effort;
 mod escrow;
 mod halt;
 mod increment;

@@ -13,7 +13,7 @@ use waybill_protocol::{
 };
 use waybill_storage::Store;
 
-use crate::edit::Edit;
+use crate::edit::{Edit, EntryChange, ROW_OVERHEAD_BYTES};
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey};
 use crate::locks::LockKey;
@@ -62,11 +62,15 @@ pub(crate) struct Writes {
 
 impl Writes {
     pub(crate) fn insert(&mut self, edit: Edit) {
+        let entry_size = |change: &EntryChange| ROW_OVERHEAD_BYTES + change.entry.bytes().len();
+        // The version before is held too, so a deletion counts for as much as it deletes.
         let size = |edit: &Edit| {
-            let entries: usize = edit.entries.iter().map(|change| change.entry.bytes().len()).sum();
-            edit.key.bytes().len() + edit.after.as_ref().map_or(0, |after| after.len()) + entries
+            let body = edit.before.body.iter().chain(&edit.after).map(|body| body.len()).max().unwrap_or(0);
+            let lost: usize = edit.entries.iter().filter(|change| !change.gained).map(entry_size).sum();
+            ROW_OVERHEAD_BYTES + edit.key.bytes().len() + body + lost
         };
-        self.entries.extend(edit.entries.iter().filter(|change| change.gained).map(|change| change.entry.clone()));
+        let gained = edit.entries.iter().filter(|change| change.gained && self.entries.insert(change.entry.clone()));
+        self.bytes += gained.map(entry_size).sum::<usize>();
         self.bytes += size(&edit);
         self.bytes -= self.edits.insert(edit.key.clone(), edit).as_ref().map_or(0, size);
     }
@@ -79,6 +83,8 @@ pub(crate) struct OpenTransactions {
     /// Why recent attempts ended. It also stops a late copy of a first statement from taking locks again.
     ended: FxHashMap<Attempt, &'static str>,
     ended_order: VecDeque<(Instant, Attempt)>,
+    /// Recently aborted by their clients, perhaps ahead of a first statement that is still on its way.
+    abandoned: FxHashMap<TransactionId, Instant>,
 }
 
 impl OpenTransactions {
@@ -127,9 +133,12 @@ impl OpenTransactions {
         while let Some((_, attempt)) = self.ended_order.pop_front_if(|(at, _)| expired(*at)) {
             self.ended.remove(&attempt);
         }
+        self.abandoned.retain(|_, at| !expired(*at));
     }
 }
 
+const ABANDONED: &str = "its client aborted it";
+const ABANDONED_MAX: usize = 10_000;
 pub(crate) const LOST_WITH_PRIMARY: &str = "a group that it wrote to has changed primary";
 
 pub(crate) fn aborted(reason: &str) -> Halt {
@@ -160,6 +169,9 @@ impl Shard {
         }
         if let Some(reason) = self.open.why_ended(attempt) {
             return Err(aborted(reason));
+        }
+        if self.open.abandoned.contains_key(&id) {
+            return Err(aborted(ABANDONED));
         }
         let fate = self.sessions.fate(self.overlay.view(store), id)?;
         if self.sealed.attempt_of(id).is_some() || fate == Fate::Committed {
@@ -198,6 +210,15 @@ impl Shard {
     pub(crate) fn supersede_open(&mut self, id: TransactionId) {
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number < id.number) {
             self.abort_open(attempt, "its session started a later transaction");
+        }
+    }
+
+    pub(crate) fn abandon_open(&mut self, id: TransactionId) {
+        if self.open.abandoned.len() < ABANDONED_MAX {
+            self.open.abandoned.insert(id, self.now.instant);
+        }
+        if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number == id.number) {
+            self.abort_open(attempt, ABANDONED);
         }
     }
 

@@ -8,6 +8,7 @@ use waybill_protocol::{Document, Page, Pin, Read, ReadTime, Timestamp, Yield, de
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
+use crate::effort::rows_in;
 use crate::halt::{Result, fail};
 use crate::open::aborted;
 use crate::search::{Bookmark, Search, Source};
@@ -92,6 +93,17 @@ impl Shard {
         let top = search.sort.as_ref().filter(|_| !ordered && read.limit.is_some());
         let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
         let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
+        let projection = match &read.yields {
+            Yield::Projected(projection) => Some(Projection::parse(trusted(projection))?),
+            _ => None,
+        };
+        let shape = |body: Document| -> Result<Document> {
+            Ok(match &projection {
+                Some(projection) => projection.apply(trusted(&body), &search.filter)?.into_bytes().into(),
+                None if matches!(read.yields, Yield::Ids) => id_of(&body),
+                None => body,
+            })
+        };
         let source = Source {
             view: self.overlay.view(store),
             documents: &mut self.documents,
@@ -103,6 +115,8 @@ impl Shard {
             page.matched += 1;
             last_match = Some(key);
             if !matches!(read.yields, Yield::Count) {
+                // A projection may be far larger than its document, so it is the projection that fills the page.
+                let body = if top.is_some() { body } else { shape(body)? };
                 bytes += body.len();
                 found.push(body);
             }
@@ -112,6 +126,7 @@ impl Shard {
                 ControlFlow::Continue(())
             })
         })?;
+        self.effort += searched.rows + rows_in(bytes);
         self.check_unshared(&searched)?;
         // When any one match will do, the answer stands for as long as that document does.
         let any_one = last_match.as_ref().filter(|_| limit == 1 && search.sort.is_none() && bookmark.is_none());
@@ -124,27 +139,16 @@ impl Shard {
             keyed.sort_by(|a, b| a.0.cmp(&b.0));
             found = keyed.into_iter().take(limit as usize).map(|(_, body)| body).collect();
         }
-        page.documents = shape(found, &read.yields, search)?;
+        page.documents = if top.is_some() { found.into_iter().map(shape).collect::<Result<_>>()? } else { found };
         page.examined = searched.documents;
         page.unchanged_since = page.unchanged_since.max(searched.changed_at);
-        if searched.stopped_at.is_some() && !(ordered && page.matched >= limit) {
-            page.resume = Some(encode(&search.bookmark(searched.stopped_at)).into());
+        if let Some(stop) = searched.stopped_at.filter(|_| !(ordered && page.matched >= limit)) {
+            page.resume = Some(encode(&search.bookmark(stop)).into());
             if matches!(read.time, ReadTime::Fresh { .. }) {
                 page.unchanged_since = time;
             }
         }
         Ok(page)
-    }
-}
-
-fn shape(found: Vec<Document>, yields: &Yield, search: &Search) -> Result<Vec<Document>> {
-    match yields {
-        Yield::Documents | Yield::Count => Ok(found),
-        Yield::Ids => Ok(found.iter().map(|body| id_of(body)).collect()),
-        Yield::Projected(projection) => {
-            let projection = Projection::parse(trusted(projection))?;
-            found.iter().map(|body| Ok(projection.apply(trusted(body), &search.filter)?.into_bytes().into())).collect()
-        }
     }
 }
 

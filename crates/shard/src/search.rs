@@ -12,6 +12,7 @@ use waybill_storage::{IndexEntry, Scan, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
 use crate::documents::{DocumentScan, Documents, Version};
+use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::escrow::Escrow;
 use crate::halt::{Result, fail};
 use crate::keys::{DocumentKey, EntryKey, collection_prefix, index_prefix};
@@ -22,6 +23,8 @@ use crate::sealed::SealedTransactions;
 
 /// A search that fetches more documents than this is a scan, and the rest are not worth caching.
 const CACHED_PER_SEARCH: u32 = 32;
+/// A very long list of values gets longer turns, so that it takes about this many pages.
+const PAGES_OF_RANGES_MAX: usize = 32;
 
 /// A query with its plan.
 pub(crate) struct Search {
@@ -46,7 +49,14 @@ enum Access {
 pub(crate) struct Bookmark {
     considered: Considered,
     index: Option<IndexId>,
-    /// The last row examined.
+    stop: Stop,
+}
+
+/// How far a search has got.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stop {
+    ranges_done: usize,
+    /// The last row examined in the next range.
     after: Option<Bytes>,
 }
 
@@ -61,12 +71,13 @@ pub(crate) struct Source<'a> {
 
 #[derive(Default)]
 pub(crate) struct Searched {
-    /// The last row examined, if the search stopped before its end.
-    pub(crate) stopped_at: Option<Bytes>,
+    /// Present if the search stopped before its end.
+    pub(crate) stopped_at: Option<Stop>,
     /// The time of the latest change to anything examined, whether or not it matched.
     pub(crate) changed_at: Timestamp,
     pub(crate) documents: u32,
-    pub(crate) rows: u32,
+    /// Its effort: a large document counts as many.
+    pub(crate) rows: usize,
     /// A document examined that the transaction is incrementing along with others.
     pub(crate) own_share: Option<DocumentKey>,
 }
@@ -146,8 +157,8 @@ impl Search {
         }
     }
 
-    pub(crate) fn bookmark(&self, after: Option<Bytes>) -> Bookmark {
-        Bookmark { considered: self.considered.clone(), index: self.index(), after }
+    pub(crate) fn bookmark(&self, stop: Stop) -> Bookmark {
+        Bookmark { considered: self.considered.clone(), index: self.index(), stop }
     }
 
     /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
@@ -175,7 +186,8 @@ impl Search {
 
     /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
     pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
-        let mut run = Run { search: self, source, visit, searched: Searched::default() };
+        let searched = Searched { rows: rows_in(self.filter_bytes.len()), ..Searched::default() };
+        let mut run = Run { search: self, rows_max: source.rows_max as usize, source, visit, searched, ranges_done: 0 };
         let (plan, index) = match &self.access {
             Access::Point(key) => {
                 let version = run.fetch(key)?;
@@ -192,8 +204,17 @@ impl Search {
             Some(index) => index_prefix(self.collection.id(), index.id).to_vec(),
             None => collection_prefix(self.collection.id()).to_vec(),
         };
-        let after = bookmark.and_then(|bookmark| bookmark.after.as_deref());
-        for range in in_direction(plan.ranges.iter(), plan.reverse) {
+        // Every page parses and plans the query again, which must not outweigh the rest.
+        run.rows_max = run.searched.rows + run.rows_max.max(plan.ranges.len() / PAGES_OF_RANGES_MAX);
+        let after = bookmark.and_then(|bookmark| bookmark.stop.after.as_deref());
+        let ranges = in_direction(plan.ranges.iter(), plan.reverse).enumerate();
+        for (ranges_done, range) in ranges.skip(bookmark.map_or(0, |bookmark| bookmark.stop.ranges_done)) {
+            if run.searched.rows >= run.rows_max {
+                run.searched.stopped_at = Some(Stop { ranges_done, after: None });
+                break;
+            }
+            run.ranges_done = ranges_done;
+            let rows_before = run.searched.rows;
             let (mut start, mut end) = ([&prefix[..], &range.start].concat(), [&prefix[..], &range.end].concat());
             match after {
                 Some(after) if plan.reverse => end = end.min(after.to_vec()),
@@ -208,6 +229,8 @@ impl Search {
             if flow.is_break() {
                 break;
             }
+            // An empty range still cost a seek.
+            run.searched.rows = run.searched.rows.max(rows_before + 1);
         }
         Ok(run.searched)
     }
@@ -221,6 +244,10 @@ fn is_narrowed(ranges: &[KeyRange]) -> bool {
         key
     };
     !matches!(ranges, [only] if [bson::RawBsonRef::MinKey, bson::RawBsonRef::MaxKey].into_iter().all(|end| only.contains(&encoded(end))))
+}
+
+fn is_within(ranges: &[KeyRange], key: &[u8]) -> bool {
+    ranges.get(ranges.partition_point(|range| *range.end <= *key)).is_some_and(|range| range.contains(key))
 }
 
 fn in_direction<T>(mut items: impl DoubleEndedIterator<Item = T>, reverse: bool) -> impl Iterator<Item = T> {
@@ -246,6 +273,8 @@ struct Run<'a, 'b, 'c> {
     source: Source<'b>,
     visit: Visit<'c>,
     searched: Searched,
+    rows_max: usize,
+    ranges_done: usize,
 }
 
 impl Run<'_, '_, '_> {
@@ -302,12 +331,16 @@ impl Run<'_, '_, '_> {
                     let key = entry.document();
                     let version = self.fetch(&key)?;
                     // A document is offered once, at the first of its keys in range, and only if it has this one now.
-                    self.offer(key, version, |body| {
+                    let mut listed = 0;
+                    let flow = self.offer(key, version, |body| {
                         let keys = index.spec.keys(trusted(body))?.keys;
+                        listed = keys.len();
                         let mut in_range = in_direction(keys.iter(), plan.reverse)
-                            .filter(|key| keys.len() == 1 || plan.ranges.iter().any(|range| range.contains(key)));
+                            .filter(|key| keys.len() == 1 || is_within(&plan.ranges, key));
                         Ok(in_range.next().is_some_and(|first| first == entry.key()))
-                    })?
+                    })?;
+                    self.searched.rows += listed / KEYS_PER_ROW;
+                    flow
                 }
             };
             if self.stops_at(entry.bytes(), flow) {
@@ -336,6 +369,7 @@ impl Run<'_, '_, '_> {
             return Ok(ControlFlow::Continue(()));
         };
         self.searched.documents += 1;
+        self.searched.rows += rows_in(body.len());
         if self.search.filter.matches(trusted(&body))? && belongs_here(&body)? {
             (self.visit)(key, body)
         } else {
@@ -345,9 +379,9 @@ impl Run<'_, '_, '_> {
 
     fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {
         self.searched.rows += 1;
-        let stops = flow.is_break() || self.searched.rows >= self.source.rows_max;
+        let stops = flow.is_break() || self.searched.rows >= self.rows_max;
         if stops {
-            self.searched.stopped_at = Some(row.clone());
+            self.searched.stopped_at = Some(Stop { ranges_done: self.ranges_done, after: Some(row.clone()) });
         }
         stops
     }

@@ -62,6 +62,8 @@ pub struct Shard {
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
+    /// Rows worked through since the last break.
+    pub(crate) effort: usize,
     pub(crate) history_due: Instant,
     upkeep_due: Instant,
     builds_due: Instant,
@@ -161,6 +163,7 @@ impl Shard {
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
+            effort: 0,
             history_due: now.instant,
             upkeep_due: now.instant,
             builds_due: now.instant,
@@ -196,11 +199,12 @@ impl Shard {
                     self.counters.overloaded += 1;
                     self.finish(task, Err(Failure::Overloaded.into()))?;
                 } else {
-                    self.run(store, task)?;
+                    self.run_or_defer(store, task)?;
                 }
             }
             RouterMessage::Cancel { id } => self.waiting.cancel(&mut self.locks, link, id),
             RouterMessage::Stalled { attempt, stall } => self.note_stall(attempt, stall),
+            RouterMessage::Abandon { id } => self.abandon_open(id),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
         }
         self.run_woken(store)
@@ -217,6 +221,7 @@ impl Shard {
 
     pub fn handle_timeout(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
         self.now = now;
+        self.effort = 0;
         self.linger_until.take_if(|until| *until <= now.instant).inspect(|_| self.outbox.hurry(self.overlay.latest()));
         if now.instant >= self.upkeep_due {
             self.upkeep_due = now.instant + UPKEEP_PERIOD;

@@ -12,6 +12,7 @@ use waybill_storage::{IndexEntry, Scan, Store, Table};
 use crate::collections::CollectionState;
 use crate::documents::Version;
 use crate::edit::Edit;
+use crate::effort::ROWS_PER_STATEMENT;
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
@@ -50,7 +51,6 @@ pub(crate) struct Executed {
     pub(crate) edit: Option<Edit>,
     /// A document that matched and was left as it was. A transaction still locks it: it has relied on what it says.
     pub(crate) unchanged: Option<DocumentKey>,
-    pub(crate) rows_examined: u32,
 }
 
 /// Who else has a key of a unique index.
@@ -76,6 +76,7 @@ fn conflict() -> Halt {
 
 impl Shard {
     pub(crate) fn execute(&mut self, context: Context<'_>, change: &Change) -> Result<Executed> {
+        self.effort += ROWS_PER_STATEMENT;
         if self.disk_full {
             return Err(fail(
                 Code::OutOfDiskSpace,
@@ -85,12 +86,12 @@ impl Shard {
         let (target, update) = match change {
             Change::Insert(document) => {
                 let edit = Some(self.insert(context, document.clone())?);
-                return Ok(Executed { result: done(true, true, None), edit, unchanged: None, rows_examined: 0 });
+                return Ok(Executed { result: done(true, true, None), edit, unchanged: None });
             }
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
             Change::Delete { target, .. } | Change::Lock(target) => (target, None),
         };
-        let (search, located, rows_examined) = self.locate(context, target)?;
+        let (search, located) = self.locate(context, target)?;
         let mut unchanged = None;
         let (result, edit) = match (located, change, update) {
             (Located::TooFar, ..) => (StatementResult::SearchTooLong, None),
@@ -130,7 +131,7 @@ impl Shard {
             }
             (Located::Nothing, ..) => (done(false, false, None), None),
         };
-        Ok(Executed { result, edit, unchanged, rows_examined })
+        Ok(Executed { result, edit, unchanged })
     }
 
     fn update_context(&self) -> UpdateContext {
@@ -154,7 +155,7 @@ impl Shard {
         }
     }
 
-    fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located, u32)> {
+    fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located)> {
         let search = self.search_for(context, target)?;
         if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, context.prepared_by) {
             // In the writers' queue, a transaction that shares the document would be waiting for itself.
@@ -178,13 +179,14 @@ impl Shard {
             }
             Ok(if sort.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
+        self.effort += searched.rows;
         self.check_unshared(&searched)?;
         let located = match first {
             Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => Located::Found(key, body),
             None if searched.stopped_at.is_none() => Located::Nothing,
             _ => Located::TooFar,
         };
-        Ok((search, located, searched.rows))
+        Ok((search, located))
     }
 
     /// Checks that the statement may change this document, and returns its latest committed version.
@@ -235,8 +237,10 @@ impl Shard {
         // entries; but it may have given that key to another document in between.
         let earlier = self.own_writes(context.attempt).and_then(|own| own.edits.get(&edit.key));
         let still_lost = |lost: &EntryKey| edit.entries.iter().any(|change| change.entry == *lost);
-        let regained =
-            earlier.iter().flat_map(|earlier| &earlier.entries).filter(|it| !it.gained && !still_lost(&it.entry));
+        let regained = earlier
+            .iter()
+            .flat_map(|earlier| &earlier.entries)
+            .filter(|it| it.unique && !it.gained && !still_lost(&it.entry));
         let gained = edit.entries.iter().filter(|change| change.gained).chain(regained);
         let gained: Vec<_> = gained.filter(|change| change.unique).map(|change| change.entry.clone()).collect();
         for entry in gained {

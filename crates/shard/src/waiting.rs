@@ -144,7 +144,11 @@ impl Shard {
     pub(crate) fn run_woken(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         while let Some(ticket) = self.locks.next_woken() {
             if let Some(task) = self.waiting.take(&mut self.locks, ticket) {
-                self.run(store, task)?;
+                // A writer that was put off would lose its place in the queue.
+                match task.request {
+                    Request::Read(_) => self.run_or_defer(store, task)?,
+                    _ => self.run(store, task)?,
+                }
             }
         }
         Ok(())
@@ -164,7 +168,7 @@ impl Shard {
     fn review_waiter(&mut self, store: &dyn Store, ticket: Ticket) -> Result<(), StoreError> {
         let Some(Parked { task, wait, .. }) = self.waiting.parked.get(&ticket) else { return Ok(()) };
         let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
-            return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run(store, task));
+            return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run_or_defer(store, task));
         };
         let mut newly_stalled = None;
         let (waiter, waited) = (writer(&task.request), self.now.instant - task.arrived);

@@ -17,9 +17,6 @@ use crate::shard::{Progress, Shard};
 use crate::statement::{Context, Executed};
 use crate::waiting::Wait;
 
-/// A statement takes about as long as examining this many rows.
-const ROWS_PER_STATEMENT: u32 = 8;
-
 /// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
 #[derive(Clone, Copy)]
 pub(crate) struct Liberties<'a> {
@@ -79,9 +76,9 @@ impl Shard {
             prepared_by,
             reads: (&[], Timestamp::MAX),
         };
-        let mut rows = 0;
+        let effort_before = self.effort;
         for statement in &write.statements[progress.results.len()..] {
-            if rows >= self.config.rows_per_turn {
+            if self.has_had_turn(effort_before) {
                 return Err(Wait::Until(self.now.instant).into());
             }
             if let Some(result) = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds())
@@ -93,9 +90,7 @@ impl Shard {
                 }
                 continue;
             }
-            let Executed { result, edit, rows_examined, .. } =
-                self.execute(context, &statement.change).or_else(as_result)?;
-            rows += ROWS_PER_STATEMENT + rows_examined;
+            let Executed { result, edit, .. } = self.execute(context, &statement.change).or_else(as_result)?;
             if let StatementResult::Done { .. } = result {
                 let time = self.tick();
                 if let Some(edit) = edit {
@@ -192,18 +187,17 @@ impl Shard {
         write: &Write,
         liberties: Liberties<'_>,
     ) -> Result<()> {
-        let mut rows = 0;
+        let effort_before = self.effort;
         let finished = self.open.get(attempt).map_or(0, |open| open.partial.len());
         for statement in write.statements.iter().skip(finished) {
-            if rows >= self.config.rows_per_turn {
+            if self.has_had_turn(effort_before) {
                 return Err(Wait::Until(self.now.instant).into());
             }
             let context =
                 context.at(self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(context.snapshot));
             let executed = self.execute_at_snapshot(context, &statement.change);
-            let Executed { result, edit, unchanged, rows_examined } =
+            let Executed { result, edit, unchanged } =
                 executed.or_else(|obstacle| self.get_past(obstacle, context, attempt, &statement.change, liberties))?;
-            rows += ROWS_PER_STATEMENT + rows_examined;
             self.counters.statements += 1;
 
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
@@ -242,7 +236,7 @@ impl Shard {
         let blocked = conflict || matches!(obstacle, Halt::Wait(_));
         if blocked && liberties.may_share && self.config.share_increments && self.try_share(context, attempt, change)? {
             let result = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
-            return Ok(Executed { result, edit: None, unchanged: None, rows_examined: 0 });
+            return Ok(Executed { result, edit: None, unchanged: None });
         }
         // A lock protects what an earlier statement found, but not its finding nothing.
         let matched = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
@@ -274,7 +268,7 @@ impl Shard {
 fn as_result(halt: Halt) -> Result<Executed> {
     match halt {
         Halt::Fail(Failure::Error(error)) if error.code != Code::WriteConflict => {
-            Ok(Executed { result: StatementResult::Failed(error), edit: None, unchanged: None, rows_examined: 0 })
+            Ok(Executed { result: StatementResult::Failed(error), edit: None, unchanged: None })
         }
         halt => Err(halt),
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use waybill_document::Code;
-use waybill_protocol::{Ballot, Decision, TransactionId};
+use waybill_protocol::{Ballot, Decision, RouterMessage, TransactionId};
 
 use super::session::{IN_USE_PAUSE, Stage, aborted};
 use super::{Outcome, Transaction};
@@ -56,13 +56,18 @@ impl Worker {
         token: Option<RecoveryToken>,
         time_limit: Option<Duration>,
     ) -> Result<()> {
+        self.forestall(id);
         match self.find(id, token.as_ref(), false) {
             Found::Open(_) => return Ok(()),
             Found::Ended(Verdict::Aborted(reason)) => {
                 return Err(Error { cause: aborted(id, &reason), advice: Advice::RerunTransaction });
             }
             // Fencing it in every group would be a high price for a command whose result drivers ignore.
+            // A hint frees its locks and logs nothing.
             Found::Elsewhere if token.as_ref().is_none_or(|token| token.groups.is_empty()) => {
+                for group in self.process().directory.groups() {
+                    self.tell(group, RouterMessage::Abandon { id });
+                }
                 let message = format!("this router does not know transaction {}", id.number);
                 return Err(Cause::new(Code::NoSuchTransaction, message).into());
             }

@@ -169,6 +169,19 @@ impl Worker {
         }
     }
 
+    /// A driver that gives up on a first statement sends its abort on another connection, so that may arrive first.
+    /// The statement must not then open a transaction, and take locks, that nobody will ever end.
+    pub(super) fn forestall(&self, id: TransactionId) {
+        let now = self.now().instant;
+        let aborted = || Stage::Aborted { attempt: None, reason: "its client aborted it".to_owned() };
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let unseen = || Session { number: id.number, stage: aborted(), age: None, shares_from: now, used: now };
+        let session = shard.entry(id.session).or_insert_with(unseen);
+        if self.move_on(session, id.number) == Ok(true) {
+            (session.stage, session.used) = (aborted(), now);
+        }
+    }
+
     /// A mistake here costs only a rerun: a group that has dropped an attempt refuses it.
     pub(crate) fn release_ended(&self, group: GroupId, attempts: Vec<(TransactionId, Attempt)>) {
         for (id, attempt) in attempts {

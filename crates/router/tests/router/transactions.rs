@@ -227,6 +227,30 @@ fn every_way_of_abandoning_a_transaction_frees_its_locks_and_forbids_its_commit(
 }
 
 #[test]
+fn an_abort_on_another_router_without_a_token_frees_the_locks_of_that_transaction_alone() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), transfer()).unwrap();
+    for (number, is_freed) in [(0, false), (1, true)] {
+        let id = TransactionId { number, ..id(1) };
+        cluster.run(1, async move |client| client.worker.abort_transaction(id, None, None).await).unwrap_err();
+        cluster.pass(2);
+        assert_eq!(cluster.is_quiet(), is_freed);
+    }
+    assert_rerun(cluster.commit(0, id(1), None), Code::NoSuchTransaction);
+}
+
+#[test]
+fn a_first_statement_that_its_abort_overtook_takes_no_locks_through_any_router() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| client.worker.abort_transaction(id(1), None, None).await).unwrap_err();
+    cluster.pass(2);
+    cluster.run(0, async |client| client.in_transaction(id(1)).find(find(rawdoc! {})).await).unwrap_err();
+    cluster.write_in(1, id(1), transfer()).unwrap_err();
+    cluster.pass(2);
+    assert!(cluster.is_quiet());
+}
+
+#[test]
 fn parallel_first_statements_join_one_transaction() {
     let mut cluster = Cluster::with_stock();
     let start = |site| cluster.start(0, async move |client| client.in_transaction(id(1)).write(add(site, 1)).await);

@@ -1,0 +1,113 @@
+//! No request, however large its documents or its query, gets a long hold on the node's thread or its memory.
+
+use bson::{RawArrayBuf, rawdoc};
+use waybill_document::Code;
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::primary::*;
+
+const MIB: usize = 1 << 20;
+
+fn with_documents(count: i32, text_bytes: usize) -> Primary {
+    let mut primary = Primary::new(ShardConfig::default());
+    for id in 0..count {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "text": "x".repeat(text_bytes) })));
+    }
+    primary
+}
+
+fn read_all(primary: &Primary, filter: bson::RawDocumentBuf, yields: Yield) -> Read {
+    let read = primary.read_request(query(filter), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+    Read { yields, page_documents_max: u32::MAX, ..read }
+}
+
+fn first_page(primary: &mut Primary, filter: bson::RawDocumentBuf, yields: Yield) -> Page {
+    page(primary.call(Request::Read(read_all(primary, filter, yields))))
+}
+
+fn numbers(count: i32) -> RawArrayBuf {
+    (0..count).collect()
+}
+
+fn code(result: StatementResult) -> Option<Code> {
+    if let StatementResult::Failed(error) = result { Some(error.code) } else { None }
+}
+
+#[test]
+fn a_page_ends_sooner_when_its_documents_or_their_projections_are_large() {
+    assert!(first_page(&mut with_documents(20, MIB), rawdoc! {}, Yield::Count).matched < 10);
+    let projection = Yield::Projected(bytes(rawdoc! { "text": { "$literal": "x".repeat(MIB) } }));
+    assert!(first_page(&mut with_documents(20, 1), rawdoc! {}, projection).documents.len() < 10);
+}
+
+#[test]
+fn a_long_list_of_absent_values_is_searched_in_pages() {
+    let mut primary = with_documents(0, 0);
+    for id in [0, 999, 1000, 1001, 4999] {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id })));
+    }
+    let filter = rawdoc! { "_id": { "$in": numbers(5000) } };
+    assert!(first_page(&mut primary, filter.clone(), Yield::Documents).resume.is_some());
+    for direction in [1, -1] {
+        let mut read = read_all(&primary, filter.clone(), Yield::Documents);
+        read.query.sort = Some(bytes(rawdoc! { "_id": direction }));
+        assert_eq!(primary.read(read).0.len(), 5);
+    }
+}
+
+#[test]
+fn a_batch_of_large_updates_is_spread_over_small_entries() {
+    let mut primary = with_documents(20, MIB);
+    let lengthen = |id| {
+        let target = Target { query: query(rawdoc! { "_id": id }), only: None };
+        let update = bytes(rawdoc! { "u": [{ "$set": { "text": { "$concat": ["$text", "y"] } } }] });
+        Statement { number: id as u32, change: Change::Update { target, update, upsert: None, image: None } }
+    };
+    let scope = WriteScope::Alone { id: primary.fresh_id(), floor: Timestamp::ZERO };
+    let (collection, statements) = (primary.collection.reference(), (0..20).map(lengthen).collect());
+    let write = primary.send(Request::Write(Write { collection, scope, statements, ordered: true }));
+    assert!(primary.shard.status().overlay_bytes < 10 * MIB);
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(written)) if written.results.len() == 20));
+}
+
+#[test]
+fn an_index_on_large_documents_is_built_in_small_steps() {
+    let mut primary = with_documents(20, MIB);
+    let built = primary.add_index(rawdoc! { "key": { "site": 1 }, "name": "site" });
+    let built = primary.send(built);
+    primary.pass(6);
+    assert!(primary.answer(built).is_none());
+    primary.await_answer(built).unwrap();
+    let all = first_page(&mut primary, rawdoc! { "site": null }, Yield::Ids);
+    assert!(all.index.is_some_and(|index| index != IndexId::PRIMARY));
+    assert_eq!(primary.read(read_all(&primary, rawdoc! { "site": null }, Yield::Ids)).0.len(), 20);
+}
+
+#[test]
+fn a_crowd_of_scans_is_served_a_few_at_a_time() {
+    let mut primary = with_documents(8, MIB);
+    let scan = Request::Read(read_all(&primary, rawdoc! {}, Yield::Count));
+    let scans: Vec<_> = (0..100).map(|_| primary.send(scan.clone())).collect();
+    assert!(primary.shard.status().counters.pages < 20);
+    scans.into_iter().for_each(|scan| assert_eq!(page(primary.await_answer(scan)).matched, 8));
+}
+
+#[test]
+fn a_document_whose_index_entries_would_be_vast_is_refused() {
+    let mut primary = with_documents(0, 0);
+    let built = primary.add_index(rawdoc! { "key": { "stops": 1 }, "name": "stops" });
+    primary.call(built).unwrap();
+    for (id_bytes, stops, refused) in [(60_000, 1000, true), (10, 200_000, true), (10, 100_000, false)] {
+        let insert = Change::Insert(bytes(rawdoc! { "_id": "x".repeat(id_bytes), "stops": numbers(stops) }));
+        assert_eq!(code(primary.write(insert)), refused.then_some(Code::ExceededMemoryLimit));
+    }
+}
+
+#[test]
+fn deletions_count_towards_a_transactions_size() {
+    let mut primary = with_documents(5, 8 * MIB);
+    let mut transaction = primary.begin();
+    let failure = (0..5).find_map(|id| code(primary.write_in(&mut transaction, delete(rawdoc! { "_id": id }))));
+    assert_eq!(failure, Some(Code::TransactionTooLarge));
+}
