@@ -1,5 +1,7 @@
 //! Serving a batch of statements, alone or in a transaction.
 
+use std::time::Duration;
+
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, Change, Failure, Participation, Pin, Rule, Stall, StatementResult, Timestamp, TransactionId, Write,
@@ -16,6 +18,8 @@ use crate::sessions::{Fate, Receipts, Session};
 use crate::shard::{Progress, Shard};
 use crate::statement::{Context, Executed};
 use crate::waiting::Wait;
+
+const REPLICATION_PAUSE: Duration = Duration::from_millis(2);
 
 /// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
 #[derive(Clone, Copy)]
@@ -80,6 +84,10 @@ impl Shard {
         for statement in &write.statements[progress.results.len()..] {
             if self.has_had_turn(effort_before) {
                 return Err(Wait::Until(self.now.instant).into());
+            }
+            // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.
+            if self.overlay.bytes() >= self.config.overlay_bytes_max {
+                return Err(Wait::Until(self.now.instant + REPLICATION_PAUSE).into());
             }
             if let Some(result) = session.receipt(id.number, statement.number).filter(|_| Rule::ReplayReceipts.holds())
             {

@@ -57,18 +57,22 @@ fn a_long_list_of_absent_values_is_searched_in_pages() {
 }
 
 #[test]
-fn a_batch_of_large_updates_is_spread_over_small_entries() {
-    let mut primary = with_documents(20, MIB);
+fn a_batch_of_large_updates_is_spread_over_small_entries_and_waits_for_replication() {
+    let mut primary = with_documents(100, MIB);
     let lengthen = |id| {
         let target = Target { query: query(rawdoc! { "_id": id }), only: None };
         let update = bytes(rawdoc! { "u": [{ "$set": { "text": { "$concat": ["$text", "y"] } } }] });
         Statement { number: id as u32, change: Change::Update { target, update, upsert: None, image: None } }
     };
     let scope = WriteScope::Alone { id: primary.fresh_id(), floor: Timestamp::ZERO };
-    let (collection, statements) = (primary.collection.reference(), (0..20).map(lengthen).collect());
+    let (collection, statements) = (primary.collection.reference(), (0..100).map(lengthen).collect());
     let write = primary.send(Request::Write(Write { collection, scope, statements, ordered: true }));
     assert!(primary.shard.status().overlay_bytes < 10 * MIB);
-    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(written)) if written.results.len() == 20));
+    for _ in 0..100 {
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+    }
+    assert!(primary.shard.status().overlay_bytes < ShardConfig::default().overlay_bytes_max + 2 * MIB);
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(written)) if written.results.len() == 100));
 }
 
 #[test]
