@@ -1,6 +1,7 @@
 //! The documents that workloads use, and what each of their statements means.
 //!
-//! Every write appends its own number to its document's `log`, so a document names all the writes that made it.
+//! Every write adds its own number to its document's *log*, so a document names all the writes that made it. An item's
+//! log is an array. An account's is one new field for each write, since increments can share a document with that.
 //! *Accounts* are never deleted, and their final logs give the order of their versions. *Items* come and go, and each
 //! has one writer, whose own order is the item's.
 
@@ -65,7 +66,8 @@ impl WriteId {
 
     pub(crate) fn log_of(document: &Document) -> Option<Vec<WriteId>> {
         let parse = |stored: i64| Some(WriteId((stored >> 32) as u16)).filter(|id| id.stored() == stored);
-        document.get_array("log").ok()?.iter().map(|entry| parse(entry.as_i64()?)).collect()
+        let fields = document.iter().filter(|(name, _)| name.starts_with('w')).map(|(_, entry)| entry);
+        document.get_array("log").ok()?.iter().chain(fields).map(|entry| parse(entry.as_i64()?)).collect()
     }
 }
 
@@ -224,14 +226,20 @@ impl Write {
     }
 
     fn operators(&self) -> Document {
-        let mut operators = match self.effect {
-            Effect::Upsert { tag, code } => doc! {"$set": {"tag": tag, "code": code}, "$inc": {"balance": 0}},
-            Effect::Add { amount, tag: Some(tag) } => doc! {"$inc": {"balance": amount}, "$set": {"tag": tag}},
-            Effect::Add { amount, tag: None } => doc! {"$inc": {"balance": amount}},
-            Effect::SetBalance(balance) => doc! {"$set": {"balance": balance}},
+        let (added, mut set) = match self.effect {
+            Effect::Upsert { tag, code } => (Some(0), doc! {"tag": tag, "code": code}),
+            Effect::Add { amount, tag } => (Some(amount), tag.map_or_else(Document::new, |tag| doc! {"tag": tag})),
+            Effect::SetBalance(balance) => (None, doc! {"balance": balance}),
             Effect::Insert { .. } | Effect::Delete => unreachable!("{self:?} is not an update"),
         };
-        operators.insert("$push", doc! {"log": self.id.stored()});
+        let mut operators = added.map_or_else(Document::new, |added| doc! {"$inc": {"balance": added}});
+        match self.filter.collection {
+            Collection::Accounts => set.insert(format!("w{}", self.id.0), self.id.stored()),
+            Collection::Items => operators.insert("$push", doc! {"log": self.id.stored()}),
+        };
+        if !set.is_empty() {
+            operators.insert("$set", set);
+        }
         operators
     }
 }

@@ -40,6 +40,7 @@ impl Shape {
         vary(dice, &mut shard.deltas_max, &[0, 2]);
         vary(dice, &mut shard.rows_per_turn, &[2, 10]);
         vary(dice, &mut shard.overlay_bytes_max, &[2 << 10]);
+        shard.share_increments = dice.chance(0.8);
         vary(dice, &mut shard.lock_wait_max, &[millis(100)]);
         vary(dice, &mut shard.decision_overdue, &[millis(10), millis(200)]);
 

@@ -88,6 +88,7 @@ impl Workload {
         let mut kinds = dice.swarm(&[
             ReadThenTransfer,
             GuardedTransfer,
+            GuardedTransfer,
             MixedTransaction,
             KeyedUpdate,
             UnkeyedUpdate,

@@ -1,12 +1,14 @@
 //! Transactions. Each is tried once; the client's next operation stands for a driver's rerun.
 
+use bson::{Document, doc};
+
 use super::reads::{View, parse_row};
 use super::writes::answered;
 use super::{Client, TAGS};
 use crate::client::Transaction;
 use crate::coverage::Path;
 use crate::history::{Operation, Outcome, Step};
-use crate::model::{Collection, Effect, Filter, Write};
+use crate::model::{Collection, Effect, Filter, Key, Write};
 use crate::violation::{Promise, Violation, ensure};
 
 /// A transaction under way. Once a statement has failed, the rest are skipped.
@@ -34,20 +36,29 @@ impl Client {
         self.finish(open).await.map(drop)
     }
 
-    /// Reads nothing first, so it can wait for a hot document and move its snapshot.
+    /// Writes blindly, so it can share a hot document, or wait for it and move its snapshot. Any read must hold.
     pub(super) async fn guarded_transfer(&mut self) -> Result<(), Violation> {
         let mut open = self.open();
+        self.perhaps_read_account(&mut open).await?;
         let (source, shares) = (self.account(), self.driver.dice.within(1..=3));
         let guard = Filter { balance_min: Some(2 * shares), ..self.filter_on(source) };
         let debit = self.new_write(guard, Effect::Add { amount: -2 * shares, tag: None });
         if self.write_within(&mut open, debit).await? > 0 {
+            let mut credits = Vec::new();
             for _ in 0..shares {
                 let target = self.account();
                 let filter = self.filter_on(target);
-                let credit = self.new_write(filter, Effect::Add { amount: 2, tag: None });
-                self.write_within(&mut open, credit).await?;
+                credits.push(self.new_write(filter, Effect::Add { amount: 2, tag: None }));
+            }
+            if self.driver.dice.chance(0.3) {
+                self.write_batch_within(&mut open, credits).await?;
+            } else {
+                for credit in credits {
+                    self.write_within(&mut open, credit).await?;
+                }
             }
         }
+        self.perhaps_read_account(&mut open).await?;
         self.finish(open).await.map(drop)
     }
 
@@ -90,7 +101,7 @@ impl Client {
         Open { index, transaction, failed: false, unsure: false }
     }
 
-    async fn read_within(&mut self, open: &mut Open, filter: Filter) -> Result<Vec<bson::Document>, Violation> {
+    async fn read_within(&mut self, open: &mut Open, filter: Filter) -> Result<Vec<Document>, Violation> {
         if open.failed {
             return Ok(Vec::new());
         }
@@ -98,6 +109,32 @@ impl Client {
         open.failed = documents.is_none();
         self.dawdle().await;
         Ok(documents.unwrap_or_default())
+    }
+
+    async fn perhaps_read_account(&mut self, open: &mut Open) -> Result<(), Violation> {
+        if self.driver.dice.chance(0.3) {
+            let key = Key { id: self.driver.dice.within(0..self.workload.accounts), collection: Collection::Accounts };
+            self.read_within(open, Filter::one(key, true)).await?;
+        }
+        Ok(())
+    }
+
+    /// For updates that are sure to match.
+    async fn write_batch_within(&mut self, open: &mut Open, writes: Vec<Write>) -> Result<(), Violation> {
+        let statements: Vec<_> = writes.iter().map(Write::update_statement).collect();
+        let command = doc! {"update": Collection::Accounts.name(), "updates": statements};
+        let reply = self.driver.statement(&mut open.transaction, command).await?;
+        let Some(body) = reply.success() else {
+            let steps = writes.into_iter().map(|write| Step::Write { write, changed: None, image: None });
+            self.operation(open.index).steps.extend(steps);
+            (open.failed, open.unsure) = (true, reply.0.is_none());
+            return Ok(());
+        };
+        ensure!(body.get_i32("n").ok() == Some(writes.len() as i32), Promise::SaneReply, "{writes:?} got {body}");
+        for write in writes {
+            self.observe(open.index, Step::Write { write, changed: Some(1), image: None });
+        }
+        Ok(())
     }
 
     /// Returns how many documents it changed.
@@ -133,6 +170,9 @@ impl Client {
 
         let (outcome, retried) = self.driver.commit(&transaction).await?;
         let Some(outcome) = outcome else {
+            // If it shared a document, it is as if it ran at its commit time, which this client has not seen.
+            let followed = self.operation(index).follows.clone();
+            self.frontier = followed;
             let token = transaction.recovery_token.as_ref().filter(|_| self.driver.dice.chance(0.5));
             return self.resolve(index, token).await.map(|()| false);
         };
