@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::agenda::Agenda;
 use crate::dice::{Dice, micros, millis, seconds};
-use crate::disk::{Contents, Harm};
+use crate::disk::{Contents, Harm, SyncFailure};
 use crate::network::{CutId, Process, Storm, between};
 use crate::violation::Violation;
 use crate::world::{Death, MEMBERS, Stage, World};
@@ -250,7 +250,8 @@ impl Nemesis {
                 }
             }
             Fault::FailSync => {
-                world.nodes[node].disk.drive().fail_next_sync = true;
+                world.nodes[node].disk.drive().next_sync =
+                    Some(self.dice.pick(&[SyncFailure::Torn, SyncFailure::PagesKept]));
                 self.later(world, Repair::Disk(node));
             }
             Fault::FillDisk => {
@@ -337,7 +338,7 @@ impl Nemesis {
             Repair::Disk(node) => {
                 world.nodes[node].slow_disk = None;
                 let mut drive = world.nodes[node].disk.drive();
-                (drive.short_of_space, drive.full, drive.fail_next_sync) = (false, false, false);
+                (drive.short_of_space, drive.full, drive.next_sync) = (false, false, None);
             }
         }
         Ok(())

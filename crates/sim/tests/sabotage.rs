@@ -3,8 +3,8 @@
 use waybill_protocol::Rule;
 use waybill_sim::{COUNTER_SEEDS, Promise, Script, run};
 
-/// The rarest catch comes about once in a hundred seeds.
-const SEEDS_MAX: u64 = 2000;
+/// The rarest catch comes about once in a few hundred seeds.
+const SEEDS_MAX: u64 = 3000;
 
 #[test]
 fn switching_off_any_rule_is_caught() {

@@ -9,4 +9,16 @@ macro_rules! scripts {
     )*};
 }
 
-scripts!(election, rollback, deposed_primary, inherited_prepare, dead_coordinator, resync, restart_gate);
+scripts!(
+    election,
+    rollback,
+    deposed_primary,
+    inherited_prepare,
+    dead_coordinator,
+    resync,
+    restart_gate,
+    lost_locks,
+    stray_transactions,
+    failed_sync,
+    starved_resync
+);

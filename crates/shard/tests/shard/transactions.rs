@@ -141,6 +141,16 @@ fn a_repeated_write_is_answered_from_its_receipt_by_the_next_primary() {
 }
 
 #[test]
+fn a_late_copy_of_a_write_that_failed_fails_too() {
+    let mut primary = with_stock();
+    let write = primary.alone(Change::Insert(bytes(rawdoc! { "_id": 1, "count": 7 })));
+    assert_eq!(failed_with(result(primary.call(write.clone()))), Code::DuplicateKey);
+    primary.write(delete(rawdoc! { "_id": 1 }));
+    primary.fail_over();
+    assert_eq!(failed_with(result(primary.call(write))), Code::DuplicateKey);
+}
+
+#[test]
 fn a_deadlock_costs_the_younger_transaction_only() {
     let mut primary = with_stock();
     let (mut older, mut younger) = (primary.begin(), primary.begin());

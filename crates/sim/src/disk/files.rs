@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use waybill_storage::{FileNumber, LogFiles};
 
-use super::Disk;
+use super::{Disk, SyncFailure};
 use crate::dice::Dice;
 use crate::model::WriteId;
 
@@ -54,12 +54,10 @@ impl LogFiles for Disk {
         let drive = &mut *self.drive();
         let directory = &mut drive.contents.log;
         let file = directory.files.entry(file).or_default();
-        if std::mem::take(&mut drive.fail_next_sync) {
-            // Linux marks the pages clean, so they may go on being read although no later sync will write them.
-            let cached = file.cached.clone();
-            drive.synced_writes.extend(WriteId::found_in(file.tear(&mut drive.dice)));
-            if drive.dice.chance(0.5) {
-                file.cached = cached;
+        if let Some(failure) = drive.next_sync.take() {
+            match failure {
+                SyncFailure::Torn => drive.synced_writes.extend(WriteId::found_in(file.tear(&mut drive.dice))),
+                SyncFailure::PagesKept => file.dirty.clear(),
             }
             drive.has_failed = true;
             return Err(io::Error::other("a simulated I/O error"));

@@ -27,7 +27,7 @@ pub(crate) struct Drive {
     /// The node is told that space is low, though writes may still succeed.
     pub short_of_space: bool,
     pub full: bool,
-    pub fail_next_sync: bool,
+    pub next_sync: Option<SyncFailure>,
     /// The running process has been handed an error, so it may stop.
     pub has_failed: bool,
     /// Every write whose number has ever been durable in the log.
@@ -39,6 +39,14 @@ pub(crate) struct Drive {
 pub(crate) struct Contents {
     log: files::Directory,
     store: store::Files,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SyncFailure {
+    /// Some of the write reaches the disk, and the rest is gone.
+    Torn,
+    /// None does. But Linux marks the pages clean, so they go on being read although no later sync will write them.
+    PagesKept,
 }
 
 /// What a process may find that it did not leave.
@@ -75,7 +83,7 @@ impl Disk {
             dice,
             short_of_space: false,
             full: false,
-            fail_next_sync: false,
+            next_sync: None,
             has_failed: false,
             synced_writes: FxHashSet::default(),
         })))

@@ -5,10 +5,11 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `cluster groups=N routers=N [log_retention=BYTES]` | Forms a cluster. Document `g1/pallet` lives in group `g1`. |
+//! | `cluster groups=N routers=N [SETTING=VALUE]...` | Forms a cluster, perhaps with `log_retention`, `resync_rate` or `election_wait`. Document `g1/pallet` lives in group `g1`. |
 //! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
 //! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers` or the `catalog`, both ways; mends every cut. |
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
+//! | `fail-sync NAME` | Fails a member's next sync, and leaves what it wrote readable. The member stops and restarts. |
 //! | `clock NAME behind=SPAN` | Sets a wall clock wrong. |
 //! | `hold POINT`, `lift POINT` | Parks commits on every router at one of its `HoldPoint`s. |
 //! | `wait SPAN`, `elect GROUP`, `settle` | Lets time pass: a span, until a new primary, or until all is at rest. |
@@ -27,7 +28,7 @@ use waybill_node::State;
 use waybill_router::HoldPoint;
 
 use crate::dice::{Dice, seconds};
-use crate::disk::{Contents, Harm};
+use crate::disk::{Contents, Harm, SyncFailure};
 use crate::network::{Process, between};
 use crate::world::{Death, MEMBERS, Shape, World};
 
@@ -74,6 +75,12 @@ impl Story {
         if let Some(bytes) = arguments.take_key("log_retention") {
             shape.node.replica.log_retention_bytes = bytes.parse()?;
         }
+        if let Some(rate) = arguments.take_key("resync_rate") {
+            shape.node.replica.resync_bytes_per_second = rate.parse()?;
+        }
+        if let Some(wait) = arguments.take_key("election_wait") {
+            shape.router.election_wait = span(wait)?;
+        }
         let mut world = World::new(shape, Dice::new(0), false)?;
         world.register_groups(groups)?;
         requests::create_collection(&mut world)?;
@@ -112,11 +119,12 @@ impl Story {
                 self.world.network.cut(between(&[one], &others, true), false);
             }
             "mend" => self.world.network.cuts().into_iter().for_each(|cut| self.world.mend(cut)),
-            "back-up" | "restore" | "erase" => {
+            "back-up" | "restore" | "erase" | "fail-sync" => {
                 let node = self.member(next(arguments)?)?;
                 let mut drive = self.world.nodes[node].disk.drive();
                 match command {
                     "back-up" => drop(self.backups.insert(node, drive.back_up())),
+                    "fail-sync" => drive.next_sync = Some(SyncFailure::PagesKept),
                     "restore" => drive.harm(Harm::Old, self.backups.get(&node).ok_or("there is no backup")?),
                     _ => drive.harm(Harm::Empty, &Contents::default()),
                 }
@@ -166,6 +174,7 @@ impl Story {
                 ("prepared", status.prepared as u64),
                 ("rolled_back_ops", counters.rolled_back_ops),
                 ("resyncs", counters.resyncs),
+                ("damaged_logs", counters.damaged_logs),
             ];
             let counts = counts.iter().filter(|(_, count)| *count > 0).map(|(what, count)| format!(" {what}={count}"));
             let explained = status.replica.state == State::Recovering && status.replica.waiting_for.is_some();

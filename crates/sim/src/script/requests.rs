@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `put KEY VALUE [in=NAME]`, `get KEY [in=NAME]` | Writes or reads, alone or in a transaction, which its first use starts. |
 //! | `fill GROUP COUNT` | Writes that many other documents. |
-//! | `commit NAME`, `status NAME` | Commits a transaction, or asks for its status. |
+//! | `commit NAME`, `abort NAME`, `status NAME` | Ends a transaction, or asks for its status. |
 //! | `replies` | Waits for the requests that have had no reply yet. |
 //!
 //! They take `via=N` to choose a router other than 0, and `wait=SPAN` to move on if no reply has come by then.
@@ -42,7 +42,7 @@ struct Pending {
 enum Request {
     Statement(Document),
     Fill { site: i32, count: u32 },
-    Commit,
+    End(&'static str),
     Status,
 }
 
@@ -81,7 +81,8 @@ impl Requests {
                 (Request::Statement(doc! {"find": COLLECTION, "filter": filter(subject)?}), arguments.take_key("in"))
             }
             "fill" => (Request::Fill { site: site(subject)?, count: next(arguments)?.parse()? }, None),
-            "commit" => (Request::Commit, Some(subject)),
+            "commit" => (Request::End("commitTransaction"), Some(subject)),
+            "abort" => (Request::End("abortTransaction"), Some(subject)),
             "status" => (Request::Status, Some(subject)),
             _ => return Err(format!("no command is called {command}").into()),
         };
@@ -120,7 +121,7 @@ async fn send(
     let reply = match (request, &mut transaction) {
         (Request::Statement(command), None) => driver.call(DATABASE, command).await?,
         (Request::Statement(command), Some(transaction)) => driver.statement(transaction, command).await?,
-        (Request::Commit, Some(transaction)) => driver.call(ADMIN, transaction.ending("commitTransaction")).await?,
+        (Request::End(name), Some(transaction)) => driver.call(ADMIN, transaction.ending(name)).await?,
         (Request::Status, Some(transaction)) => {
             return Ok(match ask_status(&mut driver, transaction.id, None).await? {
                 Some(Outcome::Committed) => "committed",
@@ -140,7 +141,7 @@ async fn send(
             }
             reply
         }
-        (Request::Commit | Request::Status, None) => unreachable!("these always name a transaction"),
+        (Request::End(_) | Request::Status, None) => unreachable!("these always name a transaction"),
     };
     shared.inspect(|shared| drop(shared.replace(transaction)));
     Ok(describe(&reply))

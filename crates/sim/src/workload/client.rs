@@ -5,12 +5,12 @@ use std::rc::Rc;
 
 use bson::Document;
 
-use super::{ITEMS_PER_CLIENT, Kind, SharedLedger, Workload};
+use super::{ITEMS_PER_CLIENT, Kind, Ledger, SharedLedger, Workload};
 use crate::client::{Driver, ask_status};
 use crate::coverage::Path;
 use crate::dice::millis;
 use crate::history::{Operation, Outcome, Point, Step};
-use crate::model::{Collection, Effect, Filter, Key, Write, WriteId};
+use crate::model::{Collection, Effect, Filter, Key, Row, Write, WriteId};
 use crate::violation::{Promise, Violation, ensure};
 
 pub(crate) struct Client {
@@ -114,7 +114,21 @@ impl Client {
         self.operation(index).told = Some(outcome);
         if outcome == Outcome::Committed {
             self.acknowledge(index);
+            self.track_balances(index);
             self.frontier = vec![Point::Commit(index)];
+        }
+    }
+
+    fn track_balances(&self, index: usize) {
+        let Ledger { history, balances, .. } = &mut *self.ledger.borrow_mut();
+        for (write, _) in history.operations[index].writes().filter(|(_, changed)| *changed == Some(1)) {
+            let Some(key) = write.filter.key() else { continue };
+            let balance = balances.entry(key).or_insert(Row::NEW_ACCOUNT.balance);
+            match write.effect {
+                Effect::Add { amount, .. } => *balance += amount,
+                Effect::SetBalance(new) => *balance = new,
+                _ => {}
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod transactions;
 mod writes;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -71,6 +72,8 @@ pub(crate) struct Ledger {
     /// Operations that a client walked away from, which may still be open or undecided.
     abandoned: Vec<usize>,
     auditing: bool,
+    /// Roughly what each account holds, so that guards can be set where they only just hold.
+    balances: BTreeMap<Key, i32>,
     /// When the first documents were all there. A transaction that did not know could rightly find none.
     set_up_at: Option<ClusterTime>,
     writes: u16,

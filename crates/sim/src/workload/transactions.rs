@@ -41,7 +41,9 @@ impl Client {
         let mut open = self.open();
         self.perhaps_read_account(&mut open).await?;
         let (source, shares) = (self.account(), self.driver.dice.within(1..=3));
-        let guard = Filter { balance_min: Some(2 * shares), ..self.filter_on(source) };
+        let held = self.ledger.borrow().balances.get(&source).copied().filter(|_| self.driver.dice.chance(0.5));
+        let least = held.map_or(2 * shares, |held| held - self.driver.dice.within(0..4));
+        let guard = Filter { balance_min: Some(least), ..self.filter_on(source) };
         let debit = self.new_write(guard, Effect::Add { amount: -2 * shares, tag: None });
         if self.write_within(&mut open, debit).await? > 0 {
             let mut credits = Vec::new();
