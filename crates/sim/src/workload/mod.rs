@@ -38,6 +38,8 @@ pub(crate) struct Workload {
     pub kinds: Vec<Kind>,
     /// How often an account is drawn from the first two, in place of all.
     pub heat: f64,
+    /// Most operations debit the first account, and none asks for its new contents, so that many can share it at once.
+    pub crowded: bool,
     /// The longest pause between one client's bursts of operations.
     pub pause_max: Duration,
     pub changes_indexes: bool,
@@ -98,6 +100,10 @@ impl Workload {
             UpdateBatch,
             ItemWrite,
         ]);
+        let crowded = dice.chance(0.15);
+        if crowded {
+            kinds.extend([GuardedTransfer; 20]);
+        }
         kinds.extend(dice.swarm(&[ReadOnlyTransaction, PointRead, Scan, SnapshotSession]));
         use Sharding::*;
         let rearranges = dice.chance(0.3);
@@ -110,9 +116,10 @@ impl Workload {
             accounts_sharding: dice
                 .pick(&[HashedSite, HashedSite, HashedId, HashedId, RangedSite, RangedSite, Unsharded]),
             items_sharding: dice.pick(&[HashedSite, RangedSite, RangedSite, Unsharded]),
-            clients: dice.within(3..=8),
+            clients: if crowded { 8 } else { dice.within(3..=8) },
+            crowded,
             kinds,
-            heat: dice.pick(&[0.0, 0.3, 0.7]),
+            heat: if crowded { 0.0 } else { dice.pick(&[0.0, 0.3, 0.7]) },
             pause_max: millis(dice.pick(&[200, 500, 1000])),
             changes_indexes: dice.chance(0.3),
             meddles: dice.chance(0.4),

@@ -40,9 +40,12 @@ impl Client {
     pub(super) async fn guarded_transfer(&mut self) -> Result<(), Violation> {
         let mut open = self.open();
         self.perhaps_read_account(&mut open).await?;
-        let (source, shares) = (self.account(), self.driver.dice.within(1..=3));
+        let source =
+            if self.workload.crowded { Key { collection: Collection::Accounts, id: 0 } } else { self.account() };
+        let shares = self.driver.dice.within(1..=3);
         let held = self.ledger.borrow().balances.get(&source).copied().filter(|_| self.driver.dice.chance(0.5));
-        let least = held.map_or(2 * shares, |held| held - self.driver.dice.within(0..4));
+        let loose = if self.workload.crowded { i32::MIN } else { 2 * shares };
+        let least = held.map_or(loose, |held| held - self.driver.dice.within(0..12));
         let guard = Filter { balance_min: Some(least), ..self.filter_on(source) };
         let debit = self.new_write(guard, Effect::Add { amount: -2 * shares, tag: None });
         if self.write_within(&mut open, debit).await? > 0 {

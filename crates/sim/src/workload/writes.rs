@@ -84,7 +84,11 @@ impl Client {
 
     pub(super) fn command_for(&mut self, write: &Write) -> Document {
         let is_update = !write.many && !matches!(write.effect, Effect::Insert { .. } | Effect::Delete);
-        if is_update && self.driver.dice.chance(0.4) { write.find_and_modify() } else { write.command() }
+        if is_update && !self.workload.crowded && self.driver.dice.chance(0.4) {
+            write.find_and_modify()
+        } else {
+            write.command()
+        }
     }
 
     async fn write_alone(&mut self, write: Write) -> Result<(), Violation> {
