@@ -1,0 +1,68 @@
+# Bugs found by simulation
+
+A seed gives the same run only on the same code, so the seeds below show where each bug was first met. They stay in
+`crates/sim/tests/failed-seeds.txt`. The four scripts named below were each seen to fail with their fix taken out.
+
+## In the system
+
+**A transaction that had lost its locks could see half of another** (seed 60). T1 wrote A and was shown the result, then
+lost its lock there. T2 changed A and B and committed. T1 wrote B, and moved its snapshot past T2 to do so. Only its
+reads were checked again, since its writes were "protected by their locks". T1 could never commit, but its client saw
+the old A with the new B. Now `Request::Advance` asks each other group that it wrote to whether the locks still stand.
+That is one more round trip when a snapshot moves. Script: `lost_locks`.
+
+**A write took effect after its client was told of a duplicate key** (seed 9888). A failed statement left no receipt.
+The other document gave the key up, and a late copy of the router's request then succeeded. Failures now have receipts
+too, which do not count as a commit. The exception is a full disk, so that error leaves the outcome open. Test:
+`a_late_copy_of_a_write_that_failed_fails_too`.
+
+Reading that code showed a sibling, which no seed hit and no test pins: after `SearchTooLong`, a write with no
+transaction number was run again without its receipt, so a late copy of the first request could apply it twice.
+
+**After a failed sync, a restart trusted pages that never reached the disk** (seeds 257, 442, 765 and five more of
+3,000, as soon as the disk modelled it). Linux marks such pages clean. The node stopped as it should, started again,
+read its last frame from the page cache, synced nothing, and acknowledged it. A later power loss left a hole, which in
+seed 257 was a group's second lost disk. The log now writes its last segment again before it syncs at a start. Script:
+`failed_sync`.
+
+**Status said "aborted" of a committed transaction whose writes matched nothing** (seed 6; 20 of the first 200). An
+`updateMany` that found no document reached no group, so nothing recorded the commit. It was found and fixed
+separately in the same minutes: such a transaction now has a witness group.
+
+**A lost release held locks for a minute** (seeds 4345 and 14973). A primary had a transaction open that its router,
+alive and reachable, no longer had. A primary now asks routers once a second about transactions that stay open. Script:
+`stray_transactions`.
+
+**An abort that overtook its transaction's first statement was forgotten** (16 of 30,000 seeds, first 2207). The
+statement then opened a transaction that nobody would end. It mattered once reads of contended documents took locks.
+The router now remembers the abort. Script: `stray_transactions`.
+
+**A group with no majority waited for a throttled resync** (seed 11686). Both backups needed a copy, and took it at a
+rate meant to spare live traffic, of which there could be none. The throttle now lifts while the group cannot commit.
+Script: `starved_resync`.
+
+**A plain update failed with "hint provided does not correspond to an existing index"** (seeds 1409 and 1819). Moving
+the snapshot ran an earlier hinted read again, after its index was dropped. That is now a write conflict, which drivers
+retry. The same code could check a read with a limit by another index, and so check other documents than the client
+had seen; the index must now be the same. Only seeds guard these two.
+
+## An edge that it found, and that stays
+
+A retryable insert is applied once for the life of its collection. If a driver's first copy is delayed until after the
+retry has succeeded *and* the collection has been dropped, it can create the collection again in a group that has no
+receipt for it (seeds 60 and 555). Closing this would make every write to a recreated collection ask the old one's
+groups. The check now allows exactly those inserts that had an unanswered copy to outlive a drop.
+
+## In the simulator
+
+Each of these failed a correct system, and was mended in the simulator.
+
+- Seeds 8, 9, 16: a new client's transaction, on a router with a slow clock, read from before the first documents were
+  inserted. A transaction's snapshot is promised to include only what its driver has seen. Clients now start with the
+  set-up's cluster time.
+- Seed 0: the client that builds indexes had a 30 s timeout, so a router's power loss kept it past the 10 s allowed for
+  clients to finish. It now has 3 s, like the others.
+- Seed 918: the client that proves progress first asked, one at a time, for the status of every abandoned operation, and
+  ran out of time before it tried to commit. Other clients now ask alongside it. The limit is still 10 s from healing.
+- Seed 114: bytes that survived a failed sync were not counted as durable.
+- Seed 2013: `IndexBuildAborted` is the right answer when a delayed `dropIndexes` arrives during a build.
