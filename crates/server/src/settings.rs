@@ -37,7 +37,7 @@ impl Default for Settings {
             disk_reserve_mib: 256,
             resync_mib_per_s: 64,
             election_timeout_ms: 1000,
-            // Each thread batches only its own requests, so more threads cost more CPU for each.
+            // Those beyond the first are used only as clients multiply.
             router_threads: (cores / 8).clamp(1, 4),
             connections_max: 65_536,
             log_format: LogFormat::Text,
@@ -56,7 +56,7 @@ log_retention_mib    log kept for a member that is away, before it must resync [
 disk_reserve_mib     free space below which a group refuses writes [256]
 resync_mib_per_s     the pace of copying a store to another member [64]
 election_timeout_ms  silence after which a backup stands for election [1000]
-router_threads       threads that serve a router's clients [one for each 8 cores, from 1 to 4]
+router_threads       the most threads that serve a router's clients [one for each 8 cores, from 1 to 4]
 connections_max      clients of one router [65536]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 test_commands        allow fail points; never in production [false]";

@@ -27,6 +27,9 @@ use event_loop::EventLoop;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
+/// A worker batches only its own clients' requests, so a few clients are cheapest kept together on one.
+const CLIENTS_BEFORE_SPREADING: i64 = 64;
+
 struct WorkerThread {
     mailbox: Mailbox<TcpStream>,
     connections: Gauge,
@@ -65,7 +68,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     deal(poll, listener, &workers, settings.connections_max)
 }
 
-/// Gives each new client to the worker that has fewest.
+/// Gives each new client to the first worker that has room, or else to the one that has fewest.
 fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
     let mut events = Events::with_capacity(1);
     let mut complain_at = Instant::now();
@@ -74,7 +77,9 @@ fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connec
         let now = Instant::now();
         while let Some(socket) = listener.accept(now) {
             if workers.iter().map(|worker| worker.connections.get()).sum::<i64>() < connections_max as i64 {
-                let worker = workers.iter().min_by_key(|worker| worker.connections.get()).expect("there is a worker");
+                let worker =
+                    workers.iter().min_by_key(|worker| worker.connections.get().max(CLIENTS_BEFORE_SPREADING - 1));
+                let worker = worker.expect("there is a worker");
                 worker.connections.inc();
                 worker.mailbox.post(socket);
             } else if complain_at <= now {
