@@ -137,10 +137,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.retire(now.instant);
     }
 
-    pub fn is_primary(&self) -> bool {
-        self.primary.is_some()
-    }
-
     pub fn is_retired(&self) -> bool {
         self.replica.is_retired()
     }

@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage};
 use waybill_protocol::{LinkId, MemberId, Now};
-use waybill_storage::LogError;
+use waybill_storage::LogJob;
 
 use super::disk::Disk;
-use super::log_writer::LogWriter;
 use super::{Core, Mail};
 use crate::net::{self, LinkEvent, Links, Listener, Party, SCRATCH_BYTES, Source};
 use crate::process::Clocks;
@@ -28,7 +27,7 @@ pub(super) struct EventLoop {
     /// The newest link with each peer. An older one can outlive its process for a moment.
     pub peers: BTreeMap<MemberId, LinkId>,
     pub inbox: Receiver<Mail>,
-    pub log: LogWriter,
+    pub log_jobs: Sender<LogJob>,
 }
 
 impl EventLoop {
@@ -49,12 +48,7 @@ impl EventLoop {
             }
 
             self.core.flush(now)?;
-            if let Some(result) = self.carry_out_effects(!self.core.is_primary()) {
-                let now = self.clocks.read().1;
-                self.core.handle_log_done(now, result);
-                self.core.flush(now)?;
-                self.carry_out_effects(false);
-            }
+            self.carry_out_effects();
             if self.core.is_retired() {
                 return Ok(());
             }
@@ -124,13 +118,10 @@ impl EventLoop {
     }
 
     /// The log's job starts before any socket is written, so the sync runs while the entries travel.
-    /// A job that `may_run_here` is left until afterwards, and its result returned.
-    fn carry_out_effects(&mut self, may_run_here: bool) -> Option<Result<(), LogError>> {
-        let mut kept = None;
+    fn carry_out_effects(&mut self) {
         while let Some(effect) = self.core.poll_effect() {
             match effect {
-                Effect::WriteLog(job) if may_run_here && self.log.is_quick() => kept = Some(job),
-                Effect::WriteLog(job) => self.log.run_aside(job),
+                Effect::WriteLog(job) => self.log_jobs.send(job).expect("the log's thread never ends"),
                 Effect::ToRouter { link, message } => self.links.send(link, &message),
                 Effect::ToPeer(message) => {
                     if let Some(link) = self.peers.get(&message.to) {
@@ -140,6 +131,5 @@ impl EventLoop {
             }
         }
         self.links.flush();
-        kept.map(|job| self.log.run_here(&job))
     }
 }

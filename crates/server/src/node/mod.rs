@@ -4,14 +4,15 @@
 mod admin;
 mod disk;
 mod event_loop;
-mod log_writer;
+
+use std::sync::mpsc::{self, Sender};
 
 use anyhow::Context;
 use mio::Poll;
 use waybill_node::{Node, ReplicaConfig};
 use waybill_protocol::MemberId;
 use waybill_rocks::RocksStore;
-use waybill_storage::{LogDirectory, LogError, TmpfsMark};
+use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
 
 pub use admin::{NodeState, NodeStatus};
 
@@ -24,7 +25,6 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
-use log_writer::LogWriter;
 
 type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
 
@@ -53,7 +53,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark()?);
     let core = Node::open(core_config(&config, settings), store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
-    let log = LogWriter::start(disk.open_log()?, mailbox.clone())?;
+    let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone())?;
     process::on_termination(move || mailbox.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
@@ -66,7 +66,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let peers = Default::default();
-    match (EventLoop { core, disk, clocks, poll, listener, links, peers, inbox, log }).run() {
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, inbox, log_jobs }).run() {
         Ok(()) => {
             tracing::info!("stopped");
             process::exit(0)
@@ -89,4 +89,10 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     });
     core.shard.cache_bytes = settings.half_cache_bytes();
     core
+}
+
+fn start_log_writer(mut files: LogDirectory, mailbox: Mailbox<Mail>) -> std::io::Result<Sender<LogJob>> {
+    let (jobs, inbox) = mpsc::channel::<LogJob>();
+    process::spawn("log", move || inbox.iter().for_each(|job| mailbox.post(Mail::LogDone(job.run(&mut files)))))?;
+    Ok(jobs)
 }
