@@ -1,0 +1,33 @@
+# The drills
+
+Each runs on real processes with the main job beside it, at 1,167 writes a second on each of five groups, and ends with
+the full audit. These are single runs on 8-core virtual machines; [final-checks.md](final-checks.md) has the last ones.
+
+| `make drill NAME=` | Result | Aim |
+|---|---|---|
+| `prepared-failover` | 3,002 prepared; first write after 392 ms; all settled after 441 ms | 3 s; 5 s |
+| `long-partition` | 4,095 operations rolled back; then 2.36 GB resynced in 37 s, with 100% of the rate kept and the move p99 at 19.8 ms, from 10.2 | 90%; twice |
+| `coordinator-loss` | 10,000 in flight, 2,500 at each stage; all settled after 807 ms; statuses right from each router, and after a restart of everything | 5 s |
+
+`make drill NAME=failover` strikes one group's primary twenty times in each way:
+
+| Blow | Median | Worst | Slowest write to another group meanwhile |
+|---|--:|--:|--:|
+| SIGKILL | 29 ms | 50 ms | 12 ms |
+| SIGTERM | 5 ms | 27 ms | 8 ms |
+| SIGSTOP | 1,230 ms | 1,370 ms | 16 ms |
+| cut off | 1,237 ms | 1,439 ms | 13 ms |
+
+A kill is quick because the kernel closes the dead process's sockets. A machine that loses power closes nothing, and
+costs what a cut does. A paused or cut-off router's locks were gone after 2.03 to 2.05 s.
+
+**Staging choices.** A primary reports a prepare as in doubt after one second, so thousands cannot be held in place
+unless routers are also told to ignore that; `holdBeforeSettle` does so, and is lifted with the blow. Showing that a
+successor holds the locks needs the opposite, so `prepared-failover` kills twice. In `long-partition` the burst has a
+time limit shorter than an election; otherwise the router would rightly resend it to the successor, and the dropped
+writes would appear after all. "Settled" is timed by a read or write that must wait for every lock, never by asking for
+statuses, since asking settles.
+
+**What they found.** The first runs of `long-partition` and `coordinator-loss` failed, on a machine with a load average
+of 130: the main job stalled once and never recovered. It was tempting to blame the machine. The cause was the order of
+lock queues; see [hot-documents.md](hot-documents.md). The drills were not changed.
