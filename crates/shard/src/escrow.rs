@@ -31,6 +31,9 @@ use crate::waiting::Wait;
 #[derive(Default)]
 pub(crate) struct Escrow {
     pools: BTreeMap<DocumentKey, Pool>,
+    /// Some increment's decision is overdue, and nothing new is shared. Whoever followed it would commit and yet stay
+    /// prepared, holding its other documents, and so would whoever followed that: an outage would spread without end.
+    pub(crate) stuck: bool,
 }
 
 /// The increments pending on one document.
@@ -130,7 +133,7 @@ impl Shard {
     pub(crate) fn try_share(&mut self, context: Context<'_>, attempt: Attempt, change: &Change) -> Result<bool> {
         let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
         let increment = Increment { filter: target.query.filter.clone(), update: update.clone(), wall: self.now.wall };
-        if target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
+        if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
             return Ok(false);
         }
         let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };

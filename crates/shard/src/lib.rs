@@ -26,6 +26,7 @@ mod open;
 mod outbox;
 mod overlay;
 mod read;
+mod read_locks;
 mod routers;
 mod sealed;
 mod search;

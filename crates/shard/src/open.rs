@@ -18,6 +18,7 @@ use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey};
 use crate::locks::LockKey;
 use crate::overlay::EntryNumber;
+use crate::read_locks::ReadLocks;
 use crate::sessions::Fate;
 use crate::shard::Shard;
 use crate::upkeep::QUERY_PERIOD;
@@ -32,6 +33,8 @@ pub(crate) struct Open {
     pub(crate) query_at: Instant,
     pub(crate) writes: Writes,
     pub(crate) locks: Vec<LockKey>,
+    /// Those of its locks that only a read has asked for.
+    pub(crate) read_locks: ReadLocks,
     /// How many requests have been answered.
     pub(crate) sequence: u32,
     /// The results so far of a request that had to wait part-way. They are kept here and not with the request, since
@@ -193,6 +196,7 @@ impl Shard {
             query_at: self.now.instant + QUERY_PERIOD,
             writes: Writes::default(),
             locks: Vec::new(),
+            read_locks: ReadLocks::default(),
             sequence,
             partial: Vec::new(),
             advanced_to: None,

@@ -66,7 +66,7 @@ enum Located {
     TooFar,
 }
 
-fn done(matched: bool, modified: bool, image: Option<Document>) -> StatementResult {
+pub(crate) fn done(matched: bool, modified: bool, image: Option<Document>) -> StatementResult {
     StatementResult::Done { matched, modified, upserted_id: None, image }
 }
 
@@ -77,7 +77,7 @@ fn conflict() -> Halt {
 impl Shard {
     pub(crate) fn execute(&mut self, context: Context<'_>, change: &Change) -> Result<Executed> {
         self.effort += ROWS_PER_STATEMENT;
-        if self.disk_full {
+        if self.disk_full && !matches!(change, Change::Lock(_)) {
             return Err(fail(
                 Code::OutOfDiskSpace,
                 "This group's disks are nearly full; it takes no writes until space is freed",
@@ -110,6 +110,8 @@ impl Shard {
                 };
                 (done(true, modified, image), edit)
             }
+            // It is too late: the transaction has already seen a version.
+            (Located::Found(key, _), Change::Lock(_), _) if context.has_read(&key) => (done(false, false, None), None),
             (Located::Found(key, _), Change::Lock(_), _) => {
                 self.claim(context, &key)?;
                 unchanged = Some(key);

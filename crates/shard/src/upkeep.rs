@@ -42,6 +42,7 @@ impl Shard {
         self.abort_abandoned();
         self.query_open();
         self.report_doubts();
+        self.escrow.stuck = self.sealed.iter_mut().any(|sealed| sealed.doubted && !sealed.shares.is_empty());
         self.open.forget_ended(|ended| now - ended >= self.config.transaction_lifetime);
         if now >= self.history_due {
             self.history_due = now + (self.config.history / 4).min(Duration::from_secs(1));

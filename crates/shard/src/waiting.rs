@@ -15,6 +15,7 @@ use waybill_storage::{Store, StoreError};
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
+use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
 /// A transaction that has waited this long for a lock counts as stalled, and an older waiter may wound it.
@@ -180,10 +181,15 @@ impl Shard {
         }
         let others =
             self.locks.holders(key).iter().filter(|&&holder| waiter.is_none_or(|(attempt, _)| attempt != holder));
-        let victims: Vec<_> =
-            others.filter_map(|&holder| Some((holder, self.grounds_to_wound(holder, waiter)?))).collect();
         // A reader waits only for holders that are prepared.
-        let victims = if matches!(wait, Wait::ToWrite(_)) { victims } else { Vec::new() };
+        let others = others.filter(|_| matches!(wait, Wait::ToWrite(_)));
+        let others: Vec<_> = others.map(|&holder| (holder, self.grounds_to_wound(holder, waiter))).collect();
+        let (key, for_a_read, mut victims) = (key.clone(), is_read_lock(&task.request), Vec::new());
+        for (holder, grounds) in others {
+            if !self.lapse_read_lock(&key, holder, grounds.is_some()) {
+                victims.extend(grounds.map(|reason| (holder, reason)));
+            }
+        }
         self.waiting.review(ticket, self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE));
         if let Some(attempt) = newly_stalled {
             self.note_stall(attempt, Stall::Waiting);
@@ -195,6 +201,10 @@ impl Shard {
             && waited >= self.config.lock_wait_max
             && let Some(task) = self.waiting.take(&mut self.locks, ticket)
         {
+            if let Some(open) = self.open.get_mut(attempt).filter(|_| for_a_read) {
+                open.read_locks.forgo = true;
+                return self.run(store, task);
+            }
             const REASON: &str = "it waited too long for a document that another transaction holds";
             self.abort_open(attempt, REASON);
             self.finish(task, Err(fail(Code::WriteConflict, format!("Write conflict: {REASON}"))))?;

@@ -16,7 +16,7 @@ use crate::open::{Open, aborted};
 use crate::overlay::Secrecy;
 use crate::sessions::{Fate, Receipts, Session};
 use crate::shard::{Progress, Shard};
-use crate::statement::{Context, Executed};
+use crate::statement::{Context, Executed, done};
 use crate::waiting::Wait;
 
 const REPLICATION_PAUSE: Duration = Duration::from_millis(2);
@@ -203,12 +203,25 @@ impl Shard {
             }
             let context =
                 context.at(self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(context.snapshot));
+            let for_a_read = matches!(statement.change, Change::Lock(_));
+            let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+            if for_a_read && std::mem::take(&mut open.read_locks.forgo) {
+                open.partial.push(done(false, false, None));
+                continue;
+            }
             let executed = self.execute_at_snapshot(context, &statement.change);
             let Executed { result, edit, unchanged } =
                 executed.or_else(|obstacle| self.get_past(obstacle, context, attempt, &statement.change, liberties))?;
             self.counters.statements += 1;
 
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+            if let Some(key) = edit.as_ref().map(|edit| &edit.key).or(unchanged.as_ref()) {
+                if for_a_read && self.locks.holders(&LockKey::Document(key.clone())).is_empty() {
+                    open.read_locks.note_taken(key.clone(), self.now.instant, open.advanced_to.is_some());
+                } else if !for_a_read && open.read_locks.note_written(key) {
+                    self.read_then_written.note(key, self.now.instant);
+                }
+            }
             let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
             let locks = locks.chain(unchanged.map(LockKey::Document));
             open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));
@@ -260,9 +273,6 @@ impl Shard {
             open.advanced_to = Some(time);
         }
         self.counters.snapshot_advances += 1;
-        if let (Change::Lock(_), Some(key)) = (change, &executed.unchanged) {
-            self.read_then_written.note(key, self.now.instant);
-        }
         Ok(executed)
     }
 

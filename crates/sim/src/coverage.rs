@@ -79,6 +79,7 @@ paths! {
     PinnedWithoutWriting,
     PinRefused,
     LockedWhenRead,
+    ReadLockLapsed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -110,3 +110,21 @@ fn a_transaction_cannot_read_a_document_that_it_shares() {
         matches!(primary.call(Request::Read(read)), Err(Failure::Error(error)) if error.code == Code::WriteConflict)
     );
 }
+
+/// Each that joined would commit, and then stay prepared, with all its locks, for as long as another group was down.
+#[test]
+fn nobody_joins_while_an_increment_is_overdue() {
+    let (mut primary, [mut stuck, mut late, mut later]) = contenders();
+    share(&mut primary, &mut stuck, take(1));
+    let (attempt, _) = prepare(&mut primary, &stuck);
+    primary.pass(1200);
+    let write = primary.send_in(&mut late, take(1), true);
+    primary.pass(50);
+    assert!(primary.answer(write).is_none());
+
+    primary.send(Request::Decide { attempt, decision: Decision::Abort });
+    primary.await_answer(write).unwrap();
+    primary.send(Request::Release { attempt: late.participation.attempt });
+    primary.pass(200);
+    share(&mut primary, &mut later, take(1));
+}

@@ -4,4 +4,5 @@ mod effort;
 mod escrow;
 mod primary;
 mod queries;
+mod read_locks;
 mod transactions;

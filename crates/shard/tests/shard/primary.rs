@@ -153,7 +153,7 @@ impl Primary {
         TransactionId { session: SessionId(u128::from(self.serial).to_be_bytes()), number: 1 }
     }
 
-    fn write_request(&self, scope: WriteScope, change: Change) -> Request {
+    pub(crate) fn write_request(&self, scope: WriteScope, change: Change) -> Request {
         let statements = vec![Statement { number: 0, change }];
         Request::Write(Write { collection: self.collection.reference(), scope, statements, ordered: true })
     }

@@ -235,6 +235,7 @@ impl World {
             coverage.add(Path::SharedIncrement, shard.shared_increments);
             coverage.add(Path::InheritedIncrement, shard.inherited_increments);
             coverage.add(Path::IncrementOutOfTurn, shard.increments_out_of_turn);
+            coverage.add(Path::ReadLockLapsed, shard.read_locks_lapsed);
             coverage.add(Path::Wounded, shard.wounds);
             coverage.add(Path::Abandoned, shard.abandoned);
             coverage.add(Path::Replayed, shard.replayed_statements);

@@ -1,0 +1,116 @@
+//! A lock that is taken for a read only saves work. It must not fail its transaction, nor hold up others for long.
+
+use bson::rawdoc;
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::primary::*;
+
+fn lock() -> Change {
+    Change::Lock(Target { query: query(rawdoc! { "_id": 1 }), only: None })
+}
+
+fn recount(count: i32) -> Change {
+    update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": count } })
+}
+
+fn primary() -> Primary {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1, "count": 0 })));
+    primary
+}
+
+fn read(primary: &mut Primary, transaction: &Transaction) -> Page {
+    let request = primary.read_request(query(rawdoc! { "_id": 1 }), ReadTime::At(transaction.snapshot), None);
+    page(primary.call(Request::Read(request)))
+}
+
+/// As the request of a transaction that has read the document.
+fn send_having_read(primary: &mut Primary, transaction: &Transaction, change: Change) -> StatementResult {
+    let Transaction { participation, snapshot, .. } = *transaction;
+    let pins = vec![read(primary, transaction).pin.unwrap()];
+    let scope =
+        WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance: true, may_share: false, pins };
+    result(primary.call(primary.write_request(scope, change)))
+}
+
+fn is_done(result: StatementResult) -> bool {
+    matches!(result, StatementResult::Done { .. })
+}
+
+#[test]
+fn an_idle_reader_does_not_keep_a_writer_waiting_and_is_not_aborted_for_it() {
+    let mut primary = primary();
+    let mut reader = primary.begin();
+    primary.write_in(&mut reader, lock());
+    primary.write(recount(1));
+    assert!(is_done(primary.write_in(&mut reader, Change::Insert(bytes(rawdoc! { "_id": 2 })))));
+    assert!(!is_done(primary.write_in(&mut reader, recount(2))), "an update was lost");
+}
+
+#[test]
+fn a_lock_that_a_write_has_relied_on_does_not_lapse() {
+    // The first changes nothing, so it leaves the lock without an edit.
+    for change in [recount(0), recount(1)] {
+        let mut primary = primary();
+        let mut holder = primary.begin();
+        for change in [lock(), change, lock()] {
+            primary.write_in(&mut holder, change);
+        }
+        let write = primary.alone(recount(2));
+        let write = primary.send(write);
+        primary.pass(1000);
+        assert!(primary.answer(write).is_none());
+    }
+}
+
+#[test]
+fn a_reader_outwaits_an_open_writer_and_goes_on_without_the_lock() {
+    let mut primary = primary();
+    let (mut writer, mut reader) = (primary.begin(), primary.begin());
+    primary.write_in(&mut writer, recount(1));
+    assert!(is_done(primary.write_in(&mut reader, lock())));
+    assert!(matches!(primary.seal(&writer, &[GROUP]), Vote::Committed { .. }));
+}
+
+#[test]
+fn reading_a_document_again_after_it_has_changed_is_no_conflict() {
+    let mut primary = primary();
+    let reader = primary.begin();
+    primary.pass(1);
+    primary.write(recount(1));
+    assert!(is_done(send_having_read(&mut primary, &reader, lock())));
+}
+
+#[test]
+fn a_full_disk_does_not_fail_a_read() {
+    let mut primary = primary();
+    let mut reader = primary.begin();
+    primary.shard.set_disk_full(true);
+    assert!(is_done(primary.write_in(&mut reader, lock())));
+}
+
+#[test]
+fn a_busy_document_stays_contended_only_while_its_readers_go_on_to_write_it() {
+    for writes in [false, true] {
+        let mut primary = primary();
+        let loser = primary.begin();
+        primary.pass(1);
+        primary.write(recount(1));
+        assert!(!is_done(send_having_read(&mut primary, &loser, recount(2))));
+        for count in 2..12 {
+            let mut transaction = primary.begin();
+            primary.pass(500);
+            primary.write(recount(count));
+            let locking = primary.send_in(&mut transaction, lock(), true);
+            let Ok(Reply::Written(written)) = primary.await_answer(locking) else { panic!("it was not locked") };
+            transaction.snapshot = written.advanced_to.unwrap();
+            if writes {
+                assert!(is_done(primary.write_in(&mut transaction, recount(0))));
+            }
+            primary.send(Request::Release { attempt: transaction.participation.attempt });
+        }
+        let reader = primary.begin();
+        assert_eq!(read(&mut primary, &reader).contended, writes);
+    }
+}
