@@ -108,6 +108,11 @@ def test_stock_that_does_not_add_up(stock):
     assert broken(plain(stock=stock)) == {"stock-conserved"}
 
 
+def test_a_pair_that_is_both_off_duty():
+    assert not broken(plain(rota=[True, False, False, True]))
+    assert broken(plain(rota=[True, True, False, False])) == {"skew-prevented"}
+
+
 def test_stock_that_differs_from_the_moves():
     audit = Operation("audit", outcome=OK, stock=[7, 13, 10, 10, 10, 10])
     move = Operation("transfer", in_transaction=True, wrote=True, transfer=[0, 1, 3], answers=called("committed"))

@@ -57,6 +57,7 @@ def read_everything(connections: Connections, record: Record, when: str) -> None
                         documents += schema.home_of(key, database.lists).find()
                     operation.pallets = [document["pallet"] for document in database.pallets.find()]
                     operation.stock = schema.count_stock(database)
+                    operation.rota = schema.read_rota(database)
                 schema.note_read(operation, keys, documents)
                 operation.outcome, operation.end = OK, time.monotonic()
             except PyMongoError as error:

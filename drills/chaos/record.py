@@ -49,6 +49,8 @@ class Operation:
     # `[from, to, amount]`, if it moved stock; and the count of each stock document, if it read them all.
     transfer: list | None = None
     stock: list | None = None
+    # Whether each driver was on duty. Drivers 2n and 2n + 1 are a pair.
+    rota: list | None = None
     # Ways in which a reply was wrong on its face, such as a document returned twice.
     defects: list = field(default_factory=list)
     # For diagnosis only.

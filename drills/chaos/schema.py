@@ -4,6 +4,7 @@
 A list with a negative key has a collection to itself, which its first write creates, so the catalog is written too.
 `pallets` holds one document per pallet, which a move deletes from one site and inserts at another.
 `stock` holds a few hot counters, between which transactions move amounts with a guarded `$inc`.
+`rota` holds pairs of drivers, one of whom must stay on duty. Every change increments its counter, to force a conflict.
 `probes` holds one document per group and router, which nothing else touches.
 """
 
@@ -22,16 +23,21 @@ PALLETS = 24
 SITES = 16
 STOCKS = 6
 FIRST_COUNT = 10
+DRIVERS = 6
+ROTA_COUNTER = -1
 
 
 def create(database: Database, sharded: bool) -> None:
     if sharded:
-        for collection, key in [("lists", "key"), ("pallets", "site"), ("stock", "key"), ("probes", "key")]:
+        for collection in ["lists", "pallets", "stock", "probes", "rota"]:
+            key = "site" if collection == "pallets" else "key"
             database.client.admin.command("shardCollection", f"{DATABASE}.{collection}", key={key: "hashed"})
     database.lists.create_index(BAY_INDEX)
     database.pallets.create_index("pallet")
     database.pallets.insert_many([pallet_at(pallet, pallet % SITES) for pallet in range(PALLETS)])
     database.stock.insert_many([{**by_shard_key(key), "count": FIRST_COUNT} for key in range(STOCKS)])
+    database.rota.insert_many([{**by_shard_key(key), "on_duty": True} for key in range(DRIVERS)])
+    database.rota.insert_one({**by_shard_key(ROTA_COUNTER), "changes": 0})
 
 
 def locate(database: Database, collection: str, keys: range) -> list[str]:
@@ -47,6 +53,10 @@ def home_of(key: int, lists: Collection) -> Collection:
 
 def count_stock(database: Database, **options) -> list[int]:
     return [document["count"] for document in database.stock.find(sort=[("_id", 1)], **options)]
+
+
+def read_rota(database: Database) -> list[bool]:
+    return [driver["on_duty"] for driver in database.rota.find({"_id": {"$gte": 0}}, sort=[("_id", 1)])]
 
 
 def pallet_at(pallet: int, site: int) -> dict:

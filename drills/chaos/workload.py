@@ -55,6 +55,7 @@ class Client:
             self.unacknowledged_write: 1,
             self.move_pallet: 4,
             self.move_stock: 6,
+            self.change_shift: 6,
             self.census: 4,
             self.hop: 9,
             self.deliver_late: 1,
@@ -171,6 +172,24 @@ class Client:
                 operation.stock = schema.count_stock(database, session=session)
             if self._chance(0.3):
                 self._append(operation, database.lists, self._key(), session)
+
+    def change_shift(self) -> None:
+        """A pair that was ever both off duty stays so, for the audit to find."""
+        rota, session = self.driver[schema.DATABASE].rota, self.session
+        driver, counts_first = self.random.randrange(schema.DRIVERS), self._chance(0.5)
+
+        def force_conflict() -> None:
+            rota.update_one(schema.by_shard_key(schema.ROTA_COUNTER), {"$inc": {"changes": 1}}, session=session)
+
+        with self._transaction("shift") as operation:
+            operation.wrote = True
+            if counts_first:
+                force_conflict()
+            if (rota.find_one(schema.by_shard_key(driver ^ 1), session=session) or {}).get("on_duty"):
+                self._dawdle()
+                rota.update_one(schema.by_shard_key(driver), {"$set": {"on_duty": self._chance(0.5)}}, session=session)
+            if not counts_first:
+                force_conflict()
 
     def census(self) -> None:
         pallets = self.driver[schema.DATABASE].pallets

@@ -26,6 +26,7 @@ LEAST = {
     "ok_snapshot": 10,
     "ok_move": 10,
     "ok_transfer": 10,
+    "ok_shift": 10,
     "ok_census": 10,
     "ok_batch": 10,
     "ok_audit": 6,

@@ -15,6 +15,8 @@ def check(history: History) -> Iterator[Violation]:
             yield Violation("pallets-conserved", "a census did not find each pallet once", [operation])
         if stock is not None and (sum(stock) != schema.FIRST_COUNT * schema.STOCKS or min(stock) < 0):
             yield Violation("stock-conserved", f"the stock was seen as {stock}", [operation])
+        if operation.rota and not all(map(max, operation.rota[::2], operation.rota[1::2])):
+            yield Violation("skew-prevented", f"both of a pair were off duty: {operation.rota}", [operation])
         committed = operation.outcome == OK or any(answer == "committed" for _, _, answer in operation.answers)
         if operation.transfer and committed:
             source, target, amount = operation.transfer
