@@ -31,7 +31,7 @@ impl Shape {
         vary(dice, &mut replica.entry_cache_bytes, &[0, 2 << 10]);
         vary(dice, &mut replica.second_backup_delay, &[millis(0), millis(100)]);
         vary(dice, &mut replica.resync_bytes_per_second, &[256 << 10]);
-        vary(dice, &mut replica.resync_chunk_bytes, &[1 << 10, 4 << 10]);
+        vary(dice, &mut replica.resync_chunk_bytes, &[512, 4 << 10]);
 
         let shard = &mut shape.node.shard;
         vary(dice, &mut shard.cache_bytes, &[0, 4 << 10]);

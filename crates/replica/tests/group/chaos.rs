@@ -1,5 +1,7 @@
 //! Faults drawn from a seed. `SEEDS=first..end` runs other seeds.
 
+use std::any::Any;
+
 use rand::Rng;
 use waybill_protocol::{MemberId, Rule};
 use waybill_replica::State;
@@ -27,7 +29,10 @@ fn seeds_that_once_failed() {
 #[test]
 fn acknowledging_before_the_sync_is_caught() {
     Rule::switch_off(Some(Rule::SyncBeforeAcknowledging));
-    assert!((0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err()));
+    // A stall would not show that the checks notice a loss.
+    let is_loss =
+        |panic: Box<dyn Any + Send>| panic.downcast_ref::<&str>().is_some_and(|it| it.contains("lost writes"));
+    assert!((0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err_and(is_loss)));
 }
 
 fn run(seed: u64) {

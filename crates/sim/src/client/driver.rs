@@ -284,7 +284,7 @@ impl Reply {
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
             Some(Code::CursorNotFound) => sent("getMore"),
-            Some(Code::MaxTimeMSExpired) => sent("maxTimeMS") || sent("getMore"),
+            Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
             // The collection was dropped, or gained a document, before it could be rearranged.
             Some(Code::NotImplemented | Code::NamespaceNotFound | Code::NamespaceNotSharded) => {
                 subject.contains(PASSING) && (sent("shardCollection") || sent("split") || sent("moveChunk"))

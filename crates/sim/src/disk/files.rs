@@ -56,7 +56,7 @@ impl LogFiles for Disk {
         let file = directory.files.entry(file).or_default();
         if let Some(failure) = drive.next_sync.take() {
             match failure {
-                SyncFailure::Torn => drive.synced_writes.extend(WriteId::found_in(file.tear(&mut drive.dice))),
+                SyncFailure::Torn => file.tear(&mut drive.dice),
                 SyncFailure::PagesKept => file.dirty.clear(),
             }
             drive.has_failed = true;
@@ -80,7 +80,7 @@ impl LogFiles for Disk {
 }
 
 impl Directory {
-    pub(super) fn lose_power(&mut self, dice: &mut Dice, synced_writes: &mut impl Extend<WriteId>) {
+    pub(super) fn lose_power(&mut self, dice: &mut Dice) {
         self.files.retain(|_, file| file.name_synced || dice.chance(0.5));
         for (number, file) in std::mem::take(&mut self.removed) {
             if dice.chance(0.5) {
@@ -88,7 +88,7 @@ impl Directory {
             }
         }
         for file in self.files.values_mut() {
-            synced_writes.extend(WriteId::found_in(file.tear(dice)));
+            file.tear(dice);
             file.name_synced = true;
         }
     }
@@ -111,8 +111,8 @@ impl Directory {
 }
 
 impl File {
-    /// Keeps some pieces of what was not synced, not necessarily the first ones, and returns all that is left.
-    fn tear(&mut self, dice: &mut Dice) -> &[u8] {
+    /// Keeps some pieces of what was not synced, not necessarily the first ones.
+    fn tear(&mut self, dice: &mut Dice) {
         let (piece_bytes, survival) = (dice.pick(&[16, 512, 4096]), dice.pick(&[0.0, 0.5, 0.9, 1.0]));
         for range in self.dirty.drain(..) {
             for start in range.clone().step_by(piece_bytes).filter(|_| dice.chance(survival)) {
@@ -120,7 +120,6 @@ impl File {
             }
         }
         self.cached.clone_from(&self.durable);
-        &self.durable
     }
 }
 

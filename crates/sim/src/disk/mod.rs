@@ -30,7 +30,7 @@ pub(crate) struct Drive {
     pub next_sync: Option<SyncFailure>,
     /// The running process has been handed an error, so it may stop.
     pub has_failed: bool,
-    /// Every write whose number has ever been durable in the log.
+    /// Every write whose number has ever been in a synced part of the log.
     pub synced_writes: FxHashSet<WriteId>,
 }
 
@@ -102,7 +102,7 @@ impl Drive {
     }
 
     pub(crate) fn lose_power(&mut self) {
-        self.contents.log.lose_power(&mut self.dice, &mut self.synced_writes);
+        self.contents.log.lose_power(&mut self.dice);
         self.contents.store.garble_staged(&mut self.dice);
         self.mark = None;
     }

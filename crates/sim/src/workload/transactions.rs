@@ -176,8 +176,10 @@ impl Client {
         let (outcome, retried) = self.driver.commit(&transaction).await?;
         let Some(outcome) = outcome else {
             // If it shared a document, it is as if it ran at its commit time, which this client has not seen.
-            let followed = self.operation(index).follows.clone();
-            self.frontier = followed;
+            if self.operation(index).writes().any(|(write, _)| matches!(write.effect, Effect::Add { .. })) {
+                let followed = self.operation(index).follows.clone();
+                self.frontier = followed;
+            }
             let token = transaction.recovery_token.as_ref().filter(|_| self.driver.dice.chance(0.5));
             return self.resolve(index, token).await.map(|()| false);
         };

@@ -171,13 +171,21 @@ impl World {
     /// Once work has ended, waits for the cluster to come to rest, and then compares the members of each group.
     pub(crate) fn settle(&mut self) -> Result<(), Violation> {
         // A resync takes as long as its throttle says, and only the rest is promised in a set time.
-        let stages: [(_, fn(&Self) -> _); 2] =
-            [(seconds(10), Self::check_nothing_left), (seconds(60), Self::check_level)];
+        let stages: [(_, fn(&Self) -> _); 2] = [(seconds(10), Self::check_at_rest), (seconds(60), Self::check_level)];
         for (limit, check) in stages {
             self.poll_until(limit, |world| check(world).is_ok())?;
             check(self)?;
         }
         self.compare_replicas()
+    }
+
+    fn check_at_rest(&self) -> Result<(), Violation> {
+        self.check_nothing_left()?;
+        let resyncs = |host: &NodeHost| host.status()?.replica.waiting_for.filter(|what| what.starts_with("a resync"));
+        self.nodes
+            .chunks(MEMBERS)
+            .filter(|group| group.iter().find_map(resyncs).is_none())
+            .try_for_each(check_group_level)
     }
 
     fn check_nothing_left(&self) -> Result<(), Violation> {
@@ -191,21 +199,7 @@ impl World {
     }
 
     fn check_level(&self) -> Result<(), Violation> {
-        for group in self.nodes.chunks(MEMBERS) {
-            let applied = |host: &NodeHost| host.status().map(|status| status.replica.applied);
-            for host in group {
-                let level = host.has_caught_up() && applied(host) == applied(&group[0]);
-                ensure!(
-                    level,
-                    Promise::Progress,
-                    "{} is {}, and its peer {}",
-                    host.name(),
-                    host.summary(),
-                    group[0].summary()
-                );
-            }
-        }
-        Ok(())
+        self.nodes.chunks(MEMBERS).try_for_each(check_group_level)
     }
 
     fn compare_replicas(&self) -> Result<(), Violation> {
@@ -260,4 +254,13 @@ impl World {
 
 fn lacked_space(result: &StatementResult) -> bool {
     matches!(result, StatementResult::Failed(error) if error.code == Code::OutOfDiskSpace)
+}
+
+fn check_group_level(group: &[NodeHost]) -> Result<(), Violation> {
+    let applied = |host: &NodeHost| host.status().map(|status| status.replica.applied);
+    for host in group {
+        let level = host.has_caught_up() && applied(host) == applied(&group[0]);
+        ensure!(level, Promise::Progress, "{} is {}, and its peer {}", host.name(), host.summary(), group[0].summary());
+    }
+    Ok(())
 }
