@@ -20,6 +20,7 @@ mod sort;
 mod update;
 mod validate;
 mod value;
+mod work;
 
 pub use error::{Code, Error, Result};
 pub use filter::Filter;
@@ -30,3 +31,4 @@ pub use sort::Sort;
 pub use update::{Update, UpdateContext};
 pub use validate::{DOCUMENT_BYTES_MAX, storable, trusted, validate};
 pub use value::{compare, field};
+pub use work::WorkMeter;

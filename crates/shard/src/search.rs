@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waybill_document::{Candidate, Code, Filter, KeyRange, Plan, Sort, field, plan, trusted};
+use waybill_document::{Candidate, Code, Filter, KeyRange, Plan, Sort, WorkMeter, field, plan, trusted};
 use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Table, versions_end};
 
@@ -369,12 +369,11 @@ impl Run<'_, '_, '_> {
             return Ok(ControlFlow::Continue(()));
         };
         self.searched.documents += 1;
-        self.searched.rows += rows_in(body.len());
-        if self.search.filter.matches(trusted(&body))? && belongs_here(&body)? {
-            (self.visit)(key, body)
-        } else {
-            Ok(ControlFlow::Continue(()))
-        }
+        let (meter, bytes) = (WorkMeter::start(), body.len());
+        let matches = self.search.filter.matches(trusted(&body))? && belongs_here(&body)?;
+        let flow = if matches { (self.visit)(key, body)? } else { ControlFlow::Continue(()) };
+        self.searched.rows += rows_in(bytes + meter.read());
+        Ok(flow)
     }
 
     fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {

@@ -5,14 +5,14 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bson::oid::ObjectId;
-use waybill_document::{Code, Error, Filter, Update, UpdateContext, field, trusted};
+use waybill_document::{Code, Error, Filter, Update, UpdateContext, WorkMeter, field, trusted};
 use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
 use crate::collections::CollectionState;
 use crate::documents::Version;
 use crate::edit::Edit;
-use crate::effort::ROWS_PER_STATEMENT;
+use crate::effort::{ROWS_PER_STATEMENT, rows_in};
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
@@ -97,8 +97,10 @@ impl Shard {
             (Located::TooFar, ..) => (StatementResult::SearchTooLong, None),
             (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
                 let before = self.claim(context, &key)?;
-                let new = update.apply(trusted(&old), &search.filter, &self.update_context())?;
-                let new = Document::from(new.into_bytes());
+                let meter = WorkMeter::start();
+                let new = update.apply(trusted(&old), &search.filter, &self.update_context());
+                self.effort += rows_in(meter.read());
+                let new = Document::from(new?.into_bytes());
                 let modified = new != old;
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
                 let edit = if modified {

@@ -45,6 +45,7 @@ use crate::{
     regex::Regex,
     validate::check_computed_depth,
     value::{ArrayWriter, Kind, Value, ValueBuf, Writer},
+    work::STEP_WORK,
 };
 
 const FAMILIES: &[&[Operator]] = &[
@@ -68,7 +69,6 @@ const VALUE_BYTES_MAX: usize = 64 << 20;
 /// Nothing can interrupt an expression, and nested loops could hold a thread for hours. Work is counted as the bytes of
 /// every intermediate result, plus `STEP_WORK` for each.
 const WORK_MAX: usize = 1 << 30;
-const STEP_WORK: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Expression {
@@ -124,7 +124,9 @@ impl Expression {
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
         let Some(work) = scope.work else { return self.evaluate(&Scope { work: Some(&Cell::new(0)), ..*scope }) };
         let result = self.compute(scope)?;
-        work.set(work.get() + STEP_WORK + result.view().bytes.len());
+        let step = STEP_WORK + result.view().bytes.len();
+        work.set(work.get() + step);
+        crate::work::count(step);
         ensure!(work.get() <= WORK_MAX, ExceededMemoryLimit, "an expression does too much work on one document");
         Ok(result)
     }

@@ -19,6 +19,7 @@ use crate::{
     Result,
     expression::{Expression, Scope},
     value::{Value, ValueBuf},
+    work,
 };
 
 /// The default matches everything.
@@ -94,6 +95,7 @@ impl Condition {
     }
 
     fn evaluate(&self, scope: &Scope, position: &mut Option<usize>) -> Result<bool> {
+        work::count(work::STEP_WORK);
         match self {
             Self::And(conditions) => all(conditions, |condition| condition.evaluate(scope, position)),
             Self::Or(conditions) => any(conditions, |condition| condition.holds(scope)),

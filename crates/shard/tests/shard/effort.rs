@@ -42,6 +42,12 @@ fn a_page_ends_sooner_when_its_documents_or_their_projections_are_large() {
 }
 
 #[test]
+fn a_page_ends_sooner_when_its_filter_is_costly() {
+    let sum = rawdoc! { "$sum": { "$map": { "input": { "$range": ["$_id", 50_000] }, "in": "$$this" } } };
+    assert!(first_page(&mut with_documents(20, 1), rawdoc! { "$expr": sum }, Yield::Count).matched < 10);
+}
+
+#[test]
 fn a_long_list_of_absent_values_is_searched_in_pages() {
     let mut primary = with_documents(0, 0);
     for id in [0, 999, 1000, 1001, 4999] {
