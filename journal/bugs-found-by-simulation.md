@@ -64,5 +64,6 @@ Each of these failed a correct system, and was mended in the simulator.
   clients to finish. It now has 3 s, like the others.
 - Seed 918: the client that proves progress first asked, one at a time, for the status of every abandoned operation, and
   ran out of time before it tried to commit. Other clients now ask alongside it. The limit is still 10 s from healing.
-- Seed 114: bytes that survived a failed sync were not counted as durable.
+- Seed 114: bytes that survived a failed sync were not counted as durable. Since a start now syncs them,
+  an independent check took that allowance out again.
 - Seed 2013: `IndexBuildAborted` is the right answer when a delayed `dropIndexes` arrives during a build.

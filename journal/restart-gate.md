@@ -39,5 +39,6 @@ from its own. Acknowledgements now carry the entry's term, and the primary check
 and without its mark, a damaged log, table file and manifest, and with the log or the store missing. Then all three
 lost their marks, and then came the case at the top. All 9,024 probe writes survived, and the audit was clean.
 
-**A known limit.** If a running member finds an uncommitted entry of its own log damaged, while both others have just
-rebooted and taken their floors from it, the group waits until that member is restarted.
+**A stall that needed a restart.** A running member found an uncommitted entry of its own log damaged, while both others
+had just rebooted and taken their floors from it. No checkpoint holds such an entry, so nobody could lead. The member
+now answers probes as one that has lost its log, which lowers those floors.

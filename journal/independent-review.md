@@ -1,0 +1,61 @@
+# An independent review
+
+Someone who wrote none of the code read the shard, router, replica and log, and the main paths of the store and the
+wire protocol, against a list of known hazards for commits, elections, rollback, restarts and drivers' retries. Shared
+increments were checked separately. Reading found no way to a wrong answer beyond the edges now in
+[docs/guarantees.md](../docs/guarantees.md). It did find ways to stop a group.
+
+## One request could take a group down
+
+A turn on a node's one thread was counted in rows, whatever their size or the query's cost. And a router resends a
+request to the next primary, so one that harms a primary harms each in turn. Each suspicion was tried once before and
+once after the fix, on one group of real processes limited to 6 GiB each, on a busy 32-core machine.
+
+| Request | Before | After |
+|---|---|---|
+| a projection of an 8 MiB literal, over 1,000 documents | two nodes died | answered |
+| a 60 KB `_id` with 200,000 indexed array items | two nodes died | refused |
+| `updateMany` over 125 documents of 10 MiB | two nodes died | no election |
+| a forged recovery token that names one group 8 million times | the router died | answered |
+| 900 scans at once | 19 elections, no answer in 60 s | none, 6.6 s |
+| `createIndexes` over 250 documents of 8 MiB | 7 elections | none |
+| `$in` with a million absent values | 5 elections | none |
+| a range over one indexed array of 30,000 items | 5 elections, no answer in 25 s | none, 3.7 s |
+| an `$expr` of 100,000 steps, over 1,000 documents | 4 elections, no answer in 25 s | none, 16 s |
+| a transaction of 900,000 tiny inserts | 1 election, aborted | refused |
+
+The fix is `crates/shard/src/effort.rs`. Bytes, empty ranges, index keys and an expression's steps all count towards a
+turn, and after sixteen turns' worth, requests wait until the node has sent its heartbeats. Rows count towards the
+limits on a transaction and on one document's index entries. Slicing alone left `updateMany` with two elections, so a
+batch now also waits for replication. Each has a test that counts work rather than time, except the array scan and the
+tiny inserts. Time inside regular expressions is still not counted.
+
+## Loose ends
+
+- **The restart gate's stall** was staged in a test, which waited for ever, and [fixed](restart-gate.md).
+- **An abort without a token, at another router,** left locks for a minute. That router now sends every group a hint,
+  which logs nothing. Seed 259 then failed on a sibling: an abort that overtook its first statement. The simulator's
+  own runs found that at the same time. The router and the groups now both remember such an abort.
+- **A failed sync, an old disk beside a laggard, and vouching for that disk** now run on real processes, in
+  `tests/test_bad_disks.py`. All behaved as designed.
+
+## Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| Replica: the harness flushes after a direct call | Sound. A real driver must too. |
+| Replica: two sabotage tests accept either "lost writes" assertion | Sound. Both are a loss, and a stall is not accepted. A third accepted any panic: **tightened**. |
+| Replica: when a disk may be lost | Stricter. It allows every loss that it did, and more. |
+| Chaos: only a snapshot session's first read must be fresh | Looser, and as strict as the promise: later reads name a past time. It adds a rule on the driver's cluster time, and hastier commits. |
+| Chaos: stock moves, write skew, a small cache | Stricter. No rule or limit was relaxed. |
+| Model: a primary holds what was acknowledged in earlier terms | Sound. The old property was false of Raft itself, and holding an entry implies holding those before it. |
+| Shard: a writer is not overtaken by a *younger* one | Sound. Order of arrival was never promised, and only so many are older. |
+| Simulator: clients start from the set-up's time; an index client's timeout; `IndexBuildAborted`; a stray insert after a drop | Sound. Each follows a documented edge, or had blamed a correct system. |
+| Simulator: other clients clear up abandoned transactions | Sound, with the 10 s unchanged. It hides locks kept by a silent client, which is a documented edge. |
+| Simulator: the scripts, `deposed_primary`'s slow clocks, and the wider workloads | Stricter. |
+| Simulator: 60 s to come level, up from 10, with larger resync chunks | Too loose. **Now** 10 s unless a resync is under way, and the 512-byte chunks are back. |
+| Simulator: any `getMore` may time out | Too loose: none has a time limit. **Removed.** |
+| Simulator: bytes that survive a tear count as synced | No longer needed, since a start syncs them. **Removed.** |
+| Simulator: a session forgets a transaction whose commit is unknown | Needed only if it could have shared a counter. **Narrowed** to that. |
+
+With these, 12,000 seeds of the main workload and 2,000 of the counters' passed.
