@@ -1,0 +1,159 @@
+#!/usr/bin/env python3
+"""What the main job costs the store: CPU by thread, bytes written, space and memory, and how steady the tail is.
+
+    benchmarks/storage.py target/release/waybill --set cache_mib=64 -- --docs 400000 --rate 8000 --seconds 600
+
+What follows `--` goes to `waybill bench`. With --beside, a pymongo client does other work meanwhile.
+"""
+
+import argparse
+import collections
+import itertools
+import json
+import os
+import pathlib
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+
+KINDS = {"rocksdb:high": "flush", "rocksdb:low": "compact", "log": "log"}
+DATABASE = "larkspur"
+MIB = 1 << 20
+
+
+def sample(processes):
+    """Totals so far: CPU microseconds and bytes written for each kind of thread, and the largest node's memory."""
+    cpu, written, resident = collections.Counter(), collections.Counter(), 0
+    for process in processes:
+        root = pathlib.Path(f"/proc/{process['pid']}")
+        is_node = b"\0router\0" not in (root / "cmdline").read_bytes()
+        resident = max(resident, is_node * int((root / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE"))
+        for task in (root / "task").iterdir():
+            try:
+                role = ("primary" if process["state"] == "primary" else "backup") if is_node else "router"
+                kind = KINDS.get((task / "comm").read_text().strip(), role)
+                cpu[kind] += int((task / "schedstat").read_text().split()[0]) / 1000
+                written[kind] += int((task / "io").read_text().split()[3])
+            except OSError:
+                pass  # The thread has ended.
+    return {"ms": time.time() * 1000, "cpu": cpu, "written": written, "resident": resident}
+
+
+def work_beside(kind, uri, stop, rounds):
+    import pymongo
+
+    database = pymongo.MongoClient(uri)[DATABASE]
+    filler = [os.urandom(3300) for _ in range(10_000)]
+    for turn in itertools.count():
+        began = time.time()
+        if kind == "insert":
+            database.bulk.insert_many({"_id": turn * len(filler) + n, "body": body} for n, body in enumerate(filler))
+        elif kind == "count":
+            database.shipments.count_documents({})
+        elif kind == "filter":
+            database.shipments.find_one({"contents.sku": -1})
+        elif kind == "export":
+            collections.deque(database.customs.find_raw_batches(), maxlen=0)
+        elif kind == "index":
+            database.shipments.drop_index(database.shipments.create_index("depot"))
+        rounds.append(time.time() - began)
+        if stop.is_set():
+            return
+
+
+def describe_tail(seconds):
+    tails = sorted(second["txn_p99_ms"] or 0 for second in seconds)
+    median = statistics.median(second["txn_p50_ms"] or 0 for second in seconds)
+    return f"p50 {median:.1f}, p99 of the median second {statistics.median(tails):.1f} and of the worst {tails[-1]:.1f}"
+
+
+def describe(report, samples, directory):
+    def spent(what, began_ms, seconds):
+        first, last = (min(samples, key=lambda s: abs(s["ms"] - at)) for at in (began_ms, began_ms + seconds * 1000))
+        writes = report["writes_per_s"] * (last["ms"] - first["ms"]) / 1000
+        return {kind: round((last[what][kind] - first[what][kind]) / writes) for kind in sorted(last[what])}
+
+    began, timeline = report["started_unix_ms"], report["timeline"][: int(report["seconds"])]
+    names = "writes_per_s writes_per_server_cpu_s txn_p50_ms txn_p99_ms txn_p999_ms failures wrong_answers load_s"
+    print(*(f"{name}={report[name]:.1f}" for name in names.split()))
+    written = spent("written", began, report["seconds"])
+    print("  us/write", spent("cpu", began, report["seconds"]), "B/write", {k: written.get(k) for k in KINDS.values()})
+    stored = sum(file.stat().st_size for file in directory.glob("**/store/live/*") if file.exists())
+    print(f"  stores {stored // MIB} MiB, largest node {max(s['resident'] for s in samples) // MIB} MiB;", end=" ")
+    print(describe_tail(timeline))
+    for start in range(0, len(timeline) if len(timeline) > 120 else 0, 60):
+        minute = timeline[start : start + 60]
+        cpu = sum(spent("cpu", began + start * 1000, len(minute)).values())
+        resident = min(samples, key=lambda s: abs(s["ms"] - minute[-1]["unix_ms"]))["resident"] // MIB
+        print(f"  minute {start // 60 + 1}: {cpu} us/write, {resident} MiB, {describe_tail(minute)}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("waybill")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--port", default="7000")
+    parser.add_argument("--beside", nargs="+", default=[], choices=["count", "filter", "export", "index", "insert"])
+    parser.add_argument("--report", type=pathlib.Path, help="where to keep the JSON report")
+    split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
+    args, bench_args = parser.parse_args(sys.argv[1:split]), sys.argv[split + 1 :]
+
+    with tempfile.TemporaryDirectory() as directory:
+
+        def cluster(*words):
+            command = [args.waybill, "cluster", *words, "--dir", directory]
+            return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+        started = cluster("up", "--groups=5", "--detach", "--port", args.port, *(f"--set={s}" for s in args.set))
+        try:
+            uri = next(word for word in started.split() if word.startswith("mongodb://"))
+            processes = json.loads(cluster("status", "--json"))["processes"]
+            pids = ",".join(str(process["pid"]) for process in processes)
+            command = [args.waybill, "bench", "--uri", uri, "--pids", pids, "--database", DATABASE, "--keep", "--json"]
+            with tempfile.TemporaryFile() as output:
+                bench = subprocess.Popen([*command, "--quiet", *bench_args], stdout=output)
+                spells, samples = [], []
+                others = threading.Thread(target=take_turns, args=(args.beside, uri, spells))
+                others.start()
+                while bench.poll() is None:
+                    samples.append(sample(processes))
+                    time.sleep(1)
+                others.join()
+                output.seek(0)
+                report = json.load(output)
+            if args.report:
+                args.report.write_text(json.dumps(report))
+            describe(report, samples, pathlib.Path(directory))
+            for kind, began, ended, rounds in spells:
+                seconds = [second for second in report["timeline"] if began <= second["unix_ms"] / 1000 <= ended - 1]
+                pace = f"; {statistics.mean(rounds):.2f} s a round" if rounds else ""
+                print(f"  beside {kind}: {describe_tail(seconds) if seconds else 'after the run'}{pace}")
+        finally:
+            cluster("down")
+
+
+def take_turns(kinds, uri, spells):
+    """Once moves have begun, gives eight seconds to nothing and then to each kind of work."""
+    if not kinds:
+        return
+    import pymongo
+
+    pallets = pymongo.MongoClient(uri)[DATABASE].pallets
+    while not pallets.find_one({"revision": {"$gt": 0}}):
+        time.sleep(2)
+    time.sleep(2)
+    for kind in ["nothing", *kinds]:
+        began, stop, rounds = time.time(), threading.Event(), []
+        threading.Timer(8, stop.set).start()
+        if kind == "nothing":
+            stop.wait()
+        else:
+            work_beside(kind, uri, stop, rounds)
+        spells.append((kind, began, time.time(), rounds))
+
+
+if __name__ == "__main__":
+    main()
