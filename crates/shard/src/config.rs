@@ -12,7 +12,7 @@ pub struct ShardConfig {
     pub ceiling_lead: Duration,
     /// How many deltas may follow a whole version. A cold read pays for each.
     pub deltas_max: u8,
-    /// How many rows one request may examine before others get a turn.
+    /// How many rows one request may examine before others get a turn. Beside live traffic, fewer; see `turns`.
     pub rows_per_turn: u32,
     /// Writes are refused while this much waits for a majority.
     pub overlay_bytes_max: usize,

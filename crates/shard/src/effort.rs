@@ -23,7 +23,7 @@ pub(crate) fn rows_in(bytes: usize) -> usize {
 
 impl Shard {
     pub(crate) fn has_had_turn(&self, effort_before: usize) -> bool {
-        self.effort - effort_before >= self.config.rows_per_turn as usize
+        self.effort - effort_before >= self.turns.rows(self.now.instant) as usize
     }
 
     /// Votes and decisions never wait for a break: others are waiting for their locks.

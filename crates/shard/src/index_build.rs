@@ -70,7 +70,7 @@ impl Shard {
         let end = prefix_end(&collection_prefix(collection.id()));
         let mut scan = DocumentScan::new(self.overlay.view(store), next.to_vec(), end, false, Timestamp::MAX);
         let (mut documents, mut rows) = (Vec::new(), 0);
-        while rows <= self.config.rows_per_turn as usize / 4
+        while rows <= self.turns.rows(self.now.instant).min(self.config.rows_per_turn / 4) as usize
             && let Some((key, version)) = scan.next()?
         {
             rows += 1 + rows_in(version.body.as_ref().map_or(0, |body| body.len()));

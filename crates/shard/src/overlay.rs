@@ -4,7 +4,7 @@
 //! state, so writes to one document need not wait for each other's replication. The price is that a reply must wait
 //! for the entries that it saw; `View` notes them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque, btree_map};
 use std::ops::Bound;
 
@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use waybill_protocol::encode;
 use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
 
+use crate::entries::DeadRuns;
 use crate::halt::decode_row;
 
 /// Counts the log entries of one term's primary, from 1.
@@ -37,6 +38,8 @@ pub(crate) struct Overlay {
     bytes: usize,
     /// The latest entry that some request has seen since `take_seen`.
     seen: Cell<EntryNumber>,
+    /// Kept here, where no write can pass them by.
+    dead_runs: RefCell<DeadRuns>,
 }
 
 struct Row {
@@ -111,6 +114,9 @@ impl Overlay {
     }
 
     fn remember(&mut self, table: Table, key: Bytes, value: Option<Bytes>, secrecy: Secrecy) {
+        if table == Table::Indexes {
+            self.dead_runs.get_mut().cut_at(&key);
+        }
         self.open_entry().rows.push((table, key.clone()));
         let written_in = self.latest();
         self.tables[table as usize].insert(key, Row { value, written_in, secrecy });
@@ -205,6 +211,10 @@ impl<'a> View<'a> {
         let next_staged = if scan.reverse { staged.next_back() } else { staged.next() };
         let stored = self.store.scan(scan);
         ViewRows { stored, stored_is: Stored::Used, staged, next_staged, current_staged: None, reverse: scan.reverse }
+    }
+
+    pub(crate) fn dead_runs(self) -> &'a RefCell<DeadRuns> {
+        &self.overlay.dead_runs
     }
 
     pub(crate) fn note_seen(self, entry: EntryNumber) {

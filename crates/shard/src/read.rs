@@ -22,6 +22,10 @@ impl Shard {
         let collection = self.collections.routed(&self.overlay, read.collection)?;
         let bookmark: Option<Bookmark> =
             read.resume.as_deref().map(decode).transpose().map_err(|error| fail(Code::BadValue, error.to_string()))?;
+        // A transaction may hold locks, so it does not rest.
+        if let (Some(bookmark), None) = (&bookmark, read.transaction) {
+            self.turns.check_rested(self.now.instant, bookmark.rows)?;
+        }
         let (time, search) = match (read.time, progress.read_time) {
             (ReadTime::At(time), _) | (_, Some(time)) => {
                 (time, Search::new(collection, &read.query, time, bookmark.as_ref())?)
@@ -109,7 +113,7 @@ impl Shard {
             documents: &mut self.documents,
             own: read.transaction.and_then(|it| self.open.get(it.attempt)).map(|open| &open.writes),
             time,
-            rows_max: self.config.rows_per_turn,
+            rows_max: self.turns.rows(self.now.instant),
         };
         let searched = search.run(source, bookmark.as_ref(), &mut |key, body| {
             page.matched += 1;
@@ -143,10 +147,16 @@ impl Shard {
         page.examined = searched.documents;
         page.unchanged_since = page.unchanged_since.max(searched.changed_at);
         if let Some(stop) = searched.stopped_at.filter(|_| !(ordered && page.matched >= limit)) {
-            page.resume = Some(encode(&search.bookmark(stop)).into());
+            let rows = bookmark.map_or(0, |bookmark| bookmark.rows).saturating_add(searched.rows);
+            page.resume = Some(encode(&search.bookmark(stop, rows)).into());
             if matches!(read.time, ReadTime::Fresh { .. }) {
                 page.unchanged_since = time;
             }
+            self.turns.note_long(self.now.instant, searched.rows);
+            // A short turn brings the next break as near as a full one, or a crowd of scans would fill the time saved.
+            self.effort += (self.config.rows_per_turn - self.turns.rows(self.now.instant)) as usize;
+        } else if bookmark.is_none() {
+            self.turns.note_live(self.now.instant);
         }
         Ok(page)
     }

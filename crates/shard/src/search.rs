@@ -8,14 +8,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_document::{Candidate, Code, Filter, KeyRange, Plan, Sort, WorkMeter, field, plan, trusted};
 use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
-use waybill_storage::{IndexEntry, Scan, Table, versions_end};
+use waybill_storage::{Scan, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
 use crate::documents::{DocumentScan, Documents, Version};
 use crate::effort::{KEYS_PER_ROW, rows_in};
+use crate::entries::EntryScan;
 use crate::escrow::Escrow;
 use crate::halt::{Result, fail};
-use crate::keys::{DocumentKey, EntryKey, collection_prefix, index_prefix};
+use crate::keys::{DocumentKey, collection_prefix, index_prefix};
 use crate::locks::LockKey;
 use crate::open::Writes;
 use crate::overlay::View;
@@ -50,6 +51,8 @@ pub(crate) struct Bookmark {
     considered: Considered,
     index: Option<IndexId>,
     stop: Stop,
+    /// The effort so far.
+    pub(crate) rows: usize,
 }
 
 /// How far a search has got.
@@ -157,8 +160,8 @@ impl Search {
         }
     }
 
-    pub(crate) fn bookmark(&self, stop: Stop) -> Bookmark {
-        Bookmark { considered: self.considered.clone(), index: self.index(), stop }
+    pub(crate) fn bookmark(&self, stop: Stop, rows: usize) -> Bookmark {
+        Bookmark { considered: self.considered.clone(), index: self.index(), stop, rows }
     }
 
     /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
@@ -224,6 +227,9 @@ impl Search {
             let flow = match index {
                 _ if start >= end => continue,
                 Some(index) => run.entries(plan, index, &start, &end)?,
+                None if plan.listed && *range == KeyRange::prefixed(range.start.clone()) => {
+                    run.document(DocumentKey::new(self.collection.id(), &range.start), &start, &end)?
+                }
                 None => run.documents(plan.reverse, start, end)?,
             };
             if flow.is_break() {
@@ -278,6 +284,17 @@ struct Run<'a, 'b, 'c> {
 }
 
 impl Run<'_, '_, '_> {
+    /// One of a list of `_id`s. Unlike a scan, this can use the cache and the store's filters.
+    fn document(&mut self, key: DocumentKey, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
+        let row = key.bytes().clone();
+        if !(start..end).contains(&&row[..]) {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let version = self.fetch(&key)?;
+        let flow = self.offer(key, version, |_| Ok(true))?;
+        Ok(if self.stops_at(&row, flow) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    }
+
     fn documents(&mut self, reverse: bool, start: Vec<u8>, end: Vec<u8>) -> Result<ControlFlow<()>> {
         let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
         let own = self.source.own.map(|own| own.edits.range::<[u8], _>(bounds).map(|(key, _)| key));
@@ -301,23 +318,16 @@ impl Run<'_, '_, '_> {
     }
 
     fn entries(&mut self, plan: &Plan, index: &Index, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
-        let Source { view, time, .. } = self.source;
+        let Source { view, time, rows_max, .. } = self.source;
         let own =
             self.source.own.map(|own| own.entries.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end))));
         let mut own = in_direction(own.into_iter().flatten(), plan.reverse).peekable();
-        let mut rows =
-            view.scan(Scan { table: Table::Indexes, start, end, reverse: plan.reverse, one_document: false });
+        let range = Scan { table: Table::Indexes, start, end, reverse: plan.reverse, one_document: false };
+        let mut scan = EntryScan::new(view, range, time, rows_max);
         let mut stored = None;
         loop {
-            if stored.is_none() && rows.advance()? {
-                let state = match IndexEntry::decode(rows.value()) {
-                    IndexEntry::DeadSince(since) if since <= time => {
-                        view.note_seen(rows.reveal_after());
-                        Some(since)
-                    }
-                    _ => None,
-                };
-                stored = Some((EntryKey::from_row(rows.key()), state));
+            if stored.is_none() {
+                stored = scan.next()?;
             }
             let Some((entry, dead_since)) = merge(&mut stored, &mut own, plan.reverse) else {
                 return Ok(ControlFlow::Continue(()));

@@ -26,6 +26,7 @@ use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
 use crate::sessions::Sessions;
 use crate::timeline::Timeline;
+use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
 use crate::waiting::Waiting;
 use crate::write::Liberties;
@@ -57,6 +58,7 @@ pub struct Shard {
     /// Documents that transactions shared, and then needed to themselves.
     pub(crate) shared_in_vain: Contention,
     pub(crate) waiting: Waiting,
+    pub(crate) turns: Turns,
     pub(crate) routers: Routers,
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
     pub(crate) marks: Marks,
@@ -161,6 +163,7 @@ impl Shard {
             read_then_written: Contention::default(),
             shared_in_vain: Contention::default(),
             waiting: Waiting::default(),
+            turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),

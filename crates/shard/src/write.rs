@@ -20,6 +20,8 @@ use crate::statement::{Context, Executed, done};
 use crate::waiting::Wait;
 
 const REPLICATION_PAUSE: Duration = Duration::from_millis(2);
+/// For telling a bulk load from a live batch. A load comes as many batches, each of them split among the groups.
+const ROWS_PER_BATCHED_STATEMENT: usize = 64;
 
 /// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
 #[derive(Clone, Copy)]
@@ -38,6 +40,10 @@ impl Shard {
         floor: Timestamp,
         progress: &mut Progress,
     ) -> Result<Written> {
+        if write.statements.len() == 1 {
+            self.turns.note_live(self.now.instant);
+        }
+        self.turns.check_rested(self.now.instant, progress.results.len() * ROWS_PER_BATCHED_STATEMENT)?;
         self.timeline.observe(floor);
         self.supersede_open(id);
         let mut session = self.sessions.take(self.overlay.view(store), id.session)?;
@@ -83,6 +89,7 @@ impl Shard {
         let effort_before = self.effort;
         for statement in &write.statements[progress.results.len()..] {
             if self.has_had_turn(effort_before) {
+                self.turns.note_long(self.now.instant, self.effort - effort_before);
                 return Err(Wait::Until(self.now.instant).into());
             }
             // A few bytes of statements can rewrite gigabytes, so a batch is held to the pace of replication too.

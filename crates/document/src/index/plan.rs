@@ -25,6 +25,8 @@ pub struct Plan {
     pub ordered: bool,
     /// The encoded `_id`, if the filter fixes it.
     pub point: Option<Vec<u8>>,
+    /// Whether the filter lists the values of every field scanned, as `$in` does.
+    pub listed: bool,
 }
 
 /// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
@@ -35,7 +37,7 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
     {
         let point = key::of(id.view());
         let ranges = vec![KeyRange::prefixed(point.clone())];
-        return Ok(Plan { index: None, ranges, reverse: false, ordered: true, point: Some(point) });
+        return Ok(Plan { index: None, ranges, reverse: false, ordered: true, point: Some(point), listed: true });
     }
     let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
     let natural = sort.and_then(|sort| sort.natural);
@@ -74,7 +76,10 @@ fn consider(filter: &Filter, sort: Option<&Sort>, index: Option<usize>, candidat
     let is_unique = (index.is_none() || candidate.spec.is_unique()) && listed == fields.len();
     let ordered = reverse.is_some();
     let merit = Merit { is_empty: ranges.is_empty(), is_unique, listed, bounded, ordered, fixed };
-    (merit, Plan { index, ranges, reverse: reverse.unwrap_or(false), ordered, point: None })
+    (
+        merit,
+        Plan { index, ranges, reverse: reverse.unwrap_or(false), ordered, point: None, listed: listed == fields.len() },
+    )
 }
 
 /// Whether to scan backwards to get the sort's order, or nothing if neither way does.

@@ -14,6 +14,8 @@ fn with_documents(count: i32, text_bytes: usize) -> Primary {
     for id in 0..count {
         primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "text": "x".repeat(text_bytes) })));
     }
+    // Otherwise those inserts would count as live traffic, and make every turn short.
+    primary.pass(200);
     primary
 }
 
@@ -101,6 +103,22 @@ fn a_crowd_of_scans_is_served_a_few_at_a_time() {
     let scans: Vec<_> = (0..100).map(|_| primary.send(scan.clone())).collect();
     assert!(primary.shard.status().counters.pages < 20);
     scans.into_iter().for_each(|scan| assert_eq!(page(primary.await_answer(scan)).matched, 8));
+}
+
+#[test]
+fn beside_live_requests_a_scan_takes_short_turns_and_rests() {
+    let mut primary = with_documents(8, 4 * MIB);
+    let mut scan = read_all(&primary, rawdoc! {}, Yield::Count);
+    let mut rested = false;
+    for _ in 0..8 {
+        primary.write(update(rawdoc! { "_id": -1 }, rawdoc! { "$set": { "live": true } }));
+        let id = primary.send(Request::Read(scan.clone()));
+        rested |= primary.shard.status().waiting > 0;
+        let page = page(primary.await_answer(id));
+        assert_eq!(page.matched, 1);
+        (scan.time, scan.resume) = (ReadTime::At(page.time), page.resume);
+    }
+    assert!(rested);
 }
 
 #[test]

@@ -139,3 +139,36 @@ fn transact(primary: &mut Primary, rng: &mut SmallRng, model: &mut Model) {
 fn every_query_agrees_with_a_plain_map_and_history_is_cleaned_up() {
     (0..200).for_each(run);
 }
+
+#[test]
+fn a_run_of_dead_entries_is_walked_once_and_hides_nothing() {
+    let mut primary = Primary::new(ShardConfig { rows_per_turn: 50, ..ShardConfig::default() });
+    let built = primary.add_index(rawdoc! { "key": { "a": 1 }, "name": "a" });
+    primary.call(built).unwrap();
+    let set = |a| update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "a": a } });
+    let (fresh, positive) = (ReadTime::Fresh { floor: Timestamp::ZERO }, query(rawdoc! { "a": { "$gt": 0 } }));
+    let first_page = |primary: &mut Primary, query: &Query| {
+        page(primary.call(Request::Read(primary.read_request(query.clone(), fresh, None))))
+    };
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1, "a": 250 })));
+    let early = first_page(&mut primary, &positive).time;
+    (1..=500).chain([1000, 2000, 1500]).for_each(|a| drop(primary.write(set(a))));
+
+    for direction in [1, -1] {
+        primary.fail_over();
+        let sorted = Query { sort: Some(bytes(rawdoc! { "a": direction })), ..positive.clone() };
+        let values = |primary: &mut Primary, time| {
+            let (found, _) = primary.read(primary.read_request(sorted.clone(), time, None));
+            found.iter().map(|document| trusted(document).get_i32("a").unwrap()).collect::<Vec<_>>()
+        };
+        assert!(first_page(&mut primary, &sorted).resume.is_some());
+        assert_eq!(values(&mut primary, fresh), [1500]);
+        primary.pass(1000);
+        assert!(first_page(&mut primary, &sorted).resume.is_none());
+        assert_eq!(values(&mut primary, ReadTime::At(early)), [250]);
+        for a in [100, 1500] {
+            primary.write(set(a));
+            assert_eq!(values(&mut primary, fresh), [a]);
+        }
+    }
+}
