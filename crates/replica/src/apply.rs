@@ -3,7 +3,9 @@
 //! An entry is applied once a majority has synced it, whether or not this member is yet among them. If the store then
 //! outlives the log's tail, the next start carries on from the store.
 
-use waybill_protocol::LogIndex;
+use std::time::Duration;
+
+use waybill_protocol::{Instant, LogIndex};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
 use crate::Replica;
@@ -16,14 +18,20 @@ pub(crate) struct Applier {
     /// The store is left alone until a copy replaces it. It is not wiped: were a bug to make every member's store
     /// look damaged in turn, that would destroy the data.
     pub(crate) damage: Option<String>,
+    gathering_until: Instant,
 }
 
 /// A backlog is applied this much at a time, so that heartbeats are answered in between.
 const SLICE_BYTES: usize = 1 << 20;
+/// Nobody reads a backup's store, so it lets entries gather. Rows that replace each other are then written once.
+const GATHER: Duration = Duration::from_millis(25);
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
-    pub(crate) fn can_apply(&self) -> bool {
-        self.applied() < self.majority_committed() && !self.applier.full && self.store_need().is_none()
+    /// When to apply next, if there is anything that can be.
+    pub(crate) fn apply_at(&self) -> Option<Instant> {
+        let can_apply = self.applied() < self.majority_committed() && !self.applier.full && self.store_need().is_none();
+        let may_gather = self.leading.is_none() && self.following.caught_up;
+        can_apply.then_some(if may_gather { self.applier.gathering_until.max(self.now) } else { self.now })
     }
 
     /// If the log cannot bring this store up to date, the least that a checkpoint must hold.
@@ -33,7 +41,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn apply_committed(&mut self) {
-        if self.can_apply()
+        if self.apply_at() == Some(self.now)
             && let first = LogIndex(self.applied().0 + 1)
             && let Ok(entries) = self.log().read(first, self.majority_committed(), SLICE_BYTES)
         {
@@ -42,6 +50,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             match self.store.apply(&entries, through) {
                 Ok(()) => self.applier.applied = through,
                 Err(error) => self.handle_store_error(error),
+            }
+            if self.applied() == self.majority_committed() {
+                self.applier.gathering_until = self.now + GATHER;
             }
             self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
             self.settle_proposals();

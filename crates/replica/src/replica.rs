@@ -181,7 +181,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return self.next_tick;
         }
         let deadlines = [
-            self.can_apply().then_some(self.now),
+            self.apply_at(),
             self.leading.is_none().then_some(self.election.deadline),
             self.leading.as_ref().and_then(Leading::delayed_until),
             self.confirmations.resend_at,

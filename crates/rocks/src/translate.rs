@@ -1,6 +1,6 @@
 //! Log entries, as one RocksDB batch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rust_rocksdb::WriteBatch;
@@ -18,23 +18,29 @@ pub(crate) fn translate<'a>(
 ) -> Result<Option<&'a [u8]>, StoreError> {
     let families = Table::ALL.map(|table| database.family(table));
     let documents = families[Table::Documents as usize];
-    let mut horizon = None;
     // The versions in the batch, which a scan cannot see yet. They are sorted only if some are to be deleted.
     let (mut versions, mut sorted_versions) = (Vec::new(), BTreeSet::new());
+    // Most records are replaced or deleted within milliseconds, so only the last state of each is written.
+    let mut records = BTreeMap::new();
     for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
         match mutation? {
+            Mutation::Put { table: Table::Records, key, value } => _ = records.insert(key, Some(value)),
+            Mutation::Delete { table: Table::Records, key } => _ = records.insert(key, None),
             Mutation::Put { table, key, value } => {
-                match table {
-                    Table::Documents => versions.push(key),
-                    Table::Records if key == HORIZON_KEY => horizon = Some(value),
-                    _ => {}
+                if table == Table::Documents {
+                    versions.push(key);
                 }
                 batch.put_cf(families[table as usize], key, value);
             }
             Mutation::Delete { table, key } => batch.delete_cf(families[table as usize], key),
             // RocksDB rejects a range that ends before it starts, where our meaning is that it is empty.
             Mutation::DeleteRange { start, end, .. } if start >= end => {}
-            Mutation::DeleteRange { table, start, end } => batch.delete_range_cf(families[table as usize], start, end),
+            Mutation::DeleteRange { table, start, end } => {
+                if table == Table::Records {
+                    records.retain(|key, _| !(start..end).contains(key));
+                }
+                batch.delete_range_cf(families[table as usize], start, end);
+            }
             Mutation::DeleteVersions { newest } => {
                 let end = &versions_end(document_of(newest))[..];
                 sorted_versions.extend(versions.drain(..));
@@ -49,5 +55,11 @@ pub(crate) fn translate<'a>(
             }
         }
     }
-    Ok(horizon)
+    for (key, value) in &records {
+        match value {
+            Some(value) => batch.put_cf(families[Table::Records as usize], key, value),
+            None => batch.delete_cf(families[Table::Records as usize], key),
+        }
+    }
+    Ok(records.get(HORIZON_KEY).copied().flatten())
 }
