@@ -22,6 +22,8 @@ struct OpenFile {
 }
 
 const EXTENSION: &str = ".log";
+/// Linux caches a large write in pieces just as large, and each later write and sync there walks the whole piece.
+const WRITE_BYTES_MAX: usize = 32 << 10;
 
 impl LogDirectory {
     /// Creates the directory if need be.
@@ -69,7 +71,9 @@ impl LogFiles for LogDirectory {
     }
 
     fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.switch_to(file)?.file.write_all_at(bytes, offset)
+        let file = &self.switch_to(file)?.file;
+        let offsets = (offset..).step_by(WRITE_BYTES_MAX);
+        bytes.chunks(WRITE_BYTES_MAX).zip(offsets).try_for_each(|(piece, offset)| file.write_all_at(piece, offset))
     }
 
     fn sync(&mut self, file: FileNumber) -> io::Result<()> {
