@@ -45,7 +45,7 @@ class Drill:
         before, after, healed = await self.cut_off(ballast_bytes=self.args.ballast_mib << 20)
         caught_up = time.time()
         require(after.resyncs > before.resyncs, f"{after.name} caught up without a resync")
-        resynced_bytes = sum(file.stat().st_size for file in Path(after.data_dir).rglob("*.sst"))
+        resynced_bytes = sum(file.stat().st_size for kind in ("*.sst", "*.blob") for file in Path(after.data_dir).rglob(kind))
         require(resynced_bytes >= self.args.ballast_mib << 20, f"{after.name} holds only {resynced_bytes} bytes")
 
         # The member that was cut off must not show the dropped writes when it leads again either.

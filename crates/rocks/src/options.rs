@@ -9,8 +9,13 @@ use rust_rocksdb::{
 use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
 use crate::background::{Background, Listener, SweeperFactory};
+use crate::by_key::set_filter_by_key;
 
 const MIB: usize = 1 << 20;
+/// A version this large is kept in a blob file. Most deltas are far smaller, and most documents far larger.
+const BLOB_BYTES_MIN: u64 = 512;
+/// Swept rows leave tombstones, which scans must step over. A file with this many in a row is compacted at once.
+const TOMBSTONE_RUN: usize = 16 << 10;
 
 /// The memory that a store may use.
 #[derive(Clone, Copy, Debug)]
@@ -86,12 +91,12 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     let mut options = Options::default();
     options.set_write_buffer_size(budget.write_buffer_bytes);
     options.set_max_write_buffer_number(4);
-    options.set_compression_type(DBCompressionType::None);
-    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    options.set_compression_type(DBCompressionType::Lz4);
     // A stall would stop the thread that also sends heartbeats, so these sit far beyond any ordinary backlog.
     options.set_level_zero_slowdown_writes_trigger(64);
     options.set_level_zero_stop_writes_trigger(128);
 
+    let sweepers = SweeperFactory { table, background: background.clone() };
     match table {
         Table::Documents => {
             options.set_prefix_extractor(SliceTransform::create("waybill.document", document_of, Some(is_version)));
@@ -100,8 +105,10 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
             blocks.set_bloom_filter(10.0, false);
             blocks.set_partition_filters(true);
             blocks.set_block_size(8 << 10);
+            keep_bodies_apart(&mut options);
+            set_filter_by_key(&mut options, sweepers);
         }
-        Table::Indexes => {}
+        Table::Indexes => options.set_compaction_filter_factory(sweepers),
         Table::Records => {
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
@@ -110,10 +117,25 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
         }
     }
     if table != Table::Records {
-        options.set_compaction_filter_factory(SweeperFactory { table, background: background.clone() });
+        options.add_compact_on_deletion_collector_factory_count_only(TOMBSTONE_RUN, TOMBSTONE_RUN / 8 * 7);
     }
     options.set_block_based_table_factory(&blocks);
     options
+}
+
+/// Deltas land all over the keys, so every compaction would otherwise rewrite the documents around them.
+fn keep_bodies_apart(options: &mut Options) {
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(BLOB_BYTES_MIN);
+    options.set_blob_compression_type(DBCompressionType::Lz4);
+    // A compaction moves the live blobs that it meets in the oldest tenth of the files, so that those can go. Once
+    // they are half garbage, it is started for that purpose.
+    options.set_enable_blob_gc(true);
+    options.set_blob_gc_age_cutoff(0.1);
+    options.set_blob_gc_force_threshold(0.5);
+    // A megabyte of keys stands for tens of megabytes of blobs, so small files keep each compaction short.
+    options.set_target_file_size_base(8 * MIB as u64);
+    options.set_max_bytes_for_level_base(32 * MIB as u64);
 }
 
 fn is_version(key: &[u8]) -> bool {

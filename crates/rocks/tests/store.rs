@@ -175,6 +175,65 @@ fn compaction_sweeps_to_the_applied_horizon_also_after_a_restart() {
     }
 }
 
+/// Ten rounds of large versions of 200 documents, with all but the last two beneath the horizon.
+fn fill_with_large_versions(store: &mut RocksStore) -> MemoryStore {
+    let (mut random, mut model) = (SmallRng::seed_from_u64(1), MemoryStore::default());
+    for round in 1..=10u64 {
+        let mut batch = Batch::default();
+        for key in (0..200).map(|number| version_key(&document(number), Timestamp(round), VersionKind::Whole)) {
+            let value: Vec<u8> = (0..4000).map(|_| random.random()).collect();
+            batch.push(Mutation::Put { table: Table::Documents, key: &key, value: &value });
+        }
+        if round == 10 {
+            batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &9u64.to_be_bytes() });
+        }
+        let entry = batch.into_entry();
+        model.apply_entry(&entry).unwrap();
+        store.apply(&[entry], position(round)).unwrap();
+        persist(store);
+    }
+    store.compact().unwrap();
+    model.compact();
+    model
+}
+
+#[test]
+fn large_versions_are_kept_apart_swept_and_copied() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut store, mut copy] = directories.each_ref().map(|directory| open(directory.path()));
+    let model = fill_with_large_versions(&mut store);
+    assert_same(&store, &model);
+    assert!((1_600_000..2_000_000).contains(&store.property("rocksdb.live-blob-file-size")));
+
+    let files = copy_checkpoint(&mut store, &mut copy);
+    copy.install(&files).unwrap();
+    assert_same(&copy, &model);
+}
+
+#[test]
+fn a_damaged_short_or_missing_blob_file_is_never_served_and_is_found_without_a_read() {
+    let harms: [fn(&Path); 3] = [
+        |path| std::fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 400_000).unwrap(),
+        |path| std::fs::File::options().write(true).open(path).unwrap().set_len(400_000).unwrap(),
+        |path| std::fs::remove_file(path).unwrap(),
+    ];
+    for harm in harms {
+        let directory = tempfile::tempdir().unwrap();
+        fill_with_large_versions(&mut open(directory.path()));
+        // Opening removes the files that are no longer needed.
+        drop(open(directory.path()));
+        harm(&largest_file(directory.path()));
+
+        let store = open(directory.path());
+        if store.applied().is_ok_and(|applied| applied == LogPosition::default()) {
+            assert_same(&store, &model(0));
+        } else {
+            assert!(matches!(eventually(|| store.persisted().err()), StoreError::Damaged(_)));
+            assert!(matches!(rows(&store, whole(Table::Documents)), Err(StoreError::Damaged(_))));
+        }
+    }
+}
+
 #[test]
 fn a_crash_takes_rows_and_position_back_together_but_not_past_persisted() {
     let directory = tempfile::tempdir().unwrap();

@@ -61,9 +61,10 @@ connections_max      clients of one router [65536]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 test_commands        allow fail points; never in production [false]";
 
-    /// A primary's cache of latest documents has one half, and the store's blocks the other.
-    pub(crate) fn half_cache_bytes(&self) -> usize {
-        (self.cache_mib << 19) as usize
+    /// A primary's cache of latest documents has three quarters. The store's blocks, which hold keys and deltas but
+    /// no large documents, have the other.
+    pub(crate) fn quarter_cache_bytes(&self) -> usize {
+        (self.cache_mib << 18) as usize
     }
 
     pub fn from_table(table: toml::Table) -> anyhow::Result<Self> {

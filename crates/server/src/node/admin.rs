@@ -144,8 +144,9 @@ fn metrics(core: &Core, mut page: Page) -> Response {
     page.gauge("disk_full", "1 while writes are refused for lack of space", replica.disk_full.into());
     page.gauge("prepared_transactions", "Prepared, with no outcome here yet", status.prepared as u64);
     page.gauge("open_transactions", "Not yet prepared or committed", status.open as u64);
+    let files = ["rocksdb.total-sst-files-size", "rocksdb.total-blob-file-size"];
+    page.gauge("store_bytes", "The size of the store's files", files.map(|it| core.store().property(it)).iter().sum());
     let properties = [
-        ("store_bytes", "The size of the store's files", "rocksdb.total-sst-files-size"),
         ("store_buffer_bytes", "Rows not yet flushed", "rocksdb.cur-size-all-mem-tables"),
         ("store_backlog_bytes", "Compaction that is owed", "rocksdb.estimate-pending-compaction-bytes"),
     ];

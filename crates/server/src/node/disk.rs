@@ -45,8 +45,10 @@ impl Disk {
 
     /// Waits while the disk is too full to open it.
     pub(super) fn open_store(&self, settings: &Settings) -> anyhow::Result<RocksStore> {
-        let block_cache_bytes = settings.half_cache_bytes();
-        let write_buffer_bytes = (block_cache_bytes / 2).clamp(4 << 20, 64 << 20);
+        let block_cache_bytes = settings.quarter_cache_bytes();
+        // Members apply the same rows, so with buffers of one size all three would flush and compact at one moment.
+        let percent = 75 + (process::random() % 26) as usize;
+        let write_buffer_bytes = block_cache_bytes.clamp(4 << 20, 64 << 20) / 100 * percent;
         let budget = Budget { block_cache_bytes, write_buffer_bytes };
         let path = self.data_dir.join("store");
         loop {

@@ -87,7 +87,7 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
         election_timeout: std::time::Duration::from_millis(settings.election_timeout_ms),
         ..ReplicaConfig::new(config.group.0, config.member, process::random())
     });
-    core.shard.cache_bytes = settings.half_cache_bytes();
+    core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
 }
 
