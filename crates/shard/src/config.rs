@@ -34,7 +34,7 @@ impl Default for ShardConfig {
             cache_bytes: 64 << 20,
             history: Duration::from_secs(300),
             ceiling_lead: Duration::from_millis(500),
-            deltas_max: 0,
+            deltas_max: 16,
             rows_per_turn: 1000,
             overlay_bytes_max: 64 << 20,
             share_increments: true,
