@@ -104,10 +104,10 @@ class Drill:
             faults.MOUNTS: disks.why_not_mounted,
             faults.FAKETIME: None if LIBFAKETIME else "libfaketime is not installed",
         }
-        self.skipped = {kind.name: obstacles[kind.needs] for kind in self.kinds if obstacles.get(kind.needs)}
+        self.skipped = {kind.name: why.splitlines()[0] for kind in self.kinds if (why := obstacles.get(kind.needs))}
         possible = [kind for kind in self.kinds if kind.name not in self.skipped]
         if disks.why_not_mounted:
-            self.skipped["losing unsynced writes in a reboot"] = disks.why_not_mounted
+            self.skipped["losing unsynced writes in a reboot"] = disks.why_not_mounted.splitlines()[0]
         for name, reason in self.skipped.items():
             print(f"SKIPPED {name}: {reason}", file=sys.stderr)
         if not possible:
