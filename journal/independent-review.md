@@ -48,6 +48,7 @@ tiny inserts. Time inside regular expressions is still not counted.
 | Replica: when a disk may be lost | Stricter. It allows every loss that it did, and more. |
 | Chaos: only a snapshot session's first read must be fresh | Looser, and as strict as the promise: later reads name a past time. It adds a rule on the driver's cluster time, and hastier commits. |
 | Chaos: stock moves, write skew, a small cache | Stricter. No rule or limit was relaxed. |
+| Long partition: blob files count as resynced bytes | Sound. The store keeps large documents there now. |
 | Model: a primary holds what was acknowledged in earlier terms | Sound. The old property was false of Raft itself, and holding an entry implies holding those before it. |
 | Shard: a writer is not overtaken by a *younger* one | Sound. Order of arrival was never promised, and only so many are older. |
 | Simulator: clients start from the set-up's time; an index client's timeout; `IndexBuildAborted`; a stray insert after a drop | Sound. Each follows a documented edge, or had blamed a correct system. |
@@ -59,3 +60,8 @@ tiny inserts. Time inside regular expressions is still not counted.
 | Simulator: a session forgets a transaction whose commit is unknown | Needed only if it could have shared a counter. **Narrowed** to that. |
 
 With these, 12,000 seeds of the main workload and 2,000 of the counters' passed.
+
+**One test was wrong.** `test_a_commit_settles_when_its_router_and_a_primary_both_die` failed once, before its fault:
+its transaction found one of five accounts. It sent no `$clusterTime`, and the test before it had caused an election,
+which puts a group's clock ahead. Staged on purpose, the same statement found nothing in five of six tries without the
+time, and everything in all six with it. The test now sends the time as a driver does; its assertions are unchanged.
