@@ -61,7 +61,7 @@ tiny inserts. Time inside regular expressions is still not counted.
 
 With these, 12,000 seeds of the main workload and 2,000 of the counters' passed.
 
-**One test was wrong.** `test_a_commit_settles_when_its_router_and_a_primary_both_die` failed once, before its fault:
-its transaction found one of five accounts. It sent no `$clusterTime`, and the test before it had caused an election,
-which puts a group's clock ahead. Staged on purpose, the same statement found nothing in five of six tries without the
-time, and everything in all six with it. The test now sends the time as a driver does; its assertions are unchanged.
+**One test failed for a reason that the promises allow.** `test_a_commit_settles_when_its_router_and_a_primary_both_die`
+failed before its fault: its transaction found one of five accounts. It sent no `$clusterTime`, and the test before it
+had caused an election, which puts a group's clock ahead. The test was first made to send the time. That was undone, and
+the system changed instead; see [clocks-after-an-election.md](clocks-after-an-election.md).

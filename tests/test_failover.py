@@ -108,8 +108,6 @@ def test_a_commit_settles_when_its_router_and_a_primary_both_die(cluster, sharde
     identity = {"sessionId": new_session(), "transactionNumber": Int64(1)}
     fields = {"lsid": identity["sessionId"], "txnNumber": Int64(1), "autocommit": False}
     updates = [{"q": {"_id": key}, "u": {"$inc": {"n": 1}}} for key in keys.values()]
-    # As a driver would. Just after an election, a snapshot is not otherwise sure to include the accounts.
-    fields["$clusterTime"] = sharded.database.command("find", sharded.name)["$clusterTime"]
     primary = cluster.primary("g0")
     with Connection(cluster.ports[0]) as owner, Connection(cluster.ports[0]) as control, cluster.router(1) as survivor:
         statement = {"update": sharded.name, "updates": updates, "startTransaction": True, **fields}

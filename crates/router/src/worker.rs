@@ -76,11 +76,12 @@ impl Worker {
     pub fn handle_message(&self, now: Now, from: NodeId, message: NodeMessage) {
         self.0.now.set(now);
         match message {
-            NodeMessage::Leadership { term, primary } => {
+            NodeMessage::Leadership { term, primary, clock } => {
+                self.process().clock.observe(clock, now);
                 self.0.links.borrow_mut().handle_leadership(now.instant, from, term, primary);
             }
             NodeMessage::Reply { id, clock, result } => {
-                self.process().clock.observe(clock);
+                self.process().clock.observe(clock, now);
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
             NodeMessage::Queued { id } => self.0.links.borrow_mut().handle_queued(id),
@@ -177,7 +178,7 @@ impl Worker {
     /// Takes in a client's `$clusterTime` or `afterClusterTime`: whatever begins afterwards sees all up to it.
     /// Fails if it is absurdly far ahead.
     pub fn observe(&self, time: Timestamp) -> Result<()> {
-        Ok(self.process().clock.observe_from_client(time, self.now().wall)?)
+        Ok(self.process().clock.observe_from_client(time, self.now())?)
     }
 
     pub(crate) fn process(&self) -> &Process {
@@ -189,12 +190,12 @@ impl Worker {
     }
 
     pub(crate) fn tick(&self) -> Timestamp {
-        self.process().clock.tick(self.now().wall)
+        self.process().clock.tick(self.now())
     }
 
     /// The earliest time that a request which starts now may read or write at.
     pub(crate) fn floor(&self) -> Timestamp {
-        self.process().clock.latest().max(self.now().wall)
+        self.process().clock.read(self.now())
     }
 
     /// Sends a message that may be lost.

@@ -280,6 +280,10 @@ impl Shard {
         self.disk_full = full;
     }
 
+    pub fn clock(&self) -> Timestamp {
+        self.timeline.clock()
+    }
+
     pub fn status(&self) -> ShardStatus {
         ShardStatus {
             prepared: self.sealed.prepared(),

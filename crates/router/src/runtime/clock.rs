@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use waybill_document::Code;
-use waybill_protocol::Timestamp;
+use waybill_protocol::{Now, Timestamp};
 
 use crate::error::Cause;
 
@@ -16,48 +16,87 @@ const CLUSTER_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
 /// The year 2097. No number of small steps may use the clock up.
 const CLIENT_SECONDS_MAX: u32 = 0xF000_0000;
 
+/// When the cluster's time is ahead of the wall clock, as it is for a moment after an election, a hybrid clock stands
+/// all but still, and a router would take snapshots beneath commits made through another some time ago. So this one
+/// then runs on at half speed, in step with the other routers' clocks, until the wall clock catches up.
 #[derive(Default)]
 #[repr(align(64))]
-pub(crate) struct SharedClock(AtomicU64);
+pub(crate) struct SharedClock {
+    latest: AtomicU64,
+    /// What the half-speed clock would have read when this process started, in nanoseconds.
+    half_speed_origin: AtomicU64,
+}
 
 impl SharedClock {
     pub(crate) fn latest(&self) -> Timestamp {
-        Timestamp(self.0.load(SeqCst))
+        Timestamp(self.latest.load(SeqCst))
     }
 
-    pub(crate) fn observe(&self, seen: Timestamp) {
+    pub(crate) fn observe(&self, seen: Timestamp, now: Now) {
         // Reading first leaves the cache line shared when there is nothing to learn.
         if seen > self.latest() {
-            self.0.fetch_max(seen.0, SeqCst);
+            self.latest.fetch_max(seen.0, SeqCst);
+            if seen > now.wall {
+                let origin = seen.to_unix().saturating_sub(now.instant.0 / 2);
+                self.half_speed_origin.fetch_max(origin.as_nanos() as u64, SeqCst);
+            }
         }
     }
 
-    pub(crate) fn observe_from_client(&self, seen: Timestamp, wall: Timestamp) -> Result<(), Cause> {
+    pub(crate) fn observe_from_client(&self, seen: Timestamp, now: Now) -> Result<(), Cause> {
         let latest = self.latest();
         let believable = || {
-            seen <= wall.after(WALL_LEAD_MAX).max(latest.after(CLUSTER_LEAD_MAX))
+            seen <= now.wall.after(WALL_LEAD_MAX).max(latest.after(CLUSTER_LEAD_MAX))
                 && seen.seconds() <= CLIENT_SECONDS_MAX
         };
         if seen > latest && !believable() {
             let message = format!("the cluster time {seen:?} is too far ahead of this router's, which is {latest:?}");
             return Err(Cause::new(Code::ClusterTimeFailsRateLimiter, message));
         }
-        self.observe(seen);
+        self.observe(seen, now);
         Ok(())
     }
 
-    pub(crate) fn tick(&self, wall: Timestamp) -> Timestamp {
-        let next = |latest: u64| latest.saturating_add(1).max(wall.0);
-        let (Ok(before) | Err(before)) = self.0.fetch_update(SeqCst, SeqCst, |latest| Some(next(latest)));
+    /// The time, without a tick.
+    pub(crate) fn read(&self, now: Now) -> Timestamp {
+        let half_speed = Duration::from_nanos(self.half_speed_origin.load(SeqCst)) + now.instant.0 / 2;
+        self.latest().max(now.wall).max(Timestamp::from_unix(half_speed))
+    }
+
+    pub(crate) fn tick(&self, now: Now) -> Timestamp {
+        let least = self.read(now).0;
+        let next = |latest: u64| latest.saturating_add(1).max(least);
+        let (Ok(before) | Err(before)) = self.latest.fetch_update(SeqCst, SeqCst, |latest| Some(next(latest)));
         Timestamp(next(before))
     }
 }
 
-#[test]
-fn a_cluster_whose_clock_has_jumped_believes_its_own_times() {
-    let (clock, wall) = (SharedClock::default(), Timestamp::new(1_800_000_000, 0));
-    let jumped = wall.after(2 * WALL_LEAD_MAX);
-    assert!(clock.observe_from_client(jumped, wall).is_err());
-    clock.observe(jumped);
-    assert!(clock.observe_from_client(jumped.after(Duration::from_secs(1)), wall).is_ok());
+#[cfg(test)]
+mod tests {
+    use waybill_protocol::Instant;
+
+    use super::*;
+
+    fn after(milliseconds: u64) -> Now {
+        let passed = Duration::from_millis(milliseconds);
+        Now { instant: Instant(passed), wall: Timestamp::new(1_800_000_000, 0).after(passed) }
+    }
+
+    #[test]
+    fn a_cluster_whose_clock_has_jumped_believes_its_own_times() {
+        let (clock, now) = (SharedClock::default(), after(0));
+        let jumped = now.wall.after(2 * WALL_LEAD_MAX);
+        assert!(clock.observe_from_client(jumped, now).is_err());
+        clock.observe(jumped, now);
+        assert!(clock.observe_from_client(jumped.after(Duration::from_secs(1)), now).is_ok());
+    }
+
+    #[test]
+    fn after_a_jump_an_idle_router_keeps_ahead_of_what_a_busy_one_did_earlier() {
+        let (idle, busy) = (SharedClock::default(), SharedClock::default());
+        [&idle, &busy].into_iter().for_each(|clock| clock.observe(after(500).wall, after(0)));
+        let written = (0..1000).map(|_| busy.tick(after(10))).max().unwrap();
+        assert!(idle.tick(after(11)) > written);
+        assert_eq!(idle.tick(after(1001)), after(1001).wall);
+    }
 }

@@ -243,7 +243,7 @@ impl Group {
     }
 
     fn leadership(&self) -> NodeMessage {
-        NodeMessage::Leadership { term: self.term, primary: Some(MEMBER) }
+        NodeMessage::Leadership { term: self.term, primary: Some(MEMBER), clock: Default::default() }
     }
 }
 

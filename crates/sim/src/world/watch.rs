@@ -113,7 +113,7 @@ impl World {
 
     pub(super) fn watch_leadership(&mut self, node: usize, message: &NodeMessage) -> Result<(), Violation> {
         match *message {
-            NodeMessage::Leadership { term, primary: Some(primary) } => self.claim_term(node, term, primary),
+            NodeMessage::Leadership { term, primary: Some(primary), .. } => self.claim_term(node, term, primary),
             _ => Ok(()),
         }
     }
