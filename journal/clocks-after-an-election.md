@@ -16,5 +16,7 @@ would surprise an application.
    its lead. At half speed it rejoins after a second.
 
 **Chosen: 4.** A new primary announces its clock to every router, and each runs on from there by its own monotonic
-time, so they agree to within half the delay of a message. Safety does not rest on it. The failover test is back as
+time, so they agree to within half the delay of a message. (At first only routers coasted, and the test still failed: a
+router that had just restarted set out from a group's stale clock. Primaries now coast too, in what they announce.)
+Safety does not rest on it. The failover test is back as
 it was first written.

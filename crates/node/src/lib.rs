@@ -172,7 +172,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         let (term, primary) = self.announced;
         let (link, message) = match self.to_tell.pop_first() {
             Some(link) => {
-                let clock = self.primary.as_ref().map(|primary| primary.shard.clock()).unwrap_or_default();
+                let clock = self.primary.as_ref().map(|primary| primary.shard.cluster_time()).unwrap_or_default();
                 (link, NodeMessage::Leadership { term, primary, clock })
             }
             None => self.primary.as_mut()?.shard.poll_message()?,

@@ -77,6 +77,27 @@ impl Clock {
     }
 }
 
+/// A clock that runs on at half speed from the latest time that it has seen.
+///
+/// When the cluster's time is ahead of the wall clock, as it is for a moment after an election, a hybrid clock stands
+/// all but still, and one router would take snapshots beneath commits made through another some time ago. These clocks
+/// keep in step with each other instead, until the wall clock overtakes them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Coasting {
+    /// What it would have read when this process started.
+    pub origin_nanoseconds: u64,
+}
+
+impl Coasting {
+    pub fn starting_at(seen: Timestamp, now: Instant) -> Self {
+        Self { origin_nanoseconds: seen.to_unix().saturating_sub(now.0 / 2).as_nanos() as u64 }
+    }
+
+    pub fn read(self, now: Instant) -> Timestamp {
+        Timestamp::from_unix(Duration::from_nanos(self.origin_nanoseconds) + now.0 / 2)
+    }
+}
+
 /// Monotonic time since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Instant(pub Duration);

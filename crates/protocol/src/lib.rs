@@ -13,7 +13,7 @@ mod read;
 mod rule;
 mod write;
 
-pub use clock::{Clock, Instant, Now, Timestamp};
+pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into};
 pub use collection::{Collection, CollectionRef, Index, Install, Placement};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};

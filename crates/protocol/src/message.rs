@@ -78,7 +78,7 @@ pub enum NodeMessage {
     Leadership {
         term: Term,
         primary: Option<MemberId>,
-        /// A primary's clock, or else zero. It jumps in an election, and routers do best to hear of that at once.
+        /// The cluster's time as a primary knows it, or else zero. It jumps in an election, and routers do best to hear of that at once.
         clock: Timestamp,
     },
     /// `clock` is at or above every time that the request saw or wrote.

@@ -151,7 +151,7 @@ impl Shard {
             now,
             overlay: Overlay::default(),
             outbox: Outbox::default(),
-            timeline: Timeline::load(store, config.ceiling_lead)?,
+            timeline: Timeline::load(store, config.ceiling_lead, now)?,
             builds: collections.unbuilt_indexes().collect(),
             collections,
             documents: Documents::new(config.cache_bytes / 8 * 7),
@@ -280,8 +280,8 @@ impl Shard {
         self.disk_full = full;
     }
 
-    pub fn clock(&self) -> Timestamp {
-        self.timeline.clock()
+    pub fn cluster_time(&self) -> Timestamp {
+        self.timeline.cluster_time(self.now.instant)
     }
 
     pub fn status(&self) -> ShardStatus {

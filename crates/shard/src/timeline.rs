@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use waybill_protocol::{Clock, Instant, Now, Rule, Timestamp};
+use waybill_protocol::{Clock, Coasting, Instant, Now, Rule, Timestamp};
 use waybill_storage::{HORIZON_KEY, Mutation, Store, StoreError, Table};
 
 use crate::halt::{damaged, decode_row};
@@ -19,6 +19,7 @@ use crate::overlay::{EntryNumber, Overlay};
 
 pub(crate) struct Timeline {
     clock: Clock,
+    coasting: Coasting,
     lead: Duration,
     /// The last that is known to be majority-committed, then those staged since.
     ceilings: VecDeque<(Timestamp, EntryNumber)>,
@@ -30,7 +31,7 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
-    pub(crate) fn load(store: &dyn Store, lead: Duration) -> Result<Self, StoreError> {
+    pub(crate) fn load(store: &dyn Store, lead: Duration, now: Now) -> Result<Self, StoreError> {
         let ceiling = store.get(Table::Records, keys::CEILING)?.as_deref().map(decode_row).transpose()?;
         let ceiling = ceiling.unwrap_or(Timestamp::ZERO);
         let horizon = match store.get(Table::Records, HORIZON_KEY)? {
@@ -42,11 +43,24 @@ impl Timeline {
             clock.observe(ceiling);
         }
         let ceilings = VecDeque::from([(ceiling, EntryNumber::NONE)]);
-        Ok(Self { clock, lead, ceilings, horizon, samples: VecDeque::new(), newest_write: ceiling })
+        Ok(Self {
+            coasting: Coasting::starting_at(clock.latest(), now.instant),
+            clock,
+            lead,
+            ceilings,
+            horizon,
+            samples: VecDeque::new(),
+            newest_write: ceiling,
+        })
     }
 
     pub(crate) fn clock(&self) -> Timestamp {
         self.clock.latest()
+    }
+
+    /// Where the routers' clocks should have got to, for one that has just started.
+    pub(crate) fn cluster_time(&self, now: Instant) -> Timestamp {
+        self.clock().max(self.coasting.read(now))
     }
 
     pub(crate) fn horizon(&self) -> Timestamp {
@@ -75,6 +89,7 @@ impl Timeline {
 
     /// Returns the first entry with a ceiling at or above `time`. Renews early, so that steady reads never wait.
     pub(crate) fn cover(&mut self, overlay: &mut Overlay, now: Now, time: Timestamp) -> EntryNumber {
+        self.coasting = self.coasting.max(Coasting::starting_at(time, now.instant));
         while self.ceilings.get(1).is_some_and(|&(_, entry)| entry <= overlay.applied()) {
             self.ceilings.pop_front();
         }

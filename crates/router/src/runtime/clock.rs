@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use waybill_document::Code;
-use waybill_protocol::{Now, Timestamp};
+use waybill_protocol::{Coasting, Now, Timestamp};
 
 use crate::error::Cause;
 
@@ -16,15 +16,11 @@ const CLUSTER_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
 /// The year 2097. No number of small steps may use the clock up.
 const CLIENT_SECONDS_MAX: u32 = 0xF000_0000;
 
-/// When the cluster's time is ahead of the wall clock, as it is for a moment after an election, a hybrid clock stands
-/// all but still, and a router would take snapshots beneath commits made through another some time ago. So this one
-/// then runs on at half speed, in step with the other routers' clocks, until the wall clock catches up.
 #[derive(Default)]
 #[repr(align(64))]
 pub(crate) struct SharedClock {
     latest: AtomicU64,
-    /// What the half-speed clock would have read when this process started, in nanoseconds.
-    half_speed_origin: AtomicU64,
+    coasting_origin: AtomicU64,
 }
 
 impl SharedClock {
@@ -37,8 +33,7 @@ impl SharedClock {
         if seen > self.latest() {
             self.latest.fetch_max(seen.0, SeqCst);
             if seen > now.wall {
-                let origin = seen.to_unix().saturating_sub(now.instant.0 / 2);
-                self.half_speed_origin.fetch_max(origin.as_nanos() as u64, SeqCst);
+                self.coasting_origin.fetch_max(Coasting::starting_at(seen, now.instant).origin_nanoseconds, SeqCst);
             }
         }
     }
@@ -59,8 +54,8 @@ impl SharedClock {
 
     /// The time, without a tick.
     pub(crate) fn read(&self, now: Now) -> Timestamp {
-        let half_speed = Duration::from_nanos(self.half_speed_origin.load(SeqCst)) + now.instant.0 / 2;
-        self.latest().max(now.wall).max(Timestamp::from_unix(half_speed))
+        let coasting = Coasting { origin_nanoseconds: self.coasting_origin.load(SeqCst) };
+        self.latest().max(now.wall).max(coasting.read(now.instant))
     }
 
     pub(crate) fn tick(&self, now: Now) -> Timestamp {
