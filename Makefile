@@ -3,7 +3,7 @@
 CARGO := scripts/cargo
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite drill build-tools test-tools
+.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite drill bench build-tools test-tools bench-tools
 .NOTPARALLEL:
 
 # Naming the package keeps the simulator's `sabotage` feature out: Cargo merges the features of all that it builds.
@@ -32,8 +32,15 @@ test-pymongo-suite: test-tools build
 drill: test-tools build
 	@scripts/drill $(NAME) $(ARGS)
 
+bench: bench-tools build
+	@target/benchmarks/venv/bin/python -m benchmarks $(ARGS)
+
 build-tools:
 	@scripts/install-missing build
 
 test-tools:
 	@scripts/install-missing test
+
+bench-tools:
+	@scripts/install-missing bench
+	go build -C benchmarks/stock-driver -o ../../target/benchmarks/stock-driver

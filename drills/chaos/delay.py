@@ -27,7 +27,7 @@ IPV4 = b"\x08\x00"
 @contextlib.contextmanager
 def delayed(firewall: Firewall, these: list[Process], those: list[Process], delay_s: float) -> Iterator[None]:
     """Holds each packet between `these` and `those`, both ways, for `delay_s` and up to a fifth more."""
-    with _tap() as (tap, name):
+    with tap_device() as (tap, name):
         stop = threading.Event()
         line = threading.Thread(target=_hold_and_return, args=(tap, delay_s, stop))
         line.start()
@@ -49,7 +49,7 @@ def why_unavailable(firewall: Firewall, these: list[Process], those: list[Proces
 
 
 @contextlib.contextmanager
-def _tap() -> Iterator[tuple[int, str]]:
+def tap_device() -> Iterator[tuple[int, str]]:
     """A device that lasts only as long as its descriptor, and that accepts packets with loopback addresses."""
     tap = os.open("/dev/net/tun", os.O_RDWR)
     try:

@@ -1,0 +1,72 @@
+"""The two plots. Both show every run, the worse ones too."""
+
+import statistics
+from pathlib import Path
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import NullFormatter, StrMethodFormatter
+
+from benchmarks.results import TARGET_P99_MS, Results
+
+COLOURS = {"waybill": "#0b6aa2", "mongodb": "#c4571a", "baseline": "#8a8a8a"}
+LABELS = {"waybill": "Waybill, five groups", "mongodb": "MongoDB, one replica set", "baseline": "Waybill, baseline"}
+
+
+def draw(results: Results, directory: Path) -> None:
+    for part, plot, name in [
+        ("ladder", _latency_against_load, "latency-against-load"),
+        ("failover", _failover, "failover"),
+    ]:
+        if results.select(part=part):
+            plot(results).savefig(directory / f"{name}.png", dpi=110)
+
+
+def _latency_against_load(results: Results) -> Figure:
+    figure = Figure(figsize=(8, 4.2), layout="constrained")
+    axes = figure.subplots()
+    for system in results.systems(part="ladder"):
+        runs, colour = results.select(part="ladder", system=system), COLOURS[system]
+        rates = sorted({run["rate"] for run in runs})
+        medians = [statistics.median(run["txn_p99_ms"] for run in runs if run["rate"] == rate) for rate in rates]
+        axes.plot(rates, medians, color=colour, label=LABELS[system])
+        axes.scatter([run["rate"] for run in runs], [run["txn_p99_ms"] for run in runs], color=colour, s=16)
+    _latency_axis(axes)
+    axes.set(xlabel="Writes a second offered, each with a read", xlim=(0, None))
+    axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    axes.set_title("Each dot is a run, and lines join medians. A round stops at its first miss.", loc="left", size=10)
+    axes.legend(frameon=False)
+    return figure
+
+
+def _failover(results: Results) -> Figure:
+    figure = Figure(figsize=(8, 5.4), layout="constrained")
+    throughput, latency = figure.subplots(2, sharex=True)
+    for system in results.systems(part="failover"):
+        for number, run in enumerate(results.select(part="failover", system=system)):
+            edges = [second - run["killed_at_s"] for second in range(len(run["writes_by_second"]) + 1)]
+            style = {"color": COLOURS[system], "baseline": None, "alpha": 0.8}
+            label = None if number else f"{LABELS[system]}, offered {run['rate']:,} a second"
+            throughput.stairs(run["writes_by_second"], edges, label=label, **style)
+            latency.stairs([p99 or float("nan") for p99 in run["p99_ms_by_second"]], edges, **style)
+    _latency_axis(latency)
+    latency.set(xlabel="Seconds after the kill", ylabel="p99 of moves due that second, ms")
+    throughput.set(ylabel="Writes acknowledged a second", ylim=(0, None))
+    throughput.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    throughput.set_title("A primary is killed with SIGKILL, and stays down. Each line is a run.", loc="left", size=10)
+    throughput.legend(frameon=False)
+    throughput.spines[["top", "right"]].set_visible(False)
+    for axes in (throughput, latency):
+        axes.axvline(0, color="black", linewidth=0.8, linestyle=":")
+    return figure
+
+
+def _latency_axis(axes: Axes) -> None:
+    axes.set(yscale="log", ylabel="Move p99, ms (log scale)")
+    axes.set_ylim(bottom=1)
+    axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    axes.yaxis.set_minor_formatter(NullFormatter())
+    axes.axhline(TARGET_P99_MS, color="black", linewidth=0.8, linestyle="--")
+    axes.text(1.005, TARGET_P99_MS, f"target,\n{TARGET_P99_MS} ms", transform=axes.get_yaxis_transform(), va="center")
+    axes.grid(axis="y", alpha=0.3)
+    axes.spines[["top", "right"]].set_visible(False)

@@ -1,0 +1,79 @@
+"""Puts the members of each group a millisecond's round trip apart, on kernels that have no netem.
+
+The chaos drill's delay is meant to jitter and reorder, and has one thread for all traffic. This uses its tap device,
+but keeps packets in order and gives each group a process of its own. A probe measures the real round trip under load.
+"""
+
+import collections
+import contextlib
+import multiprocessing
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from drills.chaos.delay import IPV4, TAP_ADDRESS, tap_device
+from drills.cluster import Cluster, Process, between
+
+# Each way. Waking up and crossing the device make up the rest of the millisecond.
+HOLD_S = 0.00042
+
+
+@contextlib.contextmanager
+def one_millisecond_apart(cluster: Cluster) -> Iterator[list[float]]:
+    """Yields a list that fills with round trips measured between two members' addresses, in milliseconds."""
+    nodes = [process for process in cluster.status() if process.group]
+    with contextlib.ExitStack() as stack:
+        rules = []
+        for group in sorted({node.group for node in nodes}):
+            members = [node for node in nodes if node.group == group]
+            tap, name = stack.enter_context(tap_device())
+            line = multiprocessing.get_context("fork").Process(target=_hold_and_return, args=(tap,), daemon=True)
+            line.start()
+            stack.callback(line.join)
+            stack.callback(line.kill)
+            rules += [f'{match} fwd to "{name}"' for match in between(members, members, one_way=True)]
+        stack.enter_context(cluster.firewall.rules("netdev", 'ingress device "lo"', rules))
+        yield stack.enter_context(_probing(*cluster.members("g0")[:2]))
+
+
+def _hold_and_return(tap: int) -> None:
+    Path("/proc/self/timerslack_ns").write_text("1")
+    held: collections.deque[tuple[float, bytes]] = collections.deque()
+    while True:
+        if select.select([tap], [], [], max(0, held[0][0] - time.monotonic()) if held else None)[0]:
+            frame = os.read(tap, 1 << 17)
+            if frame[12:14] == IPV4:
+                held.append((time.monotonic() + HOLD_S, frame))
+        while held and held[0][0] <= time.monotonic():
+            os.write(tap, TAP_ADDRESS + held.popleft()[1][6:])
+
+
+@contextlib.contextmanager
+def _probing(here: Process, there: Process) -> Iterator[list[float]]:
+    round_trips_ms, stop = [], threading.Event()
+
+    def probe() -> None:
+        while not stop.wait(0.01):
+            began = time.monotonic()
+            for sender, receiver in [(near, far), (far, near)]:
+                sender.sendall(b"?")
+                receiver.recv(1)
+            round_trips_ms.append((time.monotonic() - began) * 1000)
+
+    with (
+        socket.create_server((there.ip, 0)) as listener,
+        socket.create_connection(listener.getsockname(), timeout=5, source_address=(here.ip, 0)) as near,
+        listener.accept()[0] as far,
+    ):
+        far.settimeout(5)
+        prober = threading.Thread(target=probe)
+        prober.start()
+        try:
+            yield round_trips_ms
+        finally:
+            stop.set()
+            prober.join()
