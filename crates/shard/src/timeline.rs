@@ -42,16 +42,10 @@ impl Timeline {
         if Rule::Ceiling.holds() {
             clock.observe(ceiling);
         }
+        let coasting =
+            if ceiling > now.wall { Coasting::starting_at(ceiling, now.instant) } else { Coasting::default() };
         let ceilings = VecDeque::from([(ceiling, EntryNumber::NONE)]);
-        Ok(Self {
-            coasting: Coasting::starting_at(clock.latest(), now.instant),
-            clock,
-            lead,
-            ceilings,
-            horizon,
-            samples: VecDeque::new(),
-            newest_write: ceiling,
-        })
+        Ok(Self { coasting, clock, lead, ceilings, horizon, samples: VecDeque::new(), newest_write: ceiling })
     }
 
     pub(crate) fn clock(&self) -> Timestamp {
@@ -89,7 +83,9 @@ impl Timeline {
 
     /// Returns the first entry with a ceiling at or above `time`. Renews early, so that steady reads never wait.
     pub(crate) fn cover(&mut self, overlay: &mut Overlay, now: Now, time: Timestamp) -> EntryNumber {
-        self.coasting = self.coasting.max(Coasting::starting_at(time, now.instant));
+        if time > now.wall {
+            self.coasting = self.coasting.max(Coasting::starting_at(time, now.instant));
+        }
         while self.ceilings.get(1).is_some_and(|&(_, entry)| entry <= overlay.applied()) {
             self.ceilings.pop_front();
         }
