@@ -88,6 +88,7 @@ pub enum Stall {
     Running,
     /// A statement is queued for a lock, or very slow. It may be in a deadlock, so an older waiter may abort it.
     Waiting,
-    /// It needs a group that has no primary: any waiter may abort it, so that the outage does not spread.
+    /// It needs a group that is not answering, or a lock that an overdue prepare holds. Any waiter may abort it, so
+    /// that the outage does not spread.
     Stranded,
 }

@@ -87,9 +87,10 @@ pub enum NodeMessage {
         clock: Timestamp,
         result: Result<Reply, Failure>,
     },
-    /// This transaction's write is waiting for a lock. A hint, which may be lost; see `Stall::Waiting`.
+    /// This transaction's write is waiting for a lock. A hint, which may be lost; see `Stall`.
     Queued {
         id: RequestId,
+        stall: Stall,
     },
     InDoubt(InDoubt),
     /// This router's transactions that have been open here for a while. It releases those that it has ended: a

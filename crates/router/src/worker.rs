@@ -84,7 +84,7 @@ impl Worker {
                 self.process().clock.observe(clock, now);
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
-            NodeMessage::Queued { id } => self.0.links.borrow_mut().handle_queued(id),
+            NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
         }

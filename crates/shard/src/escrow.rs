@@ -70,6 +70,11 @@ impl Pool {
     pub(crate) fn body(&self) -> &Document {
         &self.body
     }
+
+    pub(crate) fn first_prepared(&self) -> Option<Attempt> {
+        self.shares.iter().filter_map(|share| Some((share.prepared_at?, share.attempt))).min().map(|(_, first)| first)
+    }
+
     pub(crate) fn was_prepared_by(&self, time: Timestamp) -> bool {
         self.shares.iter().any(|share| share.prepared_at.is_some_and(|prepared_at| prepared_at <= time))
     }
@@ -138,7 +143,9 @@ impl Shard {
         }
         let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };
         let lock = LockKey::Document(key.clone());
+        // Behind a stuck increment it would commit, and then keep all its locks here until that one was decided.
         if context.has_read(&key)
+            || self.is_stuck(&lock)
             || self.shared_in_vain.contains(&key)
             || !self.locks.may_share(&lock, Mode::Increment, attempt, self.age_of(attempt))
         {

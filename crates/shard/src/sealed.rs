@@ -70,6 +70,8 @@ pub(crate) struct Sealed {
     pub(crate) ballot: Ballot,
     pub(crate) prepared_at: Timestamp,
     pub(crate) committed_at: Option<Timestamp>,
+    /// When this primary prepared or inherited it.
+    pub(crate) held_since: Instant,
     /// When it is next reported as in doubt.
     pub(crate) doubt_at: Instant,
     pub(crate) doubted: bool,
@@ -147,7 +149,7 @@ impl SealedTransactions {
         self.receipts.range((id, 0)..=(id, u32::MAX)).next().map(|&(id, statement)| LockKey::Receipt(id, statement))
     }
 
-    fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed, doubt_at: Instant) {
+    fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed, now: Instant, doubt_at: Instant) {
         let Unsealed { edits, shares, receipt, locks, .. } = contents;
         self.edits.extend(edits.into_iter().map(|edit| (edit.stored.key.clone(), (edit, prepared_at))));
         self.receipts.extend(receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
@@ -156,6 +158,7 @@ impl SealedTransactions {
             ballot,
             prepared_at,
             committed_at: None,
+            held_since: now,
             doubt_at,
             doubted: false,
             shares,
@@ -241,7 +244,7 @@ impl Shard {
             self.locks.acquire(LockKey::Turn(ballot.attempt), Mode::Exclusive, ballot.attempt);
             contents.locks.push(LockKey::Turn(ballot.attempt));
         }
-        self.sealed.hold(ballot, prepared_at, contents, doubt_at);
+        self.sealed.hold(ballot, prepared_at, contents, self.now.instant, doubt_at);
     }
 
     /// Takes over the locks, votes and outcomes of earlier primaries. All are in doubt at once: their routers may have
@@ -257,6 +260,7 @@ impl Shard {
                         ballot,
                         prepared_at,
                         committed_at: Some(time),
+                        held_since: self.now.instant,
                         doubt_at,
                         doubted: false,
                         shares: Vec::new(),

@@ -173,10 +173,11 @@ impl Shard {
         };
         let mut newly_stalled = None;
         let (waiter, waited) = (writer(&task.request), self.now.instant - task.arrived);
+        let stall = if waiter.is_some() && self.is_stuck(key) { Stall::Stranded } else { Stall::Waiting };
         if let Some((attempt, _)) = waiter
-            && self.open.get(attempt).is_some_and(|open| open.stall.0 == Stall::Running)
+            && self.open.get(attempt).is_some_and(|open| open.stall.0 != stall)
         {
-            self.outbox.send(task.link, NodeMessage::Queued { id: task.id }, Gate::default());
+            self.outbox.send(task.link, NodeMessage::Queued { id: task.id, stall }, Gate::default());
             newly_stalled = Some(attempt);
         }
         let others =
@@ -192,7 +193,7 @@ impl Shard {
         }
         self.waiting.review(ticket, self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE));
         if let Some(attempt) = newly_stalled {
-            self.note_stall(attempt, Stall::Waiting);
+            self.note_stall(attempt, stall);
         }
         if !victims.is_empty() {
             self.counters.wounds += victims.len() as u64;
@@ -223,11 +224,22 @@ impl Shard {
         }
     }
 
+    /// Whether a transaction has held this lock prepared for so long that one of its groups is probably electing.
+    pub(crate) fn is_stuck(&self, key: &LockKey) -> bool {
+        let first_sharer = match key {
+            LockKey::Document(document) => self.escrow.pool(document).and_then(|pool| pool.first_prepared()),
+            _ => None,
+        };
+        let holder = first_sharer.or(self.locks.holders(key).first().copied());
+        let sealed = holder.and_then(|holder| self.sealed.get(holder));
+        sealed.is_some_and(|sealed| self.now.instant - sealed.held_since >= SUSPECT_OUTAGE)
+    }
+
     fn grounds_to_wound(&self, holder: Attempt, waiter: Option<(Attempt, Timestamp)>) -> Option<&'static str> {
         let open = self.open.get(holder)?;
         match open.stall {
             (Stall::Running, _) => None,
-            (Stall::Stranded, _) => Some("it held a lock while it waited for a group with no primary"),
+            (Stall::Stranded, _) => Some("it held a lock while it waited for a group that was not answering"),
             (Stall::Waiting, _) if waiter.is_some_and(|(attempt, age)| (age, attempt) < (open.age, holder)) => {
                 Some("it may have been in a deadlock with an older transaction")
             }

@@ -3,10 +3,16 @@
 //! Only a member's claim about itself is acted on. A higher term alone proves nothing: a member that is cut off may
 //! raise its own while the primary serves on.
 
+use std::time::Duration;
+
 use waybill_protocol::{Instant, MemberId, Term};
 
 /// Counted in pings rather than in time, so that a router which was itself paused does not blame every group.
 const UNANSWERED_PINGS_MAX: u32 = 3;
+
+/// Beyond two round trips. Pings take most of a second to show that a primary has paused, and by then hundreds of
+/// transactions are holding locks in other groups while they wait for it.
+const SILENCE_MAX: Duration = Duration::from_millis(15);
 
 pub(super) struct Group {
     pub(super) addresses: Vec<String>,
@@ -18,6 +24,10 @@ pub(super) struct Group {
     unanswered_pings: u32,
     /// Since when no primary has been answering.
     pub(super) troubled_since: Option<Instant>,
+    /// When it was first sent a request after its primary's latest word.
+    asked_at: Option<Instant>,
+    pinged_at: Option<Instant>,
+    round_trip: Duration,
 }
 
 impl Group {
@@ -29,6 +39,9 @@ impl Group {
             primary: None,
             unanswered_pings: 0,
             troubled_since: Some(now),
+            asked_at: None,
+            pinged_at: None,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -60,6 +73,10 @@ impl Group {
         if led == Some(from) {
             let changed = self.primary != led || self.term != term || self.troubled_since.is_some();
             (self.term, self.primary, self.unanswered_pings, self.troubled_since) = (term, led, 0, None);
+            self.asked_at = None;
+            if let Some(pinged_at) = self.pinged_at.take().filter(|_| !changed) {
+                self.round_trip = now - pinged_at;
+            }
             return changed;
         }
         let deposed = led.is_some() && term > self.term;
@@ -75,8 +92,18 @@ impl Group {
     /// A primary with a long queue of requests is late with its pings, but it is not gone.
     pub(super) fn handle_reply(&mut self, from: MemberId) {
         if self.primary == Some(from) {
-            self.unanswered_pings = 0;
+            (self.unanswered_pings, self.asked_at) = (0, None);
         }
+    }
+
+    /// Returns when the group will count as silent, unless its primary says something first.
+    pub(super) fn handle_request(&mut self, now: Instant) -> Instant {
+        *self.asked_at.get_or_insert(now) + self.patience()
+    }
+
+    /// A suspicion, which comes much sooner than `troubled_since` and is more often wrong.
+    pub(super) fn is_silent(&self, now: Instant) -> bool {
+        self.troubled_since.is_some() || self.asked_at.is_some_and(|asked_at| now - asked_at >= self.patience())
     }
 
     /// Whom to ping now: the primary, or everyone if it is unknown or silent.
@@ -85,8 +112,13 @@ impl Group {
             self.troubled_since.get_or_insert(now);
         }
         self.unanswered_pings = self.unanswered_pings.saturating_add(1);
+        self.pinged_at = Some(now);
         let members = (1..=self.up.len() as u64).map(MemberId);
         members.filter(|&member| self.troubled_since.is_some() || self.primary == Some(member))
+    }
+
+    fn patience(&self) -> Duration {
+        SILENCE_MAX + 2 * self.round_trip
     }
 
     fn lose_primary(&mut self, now: Instant) {

@@ -24,7 +24,7 @@ const SWEEP_GAP: Duration = Duration::from_millis(5);
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
 const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
-/// A group says when a request is queued for a lock. This is for a word that was lost, or a primary that has paused.
+/// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
 
@@ -76,7 +76,10 @@ struct Flight {
     resend_after: Duration,
     watch: Option<Watch>,
     stall_due: Instant,
-    stalled: bool,
+    /// What the watching groups were last told.
+    stall: Stall,
+    /// What its own group said, if it is queued there.
+    queued: Stall,
 }
 
 enum Waiter {
@@ -124,6 +127,10 @@ impl Links {
         self.groups.get(&group).filter(|group| group.troubled_since.is_none()).map(|group| group.term)
     }
 
+    pub(crate) fn is_silent(&self, now: Instant, group: GroupId) -> bool {
+        self.groups.get(&group).is_none_or(|group| group.is_silent(now))
+    }
+
     pub(crate) fn any_troubled(&self) -> bool {
         self.groups.values().any(|group| group.troubled_since.is_some())
     }
@@ -133,6 +140,7 @@ impl Links {
     }
 
     pub(super) fn send(&mut self, now: Instant, group: GroupId, request: Request, watch: Option<Watch>) -> RequestId {
+        let silent_at = self.groups.get_mut(&group).map_or(now, |group| group.handle_request(now));
         self.last_id.0 += 1;
         let id = self.last_id;
         let flight = Flight {
@@ -143,8 +151,9 @@ impl Links {
             resend_due: now + RESEND_AFTER,
             resend_after: RESEND_AFTER,
             watch,
-            stall_due: now + STALLED_AFTER,
-            stalled: false,
+            stall_due: silent_at.clamp(now + SWEEP_GAP, now + STALLED_AFTER),
+            stall: Stall::Running,
+            queued: Stall::Running,
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
@@ -219,10 +228,13 @@ impl Links {
         }
     }
 
-    pub(crate) fn handle_queued(&mut self, id: RequestId) {
+    pub(crate) fn handle_queued(&mut self, from: NodeId, id: RequestId, stall: Stall) {
+        if let Some(group) = self.groups.get_mut(&from.group) {
+            group.handle_reply(from.member);
+        }
         if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_unanswered()) {
-            flight.stalled = true;
-            flight.report(Stall::Waiting, &mut self.outbox);
+            flight.queued = stall;
+            flight.report(stall, &mut self.outbox);
         }
     }
 
@@ -256,9 +268,8 @@ impl Links {
                 self.outbox.push(Outgoing::Request(id));
             }
             if now >= flight.stall_due {
-                (flight.stall_due, flight.stalled) = (now + STALL_REPEAT, true);
-                let stall = if troubled_since.is_some() { Stall::Stranded } else { Stall::Waiting };
-                flight.report(stall, &mut self.outbox);
+                let is_silent = self.groups.get(&flight.group).is_none_or(|group| group.is_silent(now));
+                flight.review(now, is_silent, &mut self.outbox);
             }
             let due = flight.due().max(now + SWEEP_GAP);
             self.sweep_due = Some(self.sweep_due.map_or(due, |earlier| earlier.min(due)));
@@ -295,7 +306,7 @@ impl Links {
 
     fn answer(&mut self, id: RequestId, result: Result<Reply, Failure>) {
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_unanswered()) else { return };
-        if flight.stalled {
+        if flight.stall != Stall::Running {
             flight.report(Stall::Running, &mut self.outbox);
         }
         match std::mem::replace(&mut flight.waiter, Waiter::Answered(result)) {
@@ -319,7 +330,21 @@ impl Flight {
         if self.watch.is_some() { self.stall_due.min(self.resend_due) } else { self.resend_due }
     }
 
-    fn report(&self, stall: Stall, outbox: &mut Vec<Outgoing>) {
+    fn review(&mut self, now: Instant, group_is_silent: bool, outbox: &mut Vec<Outgoing>) {
+        let stall = if group_is_silent || self.queued == Stall::Stranded {
+            Stall::Stranded
+        } else if now - self.started >= STALLED_AFTER {
+            Stall::Waiting
+        } else {
+            self.stall_due = self.started + STALLED_AFTER;
+            return;
+        };
+        self.stall_due = now + STALL_REPEAT;
+        self.report(stall, outbox);
+    }
+
+    fn report(&mut self, stall: Stall, outbox: &mut Vec<Outgoing>) {
+        self.stall = stall;
         if let Some(Watch { attempt, groups }) = &self.watch {
             let message = || RouterMessage::Stalled { attempt: *attempt, stall };
             outbox.extend(groups.iter().map(|&group| Outgoing::ToPrimary(group, message())));

@@ -62,6 +62,10 @@ impl Commit {
             let name = GroupEntry::name_of(group);
             return report(Outcome::Aborted(format!("group {name} lost the primary that held its writes")));
         }
+        if let Err(cause) = self.await_silent_groups().await {
+            worker.discard(&self.transaction);
+            return report(Outcome::Aborted(cause.message));
+        }
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstPrepare) {
             worker.call(self.groups[0], self.seal(self.groups[0]), None).await;
             self.park(HoldPoint::AfterFirstPrepare).await;
@@ -92,6 +96,20 @@ impl Commit {
                 (None, _) => self.groups.len() > 1,
             }
         })
+    }
+
+    /// A group that may have paused is asked whether it still has the transaction, before any is prepared. Until then
+    /// the locks in the others can be taken away.
+    async fn await_silent_groups(&self) -> Result<(), Cause> {
+        let (worker, transaction) = (&self.worker, &self.transaction);
+        for &group in self.groups.iter().filter(|_| self.groups.len() > 1) {
+            let is_silent = worker.0.links.borrow().is_silent(worker.now().instant, group);
+            if let Some(participation) = transaction.writes_at(group).filter(|_| is_silent) {
+                let request = Request::Advance { participation, snapshot: transaction.snapshot };
+                worker.call(group, request, transaction.watch(group)).await.reply()?;
+            }
+        }
+        Ok(())
     }
 
     async fn vote(&self) -> Result<Tally, Cause> {

@@ -3,6 +3,7 @@
 mod catalog;
 mod client;
 mod cluster;
+mod outages;
 mod reads;
 mod transactions;
 mod writes;

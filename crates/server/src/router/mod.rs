@@ -37,6 +37,7 @@ struct WorkerThread {
 
 pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings.log_format)?;
+    process::reserve_descriptors(settings.connections_max);
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
     let core_config = Config { test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };

@@ -1,0 +1,69 @@
+//! A primary that pauses must not hold up transactions that do not need its group. Times here are simulated.
+
+use bson::rawdoc;
+use waybill_protocol::Request;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+/// Whether a new transaction, younger than all the others, can write that site's document in this time.
+fn is_writable_within(cluster: &mut Cluster, site: i32, milliseconds: u64) -> bool {
+    let set = update(rawdoc! { "site": site, "_id": site }, rawdoc! { "$set": { "count": 100 } }, false, false);
+    let write = cluster.start(1, async |client| client.in_transaction(id(9)).write(set).await);
+    cluster.pass(milliseconds);
+    write.is_done() && cluster.finish(write).is_ok()
+}
+
+#[test]
+fn a_statement_to_a_silent_group_gives_up_its_locks_long_before_pings_fail() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+    cluster.lose_primary(G1);
+    cluster.start(0, async |client| client.in_transaction(id(1)).write(add(1, 1)).await);
+    assert!(is_writable_within(&mut cluster, 0, 40));
+}
+
+#[test]
+fn no_group_is_prepared_while_another_is_silent() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(0, -1), add(1, 1)]).unwrap();
+    cluster.lose_primary(G1);
+    cluster.start(0, async |client| client.write(add(1, 0)).await);
+    cluster.pass(30);
+    let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
+    assert!(is_writable_within(&mut cluster, 0, 40));
+    cluster.elect(G1);
+    assert!(cluster.finish(commit).is_err());
+}
+
+#[test]
+fn a_group_wrongly_taken_for_silent_costs_a_commit_nothing() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(0, -1), add(1, 1)]).unwrap();
+    cluster.lose(|_, request| if matches!(request, Request::Write(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.start(0, async |client| client.write(add(1, 0)).await);
+    cluster.pass(30);
+    cluster.commit(0, id(1), None).unwrap();
+    assert!(cluster.requests.iter().any(|(_, request)| matches!(request, Request::Advance { .. })));
+    assert_eq!(cluster.counts(), [-1, 1, 0]);
+}
+
+#[test]
+fn a_transaction_behind_a_stuck_increment_does_not_join_it_and_gives_up_its_locks() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
+    // A change since its snapshot is what makes it share.
+    cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
+    cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
+    let shares = |cluster: &Cluster| cluster.statuses().map(|status| status.counters.shared_increments).sum::<u64>();
+    assert_eq!(shares(&cluster), 1);
+    cluster.lose_primary(G1);
+    cluster.start(0, async |client| client.worker.commit_transaction(id(2), None, None).await);
+    cluster.pass(150);
+
+    cluster.write_in(0, id(3), vec![add(2, 1)]).unwrap();
+    let behind = cluster.start(0, async |client| client.in_transaction(id(3)).write(add(0, 1)).await);
+    assert!(is_writable_within(&mut cluster, 2, 40));
+    assert!(!behind.is_done());
+    assert_eq!(shares(&cluster), 1);
+}
