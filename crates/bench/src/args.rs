@@ -30,6 +30,9 @@ pub struct Args {
     /// Operations in flight, each on its own connection [default: 128 flat out, else up to 10000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
+    /// Opens a connection for every client before the run, as drivers' minPoolSize does, and not 64 for each thread
+    #[arg(long)]
+    pub full_pool: bool,
     /// Threads that generate load [default: to suit the rate]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub threads: Option<u32>,

@@ -188,6 +188,7 @@ fn share(args: &Args, index: usize) -> Share {
     Share {
         seed: scramble(args.seed).wrapping_add(index as u64),
         clients: clients / threads + usize::from(index < clients % threads),
+        full_pool: args.full_pool,
         writes_per_second: (args.rate > 0).then(|| f64::from(args.rate) / threads as f64),
         burst: args.burst_window(),
     }

@@ -21,6 +21,7 @@ use crate::schedule::{Alarm, Arrivals, Clock};
 pub(crate) struct Share {
     pub(crate) seed: u64,
     pub(crate) clients: usize,
+    pub(crate) full_pool: bool,
     /// None means flat out.
     pub(crate) writes_per_second: Option<f64>,
     pub(crate) burst: Option<Range<Duration>>,
@@ -60,7 +61,7 @@ impl Worker {
         share: Share,
     ) -> Rc<Self> {
         let pool = Pool::new(topology, share.clients + WARM_CONNECTIONS);
-        pool.warm(share.clients.min(WARM_CONNECTIONS)).await;
+        pool.warm(if share.full_pool { share.clients } else { share.clients.min(WARM_CONNECTIONS) }).await;
         Rc::new(Self {
             stage,
             record,
