@@ -23,6 +23,9 @@ const SWEEP_GAP: Duration = Duration::from_millis(5);
 /// Links lose messages only when they break, which is noticed. So this is a last resort, and doubles each time.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
+const BACKLOG_AT_ONCE: u32 = 64;
+const BACKLOG_SPACING: Duration = Duration::from_micros(600);
+const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
 const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
@@ -78,7 +81,7 @@ struct Flight {
     stall_due: Instant,
     /// What the watching groups were last told.
     stall: Stall,
-    /// What its own group said, if it is queued there.
+    /// Why it is known to be waiting: for a lock, or for its place in a backlog.
     queued: Stall,
 }
 
@@ -183,10 +186,10 @@ impl Links {
     }
 
     pub(super) fn cancel(&mut self, id: RequestId) {
-        if let Some(Flight { waiter: Waiter::Waiting(_), group, message, .. }) = self.flights.remove(&id)
-            && matches!(message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
+        if let Some(flight @ Flight { waiter: Waiter::Waiting(_), .. }) = self.flights.remove(&id)
+            && flight.is_statement()
         {
-            self.tell(group, RouterMessage::Cancel { id });
+            self.tell(flight.group, RouterMessage::Cancel { id });
         }
     }
 
@@ -200,13 +203,26 @@ impl Links {
     pub(crate) fn handle_leadership(&mut self, now: Instant, from: NodeId, term: Term, primary: Option<MemberId>) {
         let Some(group) = self.groups.get_mut(&from.group) else { return };
         if group.handle_leadership(now, from.member, term, primary) {
-            // In their first order, which is their order in queues for locks.
-            let unanswered = self.flights.iter_mut().filter(|(_, flight)| flight.group == from.group);
-            for (&id, flight) in unanswered.collect::<BTreeMap<_, _>>() {
-                (flight.resend_due, flight.resend_after) = (now + RESEND_AFTER, RESEND_AFTER);
+            self.resend_backlog(now, from.group);
+        }
+    }
+
+    /// In their first order, which is their order in queues for locks. Statements are spread out: all at once, they
+    /// and the reruns that they cause would hold up this router's work for every other group.
+    fn resend_backlog(&mut self, now: Instant, group: GroupId) {
+        let backlog = self.flights.iter_mut().filter(|(_, flight)| flight.group == group && flight.is_unanswered());
+        let backlog: BTreeMap<_, _> = backlog.collect();
+        let spacing = BACKLOG_SPACING.min(BACKLOG_TIME_MAX / backlog.len().max(1) as u32);
+        for (place, (&id, flight)) in (0u32..).zip(backlog) {
+            flight.resend_after = RESEND_AFTER;
+            if place > BACKLOG_AT_ONCE && flight.is_statement() {
+                (flight.resend_due, flight.queued) = (now + spacing * (place - BACKLOG_AT_ONCE), Stall::Stranded);
+            } else {
+                flight.resend_due = now + RESEND_AFTER;
                 self.outbox.push(Outgoing::Request(id));
             }
         }
+        self.sweep_by(now + SWEEP_GAP);
     }
 
     pub(crate) fn handle_reply(&mut self, now: Instant, from: NodeId, id: RequestId, result: Result<Reply, Failure>) {
@@ -324,6 +340,10 @@ impl Links {
 impl Flight {
     fn is_unanswered(&self) -> bool {
         !matches!(self.waiter, Waiter::Answered(_))
+    }
+
+    fn is_statement(&self) -> bool {
+        matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
     }
 
     fn due(&self) -> Instant {

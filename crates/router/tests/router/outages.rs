@@ -67,3 +67,17 @@ fn a_transaction_behind_a_stuck_increment_does_not_join_it_and_gives_up_its_lock
     assert!(!behind.is_done());
     assert_eq!(shares(&cluster), 1);
 }
+
+#[test]
+fn a_new_primary_gets_its_backlog_little_by_little_and_new_work_at_once() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lose_primary(G1);
+    let backlog: Vec<_> = (0..5000).map(|_| cluster.start(0, async |client| client.write(add(1, 1)).await)).collect();
+    cluster.pass(1200);
+    cluster.elect(G1);
+    cluster.run(0, async |client| client.write(add(1, 1)).await).unwrap();
+    assert!((1..200).contains(&backlog.iter().filter(|write| write.is_done()).count()));
+    cluster.pass(2020);
+    assert!(backlog.iter().all(|write| write.is_done()));
+    assert_eq!(cluster.counts(), [0, 5001, 0]);
+}
