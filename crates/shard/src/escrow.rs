@@ -143,9 +143,7 @@ impl Shard {
         }
         let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };
         let lock = LockKey::Document(key.clone());
-        // Behind a stuck increment it would commit, and then keep all its locks here until that one was decided.
         if context.has_read(&key)
-            || self.is_stuck(&lock)
             || self.shared_in_vain.contains(&key)
             || !self.locks.may_share(&lock, Mode::Increment, attempt, self.age_of(attempt))
         {

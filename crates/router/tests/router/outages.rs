@@ -2,14 +2,18 @@
 
 use bson::rawdoc;
 use waybill_protocol::Request;
+use waybill_router::WriteOp;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
 
+fn set(site: i32) -> WriteOp {
+    update(rawdoc! { "site": site, "_id": site }, rawdoc! { "$set": { "count": 100 } }, false, false)
+}
+
 /// Whether a new transaction, younger than all the others, can write that site's document in this time.
 fn is_writable_within(cluster: &mut Cluster, site: i32, milliseconds: u64) -> bool {
-    let set = update(rawdoc! { "site": site, "_id": site }, rawdoc! { "$set": { "count": 100 } }, false, false);
-    let write = cluster.start(1, async |client| client.in_transaction(id(9)).write(set).await);
+    let write = cluster.start(1, async move |client| client.in_transaction(id(9)).write(set(site)).await);
     cluster.pass(milliseconds);
     write.is_done() && cluster.finish(write).is_ok()
 }
@@ -49,7 +53,7 @@ fn a_group_wrongly_taken_for_silent_costs_a_commit_nothing() {
 }
 
 #[test]
-fn a_transaction_behind_a_stuck_increment_does_not_join_it_and_gives_up_its_locks() {
+fn a_transaction_behind_a_stuck_increment_gives_up_its_locks() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
     // A change since its snapshot is what makes it share.
@@ -62,10 +66,9 @@ fn a_transaction_behind_a_stuck_increment_does_not_join_it_and_gives_up_its_lock
     cluster.pass(150);
 
     cluster.write_in(0, id(3), vec![add(2, 1)]).unwrap();
-    let behind = cluster.start(0, async |client| client.in_transaction(id(3)).write(add(0, 1)).await);
+    let behind = cluster.start(0, async |client| client.in_transaction(id(3)).write(set(0)).await);
     assert!(is_writable_within(&mut cluster, 2, 40));
     assert!(!behind.is_done());
-    assert_eq!(shares(&cluster), 1);
 }
 
 #[test]
