@@ -1,8 +1,8 @@
-//! Two-phase commit with a logged decision.
+//! Two-phase commit with one round before the reply.
 //!
-//! Invariant: an attempt that lists several groups is committed exactly when the first of them, its *home*, has a
-//! majority-committed record that says so. Only the router that ran the attempt proposes that, and only when every
-//! group has prepared; anyone else proposes an abort, and the first proposal in the home's log stands.
+//! Invariant: an attempt is committed exactly when every group on its list has a majority-committed prepare record,
+//! and its time is then the highest of theirs. Each group votes once, by a prepare or a refusal, whichever its log
+//! has first. So anyone who collects the votes reaches the same decision, and no coordinator keeps a record.
 
 use serde::{Deserialize, Serialize};
 

@@ -57,8 +57,6 @@ pub enum Request {
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
     /// stopped it.
     AwaitIndex { collection: CollectionId, index: IndexId },
-    /// To an attempt's home: logs the proposal unless there is a decision already. Answered with `Concluded`.
-    Conclude { id: TransactionId, attempt: Attempt, proposal: Decision },
 }
 
 impl Request {
@@ -108,11 +106,6 @@ pub enum Reply {
     Receipt(Option<StatementResult>),
     Placement(Placement),
     Done,
-    /// The decision that stands. Unless it is `carried_out`, the home needs a `Decide` like any other group.
-    Concluded {
-        decision: Decision,
-        carried_out: bool,
-    },
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

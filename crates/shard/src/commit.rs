@@ -11,7 +11,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::halt::{Halt, Result, fail};
+use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
@@ -134,34 +134,6 @@ impl Shard {
         Ok(refused(reason))
     }
 
-    /// Returns the decision that stands, and whether it has been carried out here.
-    pub(crate) fn conclude(
-        &mut self,
-        store: &dyn Store,
-        id: TransactionId,
-        attempt: Attempt,
-        proposal: Decision,
-    ) -> Result<(Decision, bool)> {
-        match self.poll(store, id, Some(attempt))? {
-            Vote::Committed { time } => return Ok((time.map_or(Decision::Superseded, Decision::Commit), false)),
-            Vote::Refused { .. } => return Ok((Decision::Abort, false)),
-            Vote::Prepared { .. } => {}
-        }
-        if let Some(verdict) = self.sealed.get(attempt).and_then(|sealed| sealed.verdict) {
-            return Ok((verdict, false));
-        }
-        // The usual case: the commit record is the decision. An abort must keep its locks until it is durable.
-        if matches!(proposal, Decision::Commit(_)) {
-            match self.decide(store, attempt, proposal, Secrecy::UntilCommitted, &mut Progress::default()) {
-                // Waiting for an increment's turn before logging could deadlock with that increment's own home.
-                Err(Halt::Wait(_)) => {}
-                decided => return decided.map(|_| (proposal, true)),
-            }
-        }
-        self.sealed.log_verdict(&mut self.overlay, attempt, proposal)?;
-        Ok((proposal, false))
-    }
-
     /// Returns whether this primary has a record of the attempt. If it has none, it may be one that was replaced before
     /// the prepare was sent, and its acknowledgement must not let the others forget.
     pub(crate) fn decide(
@@ -169,7 +141,6 @@ impl Shard {
         store: &dyn Store,
         attempt: Attempt,
         decision: Decision,
-        secrecy: Secrecy,
         progress: &mut Progress,
     ) -> Result<bool> {
         let shares = match self.sealed.get(attempt) {
@@ -201,7 +172,7 @@ impl Shard {
         let contents = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
         self.overlay.count_operation();
         match committed_at {
-            Some(time) => self.carry_out(store, contents, time, secrecy)?,
+            Some(time) => self.carry_out(store, contents, time, Secrecy::Decided)?,
             None => {
                 self.sessions.refuse(store, &mut self.overlay, contents.id)?;
                 for key in &contents.shares {

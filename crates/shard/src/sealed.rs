@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Attempt, Ballot, CollectionId, Decision, Instant, Receipt, Rule, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Ballot, CollectionId, Instant, Receipt, Rule, Timestamp, TransactionId};
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::edit::{SealedEdit, StoredEdit};
-use crate::halt::{damaged, decode_row};
+use crate::halt::decode_row;
 use crate::increment::Increment;
 use crate::keys::{self, DocumentKey};
 use crate::locks::{LockKey, Mode};
@@ -63,8 +63,6 @@ struct Prepare {
     increments: Vec<(DocumentKey, Increment)>,
     /// Documents that it holds without changing them.
     pins: Vec<DocumentKey>,
-    /// At its home: a decision that has yet to be carried out.
-    verdict: Option<Decision>,
     receipt: Option<Receipt>,
 }
 
@@ -74,9 +72,6 @@ pub(crate) struct Sealed {
     pub(crate) committed_at: Option<Timestamp>,
     /// When this primary prepared or inherited it.
     pub(crate) held_since: Instant,
-    pub(crate) verdict: Option<Decision>,
-    /// The prepare record, while a verdict may yet be added to it.
-    record: Option<Record>,
     /// When it is next reported as in doubt.
     pub(crate) doubt_at: Instant,
     pub(crate) doubted: bool,
@@ -164,8 +159,6 @@ impl SealedTransactions {
             prepared_at,
             committed_at: None,
             held_since: now,
-            verdict: None,
-            record: None,
             doubt_at,
             doubted: false,
             shares,
@@ -180,33 +173,6 @@ impl SealedTransactions {
         self.by_attempt.insert(sealed.ballot.attempt, sealed);
     }
 
-    fn keep(&mut self, record: Record) {
-        if let (Some(sealed), Stage::Prepared(prepare)) =
-            (self.by_attempt.get_mut(&record.ballot.attempt), &record.stage)
-        {
-            sealed.verdict = prepare.verdict;
-            sealed.record = Some(record);
-        }
-    }
-
-    /// Adds the decision to a prepare record, which keeps its locks.
-    pub(crate) fn log_verdict(
-        &mut self,
-        overlay: &mut Overlay,
-        attempt: Attempt,
-        verdict: Decision,
-    ) -> Result<(), StoreError> {
-        let sealed = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
-        sealed.verdict = Some(verdict);
-        let key = keys::sealed(sealed.prepared_at);
-        let mut record = sealed.record.take().ok_or_else(|| damaged("a prepare record"))?;
-        if let Stage::Prepared(prepare) = &mut record.stage {
-            prepare.verdict = Some(verdict);
-        }
-        overlay.log_record(&key, &record);
-        Ok(())
-    }
-
     /// Replaces a prepare record with its outcome, or on an abort with nothing.
     pub(crate) fn decide(
         &mut self,
@@ -218,7 +184,6 @@ impl SealedTransactions {
         let sealed = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
         let (locks, receipt) = (std::mem::take(&mut sealed.locks), sealed.receipt.take());
         let shares = std::mem::take(&mut sealed.shares);
-        sealed.record = None;
         let edits = locks.iter().filter_map(|lock| match lock {
             LockKey::Document(key) => self.edits.remove(key).map(|(edit, _)| edit),
             _ => None,
@@ -268,12 +233,10 @@ impl Shard {
             LockKey::Document(key) if unchanged(key) => Some(key.clone()),
             _ => None,
         });
-        let prepare =
-            Prepare { pins: pins.collect(), verdict: None, edits, increments, receipt: contents.receipt.clone() };
+        let prepare = Prepare { pins: pins.collect(), edits, increments, receipt: contents.receipt.clone() };
         let record = Record { ballot, prepared_at, stage: Stage::Prepared(prepare) };
         self.overlay.log_record(&keys::sealed(prepared_at), &record);
-        self.hold(record.ballot.clone(), prepared_at, contents, self.now.instant + self.config.decision_overdue);
-        self.sealed.keep(record);
+        self.hold(record.ballot, prepared_at, contents, self.now.instant + self.config.decision_overdue);
     }
 
     fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, mut contents: Unsealed, doubt_at: Instant) {
@@ -298,8 +261,6 @@ impl Shard {
                         prepared_at,
                         committed_at: Some(time),
                         held_since: self.now.instant,
-                        verdict: None,
-                        record: None,
                         doubt_at,
                         doubted: false,
                         shares: Vec::new(),
@@ -310,7 +271,6 @@ impl Shard {
                 Stage::Prepared(prepare) => {
                     let contents = self.restore(store, &ballot, prepared_at, prepare)?;
                     self.hold(ballot, prepared_at, contents, doubt_at);
-                    self.sealed.keep(decode_row(rows.value())?);
                     self.counters.inherited += 1;
                 }
             }
@@ -325,7 +285,7 @@ impl Shard {
         prepared_at: Timestamp,
         prepare: Prepare,
     ) -> Result<Unsealed, StoreError> {
-        let (&Ballot { id, attempt, .. }, Prepare { mut edits, increments, pins, receipt, .. }) = (ballot, prepare);
+        let (&Ballot { id, attempt, .. }, Prepare { mut edits, increments, pins, receipt }) = (ballot, prepare);
         let mut contents = Unsealed { id, attempt, edits: Vec::new(), shares: Vec::new(), receipt, locks: Vec::new() };
         let receipt_lock = contents.receipt.iter().map(|receipt| LockKey::Receipt(receipt.id, receipt.statement));
         let mut locks: Vec<_> = receipt_lock.map(|lock| (lock, Mode::Exclusive)).collect();

@@ -21,7 +21,7 @@ use crate::index_build::BUILD_PAUSE;
 use crate::locks::Locks;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
-use crate::overlay::{EntryNumber, Overlay, Secrecy};
+use crate::overlay::{EntryNumber, Overlay};
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
 use crate::sessions::Sessions;
@@ -352,12 +352,8 @@ impl Shard {
             }
             Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
             Request::Decide { attempt, decision } => {
-                let known = self.decide(store, *attempt, *decision, Secrecy::Decided, progress)?;
+                let known = self.decide(store, *attempt, *decision, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
-            }
-            Request::Conclude { id, attempt, proposal } => {
-                let (decision, carried_out) = self.conclude(store, *id, *attempt, *proposal)?;
-                (Reply::Concluded { decision, carried_out }, self.gate_on_all())
             }
             Request::Release { attempt } => {
                 self.abort_open(*attempt, "its router ended it");

@@ -1,20 +1,20 @@
-//! The coordinator. It logs its decision in the first group on the list, and replies after that.
+//! The coordinator. It keeps no record: the votes are the decision, and anyone can collect them again.
 //!
-//! Invariant: nobody else proposes a commit, so until this coordinator has, it may abort without asking anyone.
+//! Invariant: once a `Seal` has been sent, the attempt is reported aborted only on a listed group's refusal.
 
 use std::pin::pin;
 use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_protocol::{Ballot, Decision, GroupId, Receipt, Request, Seal};
+use waybill_protocol::{Ballot, Decision, GroupId, Receipt, Request, Rule, Seal};
 
 use super::settle::Tally;
 use super::{HoldPoint, Transaction};
 use crate::Worker;
 use crate::error::Cause;
 
-/// How often to look at whether a group whose vote is missing has fallen silent.
-const PATIENCE: Duration = Duration::from_millis(20);
+/// Only for showing that a test notices a coordinator which aborts on a timer.
+const UNSAFE_PATIENCE: Duration = Duration::from_millis(200);
 
 pub(crate) enum Outcome {
     Committed,
@@ -71,20 +71,10 @@ impl Commit {
             self.park(HoldPoint::AfterFirstPrepare).await;
         }
         let ballot = || Ballot { id: self.transaction.id, attempt, groups: self.groups.to_vec() };
-        let mut tally = match self.vote().await {
+        let tally = match self.vote().await {
             Ok(tally) => tally,
             Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
         };
-        let mut told = 0;
-        if self.groups.len() > 1 && tally.decision != Decision::Abort {
-            match worker.conclude(&ballot(), tally.decision).await {
-                Ok((decision, carried_out)) => {
-                    let refusal = (decision == Decision::Abort).then(|| "it was settled without its router".to_owned());
-                    (tally, told) = (Tally { decision, refusal }, usize::from(carried_out));
-                }
-                Err(cause) => return report(Outcome::Unknown(ballot(), cause)),
-            }
-        }
         self.park(HoldPoint::AfterVotes).await;
         if self.groups.len() > 1 && self.is_held(HoldPoint::AfterFirstDecide) {
             worker.call(self.groups[0], Request::Decide { attempt, decision: tally.decision }, None).await;
@@ -93,7 +83,7 @@ impl Commit {
         report(tally.refusal.map_or(Outcome::Committed, Outcome::Aborted));
         // A lone group's vote is its commit, unless an increment must wait its turn.
         if self.groups.len() > 1 || self.transaction.shared {
-            worker.announce_from(told, attempt, &self.groups, tally.decision).await;
+            worker.announce(attempt, &self.groups, tally.decision).await;
         }
     }
 
@@ -125,20 +115,12 @@ impl Commit {
     async fn vote(&self) -> Result<Tally, Cause> {
         let (worker, transaction) = (&self.worker, &self.transaction);
         let seals = worker.call_each(&self.groups, |group| self.seal(group));
-        let mut tally = pin!(worker.tally(transaction.id, transaction.attempt, seals));
-        if self.groups.len() == 1 {
+        let tally = pin!(worker.tally(transaction.id, transaction.attempt, seals));
+        if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;
         }
-        let impatient = || Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()) };
-        loop {
-            if let Some(tally) = worker.until(worker.now().instant + PATIENCE, tally.as_mut()).await {
-                return Ok(tally.unwrap_or_else(|_| impatient()));
-            }
-            let (links, now) = (worker.0.links.borrow(), worker.now().instant);
-            if self.groups.iter().any(|&group| links.is_silent(now, group)) {
-                return Ok(impatient());
-            }
-        }
+        let impatient = Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()) };
+        worker.until(worker.now().instant + UNSAFE_PATIENCE, tally).await.unwrap_or(Ok(impatient))
     }
 
     fn seal(&self, group: GroupId) -> Request {

@@ -50,20 +50,8 @@ impl Worker {
         if ballot.groups.is_empty() || !self.find_groups(&ballot.groups).await? {
             return Err(Cause::new(Code::ShardNotFound, "a transaction names a group that the catalog lacks"));
         }
-        if ballot.groups.len() > 1 {
-            return Ok(self.conclude(ballot, Decision::Abort).await?.0);
-        }
         let polls = self.call_each(&ballot.groups, |_| Request::Poll { id: ballot.id, attempt: Some(ballot.attempt) });
         Ok(self.tally(ballot.id, ballot.attempt, polls).await?.decision)
-    }
-
-    /// Returns the decision that the ballot's home has logged, and whether the home has carried it out.
-    pub(super) async fn conclude(&self, ballot: &Ballot, proposal: Decision) -> Result<(Decision, bool), Cause> {
-        let request = Request::Conclude { id: ballot.id, attempt: ballot.attempt, proposal };
-        match self.call(ballot.groups[0], request, None).await.reply()? {
-            Reply::Concluded { decision, carried_out } => Ok((decision, carried_out)),
-            _ => Err(unexpected_reply()),
-        }
     }
 
     /// `votes` are the `Seal`s or the `Poll`s of every listed group. One refusal, or one commit record, decides.
@@ -100,12 +88,7 @@ impl Worker {
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.
     pub(super) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
-        self.announce_from(0, attempt, groups, decision).await;
-    }
-
-    /// The groups before `first` have stored the outcome already.
-    pub(super) async fn announce_from(&self, first: usize, attempt: Attempt, groups: &[GroupId], decision: Decision) {
-        if self.call_each(&groups[first..], |_| Request::Decide { attempt, decision }).all().await.is_ok() {
+        if self.call_each(groups, |_| Request::Decide { attempt, decision }).all().await.is_ok() {
             groups.iter().for_each(|&group| self.tell(group, RouterMessage::Forget { attempt }));
         }
     }
