@@ -28,6 +28,12 @@ struct Sleep<'w> {
     serial: Option<u64>,
 }
 
+impl super::Needy for Timers {
+    fn need(&self) -> Option<Instant> {
+        self.next()
+    }
+}
+
 impl Timers {
     pub(crate) fn next(&self) -> Option<Instant> {
         self.waiting.first_key_value().map(|((until, _), _)| *until)

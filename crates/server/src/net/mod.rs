@@ -1,8 +1,8 @@
 //! Sockets, for threads that each run one event loop.
 
-mod dial;
-mod frame;
-mod greeting;
+pub(crate) mod dial;
+pub(crate) mod frame;
+pub(crate) mod greeting;
 mod links;
 mod listener;
 mod stream;
