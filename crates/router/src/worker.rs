@@ -1,9 +1,8 @@
 //! One thread's core, and the interface by which a server or a simulator drives it.
 
+use std::cell::{Cell, RefCell};
 use std::future::Future;
-use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
-use std::task::{Context, Poll, Waker};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -18,55 +17,33 @@ use waybill_protocol::{
 use crate::error::Cause;
 use crate::router::Process;
 use crate::routing::Loads;
-use crate::runtime::{Executor, Links, Locked, Timers, Watched, lock};
+use crate::runtime::{Executor, Links, Timers, lock};
 use crate::{Effect, NodeId, Result, Router, TaskId};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A router's core, which any number of threads may share. Cheap to clone.
+/// One thread's core. Cheap to clone, and not `Send`.
 ///
 /// Its driver loops: pass in what has arrived (`handle_*`, `spawn`, `cancel`), call `run`, call `drain_effects`, and
 /// wait for more input or for `poll_timeout`.
 #[derive(Clone)]
-pub struct Worker(pub(crate) Arc<Core>);
+pub struct Worker(pub(crate) Rc<Core>);
 
 pub(crate) struct Core {
     router: Router,
-    now: Locked<Now>,
+    now: Cell<Now>,
     executor: Executor,
-    runtime: OnceLock<Runtime>,
-    pub(crate) timers: Watched<Timers>,
-    pub(crate) links: Watched<Links>,
-    pub(crate) loads: Locked<Loads>,
+    pub(crate) timers: RefCell<Timers>,
+    pub(crate) links: RefCell<Links>,
+    pub(crate) loads: RefCell<Loads>,
     /// The router's own sessions that no write is using, each with the last number that it used.
-    pub(crate) spare_ids: Locked<Vec<TransactionId>>,
-    chores: Locked<FxHashSet<Chore>>,
-    random: Locked<SmallRng>,
-    ping_due: Locked<Instant>,
+    pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
+    chores: RefCell<FxHashSet<Chore>>,
+    random: RefCell<SmallRng>,
+    ping_due: Cell<Instant>,
     /// The last eight bytes of the latest ObjectId.
-    object_ids: Locked<u64>,
-}
-
-/// Takes the place of the core's own executor and clock.
-pub struct Runtime {
-    pub spawn: fn(Pin<Box<dyn Future<Output = ()> + Send>>),
-    pub now: Box<dyn Fn() -> Now + Send + Sync>,
-}
-
-/// Rust cannot yet say that an async closure's future is `Send`.
-struct Stealable(Pin<Box<dyn Future<Output = ()>>>);
-
-// SAFETY: tasks hold only owned data and handles to state behind locks, and no guard across an await.
-#[allow(unsafe_code)]
-unsafe impl Send for Stealable {}
-
-impl Future for Stealable {
-    type Output = ();
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        self.0.as_mut().poll(context)
-    }
+    object_ids: Cell<u64>,
 }
 
 /// Background work that is worth doing only once at a time.
@@ -81,24 +58,23 @@ impl Worker {
     pub(crate) fn new(router: Router, mut random: SmallRng, now: Now) -> Self {
         let mut links = Links::new(router.id(), router.config().election_wait);
         links.add_group(now.instant, GroupId::CATALOG, &router.config().catalog);
-        Self(Arc::new(Core {
+        Self(Rc::new(Core {
             router,
-            now: Locked::new(now),
+            now: Cell::new(now),
             executor: Executor::default(),
-            runtime: OnceLock::new(),
-            timers: Watched::default(),
-            links: Watched::new(links),
-            loads: Locked::default(),
-            spare_ids: Locked::default(),
-            chores: Locked::default(),
-            object_ids: Locked::new(random.next_u64()),
-            random: Locked::new(random),
-            ping_due: Locked::new(now.instant),
+            timers: RefCell::default(),
+            links: RefCell::new(links),
+            loads: RefCell::default(),
+            spare_ids: RefCell::default(),
+            chores: RefCell::default(),
+            object_ids: Cell::new(random.next_u64()),
+            random: RefCell::new(random),
+            ping_due: Cell::new(now.instant),
         }))
     }
 
     pub fn handle_message(&self, now: Now, from: NodeId, message: NodeMessage) {
-        self.set_now(now);
+        self.0.now.set(now);
         match message {
             NodeMessage::Leadership { term, primary, clock } => {
                 self.process().clock.observe(clock, now);
@@ -115,24 +91,23 @@ impl Worker {
     }
 
     pub fn handle_link_up(&self, now: Now, node: NodeId) {
-        self.set_now(now);
+        self.0.now.set(now);
         self.0.links.borrow_mut().handle_link(now.instant, node, true);
     }
 
     pub fn handle_link_down(&self, now: Now, node: NodeId) {
-        self.set_now(now);
+        self.0.now.set(now);
         self.0.links.borrow_mut().handle_link(now.instant, node, false);
     }
 
     /// Fires the timers that are due, and runs tasks until all of them wait.
     pub fn run(&self, now: Now) {
-        self.set_now(now);
+        self.0.now.set(now);
         if now.instant >= self.0.ping_due.get() {
             self.0.ping_due.set(now.instant + PING_INTERVAL);
             self.keep_house();
             self.dial_new_groups();
-            let oldest = self.process().pins.oldest();
-            self.0.links.borrow_mut().ping(now.instant, oldest);
+            self.0.links.borrow_mut().ping(now.instant, self.process().pins.oldest());
         }
         self.0.links.borrow_mut().handle_timeout(now.instant);
         self.0.timers.borrow_mut().fire(now.instant);
@@ -149,34 +124,14 @@ impl Worker {
         if self.0.executor.has_ready() {
             return Some(self.now().instant);
         }
-        let timer = self.0.timers.borrow().next();
-        let others = [timer, self.0.links.borrow().poll_timeout()];
+        let others = [self.0.timers.borrow().next(), self.0.links.borrow().poll_timeout()];
         others.into_iter().flatten().chain([self.0.ping_due.get()]).min()
     }
 
     /// The task first runs in the next `run`, or in this one if a task spawned it. Ordinary wakers work, so it may
     /// await channels and combinators, provided that this thread is the one that wakes them.
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) -> TaskId {
-        let task = Box::pin(Stealable(Box::pin(task)));
-        let Some(runtime) = self.0.runtime.get() else { return self.0.executor.spawn(task) };
-        (runtime.spawn)(task);
-        TaskId::default()
-    }
-
-    pub fn run_on(&self, runtime: Runtime) {
-        assert!(self.0.runtime.set(runtime).is_ok(), "a core has one runtime");
-    }
-
-    /// Wakes `waker` once, when there are effects, or when `run` is needed before `comes_at`.
-    pub fn watch(&self, waker: &Waker, comes_at: Instant) {
-        self.0.links.watch(waker, comes_at);
-        self.0.timers.watch(waker, comes_at);
-    }
-
-    fn set_now(&self, now: Now) {
-        if self.0.runtime.get().is_none() {
-            self.0.now.set(now);
-        }
+        self.0.executor.spawn(Box::pin(task))
     }
 
     /// Drops a task, as when its client has gone. Any future of this crate may be dropped at any point: its requests
@@ -191,7 +146,7 @@ impl Worker {
     }
 
     pub fn now(&self) -> Now {
-        self.0.runtime.get().map_or_else(|| self.0.now.get(), |runtime| (runtime.now)())
+        self.0.now.get()
     }
 
     pub fn random(&self) -> u64 {
@@ -199,8 +154,8 @@ impl Worker {
     }
 
     pub fn object_id(&self) -> [u8; 12] {
-        let mut serial = self.0.object_ids.borrow_mut();
-        *serial = serial.wrapping_add(1);
+        let serial = self.0.object_ids.get().wrapping_add(1);
+        self.0.object_ids.set(serial);
         let mut id = [0; 12];
         id[..4].copy_from_slice(&self.now().wall.seconds().to_be_bytes());
         id[4..].copy_from_slice(&serial.to_be_bytes());

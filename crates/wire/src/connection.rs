@@ -1,12 +1,12 @@
 //! One client's connection: a task that runs its frames one at a time, in the order that they came.
 
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
-use waybill_router::Locked;
 
 use crate::dispatch::{self, Answer};
 use crate::frame::{self, Malformed};
@@ -21,15 +21,15 @@ const BACKLOG_BYTES_MAX: usize = 1 << 20;
 const REPLY_BYTES_USUAL: usize = 384;
 
 pub(crate) struct Connection {
-    pub(crate) host: Arc<Host>,
+    pub(crate) host: Rc<Host>,
     id: ConnectionId,
     /// The `connectionId` that the client sees, which is unique in the process.
     pub(crate) serial: u64,
     /// From the handshake. Fail points can single an application out.
-    pub(crate) application: Locked<Option<String>>,
-    inbox: Locked<Inbox>,
-    owes_reply: Locked<bool>,
-    last_reply_id: Locked<i32>,
+    pub(crate) application: RefCell<Option<String>>,
+    inbox: RefCell<Inbox>,
+    owes_reply: Cell<bool>,
+    last_reply_id: Cell<i32>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ struct Inbox {
 }
 
 impl Connection {
-    pub(crate) fn new(host: Arc<Host>, id: ConnectionId, serial: u64) -> Self {
+    pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
         let (application, inbox, owes_reply, last_reply_id) = Default::default();
         Self { host, id, serial, application, inbox, owes_reply, last_reply_id }
     }
@@ -68,7 +68,7 @@ impl Connection {
         self.owes_reply.get()
     }
 
-    pub(crate) async fn serve(self: Arc<Self>) {
+    pub(crate) async fn serve(self: Rc<Self>) {
         while let Some(frame) = self.next_frame().await {
             if let Err(cause) = self.run(&frame).await {
                 return self.emit(Effect::Close { connection: self.id, cause });

@@ -1,11 +1,13 @@
 //! What a server or a simulator drives: frames from clients go in, and frames for clients come out.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use waybill_router::{Locked, TaskId, Worker};
+use waybill_router::{TaskId, Worker};
 
 use crate::connection::Connection;
 use crate::fail_point::FailPoints;
@@ -15,8 +17,8 @@ use crate::frame::Malformed;
 ///
 /// Its driver loops: pass in what has arrived (`handle_*`), call `Worker::run`, then call `drain_effects`.
 pub struct Frontend {
-    host: Arc<Host>,
-    connections: FxHashMap<ConnectionId, (Arc<Connection>, Option<TaskId>)>,
+    host: Rc<Host>,
+    connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
 }
 
 /// What the frontends of one router process share. Make one with `default`, and clone it for each thread.
@@ -49,28 +51,22 @@ pub(crate) struct Shared {
 pub(crate) struct Host {
     pub(crate) worker: Worker,
     pub(crate) shared: Arc<Shared>,
-    pub(crate) effects: Locked<Vec<Effect>>,
+    pub(crate) effects: RefCell<Vec<Effect>>,
 }
 
 impl Frontend {
     pub fn new(service: &Service, worker: Worker) -> Self {
-        let host = Host { worker, shared: service.0.clone(), effects: Locked::default() };
-        Self { host: Arc::new(host), connections: FxHashMap::default() }
+        let host = Host { worker, shared: service.0.clone(), effects: RefCell::default() };
+        Self { host: Rc::new(host), connections: FxHashMap::default() }
     }
 
     pub fn handle_opened(&mut self, id: ConnectionId) {
-        let commands = self.open_inline(id);
-        self.connections.get_mut(&id).expect("it was just opened").1 = Some(self.host.worker.spawn(commands));
-    }
-
-    /// As `handle_opened`, but the caller's own task runs the connection's commands, by polling what this returns.
-    pub fn open_inline(&mut self, id: ConnectionId) -> impl Future<Output = ()> + use<> {
         self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
-        let connection = Arc::new(Connection::new(self.host.clone(), id, serial));
-        let earlier = self.connections.insert(id, (connection.clone(), None));
+        let connection = Rc::new(Connection::new(self.host.clone(), id, serial));
+        let task = self.host.worker.spawn(connection.clone().serve());
+        let earlier = self.connections.insert(id, (connection, task));
         assert!(earlier.is_none(), "{id:?} was opened twice");
-        connection.serve()
     }
 
     /// Takes one whole frame, as [`frame_length`](crate::frame_length) measured it. A connection's frames run one at a
@@ -87,7 +83,7 @@ impl Frontend {
     pub fn handle_closed(&mut self, id: ConnectionId) {
         let Some((connection, task)) = self.connections.remove(&id) else { return };
         self.host.shared.connections_open.fetch_sub(1, Ordering::Relaxed);
-        if let Some(task) = task.filter(|_| connection.owes_reply()) {
+        if connection.owes_reply() {
             self.host.worker.cancel(task);
         } else {
             connection.close();

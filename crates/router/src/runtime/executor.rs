@@ -2,6 +2,7 @@
 //!
 //! No borrow is held while a task is polled or dropped, since either may spawn or cancel others.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::Future;
 use std::pin::Pin;
@@ -9,19 +10,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 
-use super::{Locked, lock};
+use super::lock;
 
-type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+type Task = Pin<Box<dyn Future<Output = ()>>>;
 
 #[derive(Default)]
 pub(crate) struct Executor {
-    slots: Locked<Vec<Slot>>,
-    free: Locked<Vec<usize>>,
+    slots: RefCell<Vec<Slot>>,
+    free: RefCell<Vec<usize>>,
     /// Never contended: it is a mutex only because a `Waker` must be `Send`.
     ready: Arc<Mutex<VecDeque<usize>>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TaskId {
     slot: usize,
     generation: u64,

@@ -337,12 +337,6 @@ impl Links {
     }
 }
 
-impl super::Needy for Links {
-    fn need(&self) -> Option<Instant> {
-        if self.outbox.is_empty() { self.poll_timeout() } else { Some(Instant::default()) }
-    }
-}
-
 impl Flight {
     fn is_unanswered(&self) -> bool {
         !matches!(self.waiter, Waiter::Answered(_))

@@ -5,7 +5,6 @@ mod clock;
 mod executor;
 mod group;
 mod links;
-mod locked;
 mod sharded;
 mod timers;
 
@@ -17,8 +16,6 @@ pub(crate) use executor::Executor;
 pub use executor::TaskId;
 pub(crate) use links::{Answer, Links, Watch};
 pub use links::{Effect, NodeId};
-pub use locked::Locked;
-pub(crate) use locked::{Needy, Watched};
 pub(crate) use sharded::Sharded;
 pub(crate) use timers::{TimeLimit, Timers};
 

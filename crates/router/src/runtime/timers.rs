@@ -28,12 +28,6 @@ struct Sleep<'w> {
     serial: Option<u64>,
 }
 
-impl super::Needy for Timers {
-    fn need(&self) -> Option<Instant> {
-        self.next()
-    }
-}
-
 impl Timers {
     pub(crate) fn next(&self) -> Option<Instant> {
         self.waiting.first_key_value().map(|((until, _), _)| *until)

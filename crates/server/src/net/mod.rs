@@ -1,8 +1,8 @@
 //! Sockets, for threads that each run one event loop.
 
-pub(crate) mod dial;
-pub(crate) mod frame;
-pub(crate) mod greeting;
+mod dial;
+mod frame;
+mod greeting;
 mod links;
 mod listener;
 mod stream;

@@ -1,48 +1,64 @@
-//! A router's process, on a work-stealing runtime. All clients share one core and one link to each node.
+//! A router's process. The main thread accepts clients and deals them out. Each worker thread owns its clients and
+//! its own link to every node, so a request never crosses threads.
 
 mod admin;
 mod clients;
-mod nodes;
+mod event_loop;
 
 use std::net::Ipv4Addr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use mio::net::TcpStream;
+use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::net::TcpListener;
-use waybill_router::{Config, Router, Runtime};
+use waybill_router::{Config, Router};
 use waybill_wire::Service;
 
 pub use admin::RouterStatus;
 
 use crate::config::RouterConfig;
+use crate::mailbox::Mailbox;
 use crate::metrics::LinkMetrics;
+use crate::net::{self, Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
-use crate::{Settings, http, net};
+use crate::{Settings, http};
 use admin::Admin;
-use nodes::Nodes;
+use event_loop::EventLoop;
 
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+
+/// A worker batches only its own clients' requests, so a few clients are cheapest kept together on one.
+const CLIENTS_BEFORE_SPREADING: i64 = 64;
+
+struct WorkerThread {
+    mailbox: Mailbox<TcpStream>,
+    connections: Gauge,
+}
 
 pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings.log_format)?;
     process::reserve_descriptors(settings.connections_max);
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(settings.router_threads).enable_all().build()?;
-    let _entered = runtime.enter();
-    let listener = net::bind(config.listen)?;
-    listener.set_nonblocking(true)?;
-    let listener = TcpListener::from_std(listener)?;
+    let poll = Poll::new()?;
+    let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
     let core_config = Config { test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
     let router = Router::new(core_config, process::random());
-    let (service, clocks, connections) = (Service::default(), Clocks::start(), Gauge::default());
-    let core = router.worker(clocks.read().1);
-    core.run_on(Runtime { spawn: |task| drop(tokio::spawn(task)), now: Box::new(move || clocks.read().1) });
+    let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-    let nodes = Nodes { core: core.clone(), clocks, cluster: config.cluster.clone(), own_ip, links: <_>::default() };
-    tokio::spawn(Arc::new(nodes).pump());
 
-    let admin = Admin { router, links: LinkMetrics::default(), connections: vec![connections.clone()] };
+    let mut workers = Vec::new();
+    for number in 0..settings.router_threads {
+        let poll = Poll::new()?;
+        let (mailbox, inbox) = Mailbox::register(poll.registry())?;
+        let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone());
+        let (router, service, connections) = (router.clone(), service.clone(), Gauge::default());
+        workers.push(WorkerThread { mailbox, connections: connections.clone() });
+        process::spawn(&format!("worker-{number}"), move || {
+            EventLoop::new(&router, &service, clocks, poll, links, inbox, connections).run()
+        })?;
+    }
+
+    let connections = workers.iter().map(|worker| worker.connections.clone()).collect();
+    let admin = Admin { router, links, connections };
     http::serve(config.http, move |request| admin.respond(&request))?;
     // A router has nothing to hand over. Its links close, and the groups settle what it had begun.
     process::on_termination(|| {
@@ -50,21 +66,29 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         process::exit(0)
     })?;
     tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as a router");
-    runtime.block_on(async {
-        loop {
-            match listener.accept().await {
-                Ok((socket, _)) if connections.get() < settings.connections_max as i64 => {
-                    let (client, connections) =
-                        (clients::serve(socket, service.clone(), core.clone()), connections.clone());
-                    connections.inc();
-                    core.spawn(async move {
-                        _ = client.await;
-                        connections.dec();
-                    });
-                }
-                Ok(_) => {}
-                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+    deal(poll, listener, &workers, settings.connections_max)
+}
+
+/// Gives each new client to the first worker that has room, or else to the one that has fewest.
+fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
+    let mut events = Events::with_capacity(1);
+    let mut complain_at = Instant::now();
+    loop {
+        net::wait(&mut poll, &mut events, &[listener.retry_at()]);
+        let now = Instant::now();
+        while let Some(socket) = listener.accept(now) {
+            if workers.iter().map(|worker| worker.connections.get()).sum::<i64>() < connections_max as i64 {
+                let worker =
+                    workers.iter().min_by_key(|worker| worker.connections.get().max(CLIENTS_BEFORE_SPREADING - 1));
+                let worker = worker.expect("there is a worker");
+                worker.connections.inc();
+                worker.mailbox.post(socket);
+            } else if complain_at <= now {
+                complain_at = now + COMPLAIN_EVERY;
+                tracing::error!(
+                    "turning clients away: {connections_max} are connected; see the setting connections_max"
+                );
             }
         }
-    })
+    }
 }

@@ -1,0 +1,120 @@
+//! One of a router's worker threads.
+
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+
+use mio::net::TcpStream;
+use mio::{Events, Poll};
+use prometheus_client::metrics::gauge::Gauge;
+use rustc_hash::FxHashMap;
+use waybill_protocol::{LinkId, MemberId, Now};
+use waybill_router::{Effect, NodeId, Router, Worker};
+use waybill_wire::{ConnectionId, Frontend, Service};
+
+use super::clients::Clients;
+use crate::net::{self, LinkEvent, Links, Party, SCRATCH_BYTES, Source};
+use crate::process::Clocks;
+
+pub(super) struct EventLoop {
+    core: Worker,
+    frontend: Frontend,
+    clocks: Clocks,
+    poll: Poll,
+    links: Links,
+    nodes: FxHashMap<NodeId, LinkId>,
+    clients: Clients,
+    inbox: Receiver<TcpStream>,
+}
+
+impl EventLoop {
+    pub(super) fn new(
+        router: &Router,
+        service: &Service,
+        clocks: Clocks,
+        poll: Poll,
+        links: Links,
+        inbox: Receiver<TcpStream>,
+        connections: Gauge,
+    ) -> Self {
+        let core = router.worker(clocks.read().1);
+        let frontend = Frontend::new(service, core.clone());
+        Self {
+            core,
+            frontend,
+            clocks,
+            poll,
+            links,
+            nodes: FxHashMap::default(),
+            clients: Clients::new(connections),
+            inbox,
+        }
+    }
+
+    pub(super) fn run(mut self) -> ! {
+        let mut events = Events::with_capacity(1024);
+        let mut scratch = vec![0; SCRATCH_BYTES];
+        loop {
+            let (instant, now) = self.clocks.read();
+            self.note(&events);
+            self.read_links(instant, now, &mut scratch);
+            self.clients.receive(&mut self.frontend, &mut scratch);
+            self.core.run(now);
+            // Nodes first, so that they work while the replies to clients are written.
+            self.send_to_nodes(instant);
+            self.clients.send(&mut self.frontend);
+
+            let core_deadline = self.core.poll_timeout().and_then(|deadline| self.clocks.to_machine(deadline));
+            let deadlines = [core_deadline, self.links.deadline(instant), self.clients.has_work().then_some(instant)];
+            net::wait(&mut self.poll, &mut events, &deadlines);
+        }
+    }
+
+    fn note(&mut self, events: &Events) {
+        for event in events {
+            match event.token().into() {
+                Source::Client(id) => self.clients.note(ConnectionId(id), event),
+                Source::Link(id) => self.links.note(id, event),
+                Source::Waker | Source::Listener => {
+                    for socket in self.inbox.try_iter() {
+                        self.clients.adopt(socket, self.poll.registry(), &mut self.frontend);
+                    }
+                }
+            }
+        }
+    }
+
+    fn read_links(&mut self, instant: Instant, now: Now, scratch: &mut [u8]) {
+        self.links.receive(instant, scratch, |link, party, event| {
+            let Party::Node(group, member) = party else { unreachable!("a router only dials nodes") };
+            let node = NodeId { group, member };
+            match event {
+                LinkEvent::Up => {
+                    self.nodes.insert(node, link);
+                    self.core.handle_link_up(now, node);
+                }
+                LinkEvent::Message(bytes) => self.core.handle_message(now, node, net::decode(bytes)?),
+                LinkEvent::Down => {
+                    self.nodes.remove(&node);
+                    self.core.handle_link_down(now, node);
+                }
+            }
+            Ok(())
+        });
+    }
+
+    fn send_to_nodes(&mut self, instant: Instant) {
+        self.core.drain_effects(|effect| match effect {
+            Effect::Dial { group, addresses } => {
+                for (member, address) in (1..).map(MemberId).zip(addresses) {
+                    self.links.call(instant, Party::Node(group, member), address);
+                }
+            }
+            Effect::Send { to, message } => {
+                if let Some(link) = self.nodes.get(&to) {
+                    self.links.send(*link, message);
+                }
+            }
+        });
+        self.links.flush();
+    }
+}
