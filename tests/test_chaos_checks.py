@@ -113,6 +113,11 @@ def test_a_pair_that_is_both_off_duty():
     assert broken(plain(rota=[True, True, False, False])) == {"skew-prevented"}
 
 
+def test_a_berth_booked_twice():
+    assert not broken(plain(berths=[0, 1, 2]))
+    assert broken(plain(berths=[0, 1, 0])) == {"unique"}
+
+
 def test_stock_that_differs_from_the_moves():
     audit = Operation("audit", outcome=OK, stock=[7, 13, 10, 10, 10, 10])
     move = Operation("transfer", in_transaction=True, wrote=True, transfer=[0, 1, 3], answers=called("committed"))
@@ -193,6 +198,13 @@ def test_a_snapshot_misses_what_its_driver_wrote():
     assert broken(write, plain(read(Y), read(X), start=3, first_read_steps=1, driver="d"), x=[1]) == {"cluster-time"}
     assert broken(write, transaction(read(X), start=3, driver="d"), x=[1]) == {"cluster-time"}
     assert not broken(write, transaction(read(X), start=3, driver="another"), x=[1])
+
+
+def test_a_snapshot_misses_what_its_driver_read():
+    before = plain(append(X, 1), outcome=UNKNOWN), plain(read(X, 1), start=1, end=2, driver="d")
+    assert broken(*before, transaction(read(X), start=3, driver="d"), x=[1]) == {"cluster-time"}
+    assert not broken(*before, transaction(read(X), start=1.5, end=3, driver="d"), x=[1])
+    assert not broken(*before, transaction(read(X), start=3, driver="another"), x=[1])
 
 
 def test_a_session_misses_its_own_write():

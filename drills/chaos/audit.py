@@ -58,6 +58,7 @@ def read_everything(connections: Connections, record: Record, when: str) -> None
                     operation.pallets = [document["pallet"] for document in database.pallets.find()]
                     operation.stock = schema.count_stock(database)
                     operation.rota = schema.read_rota(database)
+                    operation.berths = schema.read_berths(database)
                 schema.note_read(operation, keys, documents)
                 operation.outcome, operation.end = OK, time.monotonic()
             except PyMongoError as error:

@@ -51,6 +51,8 @@ class Operation:
     stock: list | None = None
     # Whether each driver was on duty. Drivers 2n and 2n + 1 are a pair.
     rota: list | None = None
+    # The berth of each booking that it found.
+    berths: list | None = None
     # Ways in which a reply was wrong on its face, such as a document returned twice.
     defects: list = field(default_factory=list)
     # For diagnosis only.

@@ -5,6 +5,7 @@ A list with a negative key has a collection to itself, which its first write cre
 `pallets` holds one document per pallet, which a move deletes from one site and inserts at another.
 `stock` holds a few hot counters, between which transactions move amounts with a guarded `$inc`.
 `rota` holds pairs of drivers, one of whom must stay on duty. Every change increments its counter, to force a conflict.
+`berths` holds bookings that come and go, under a unique index that allows one for each berth.
 `probes` holds one document per group and router, which nothing else touches.
 """
 
@@ -25,15 +26,17 @@ STOCKS = 6
 FIRST_COUNT = 10
 DRIVERS = 6
 ROTA_COUNTER = -1
+BERTHS = 8
 
 
 def create(database: Database, sharded: bool) -> None:
     if sharded:
-        for collection in ["lists", "pallets", "stock", "probes", "rota"]:
+        for collection in ["lists", "pallets", "stock", "probes", "rota", "berths"]:
             key = "site" if collection == "pallets" else "key"
             database.client.admin.command("shardCollection", f"{DATABASE}.{collection}", key={key: "hashed"})
     database.lists.create_index(BAY_INDEX)
     database.pallets.create_index("pallet")
+    database.berths.create_index("key", unique=True)
     database.pallets.insert_many([pallet_at(pallet, pallet % SITES) for pallet in range(PALLETS)])
     database.stock.insert_many([{**by_shard_key(key), "count": FIRST_COUNT} for key in range(STOCKS)])
     database.rota.insert_many([{**by_shard_key(key), "on_duty": True} for key in range(DRIVERS)])
@@ -57,6 +60,11 @@ def count_stock(database: Database, **options) -> list[int]:
 
 def read_rota(database: Database) -> list[bool]:
     return [driver["on_duty"] for driver in database.rota.find({"_id": {"$gte": 0}}, sort=[("_id", 1)])]
+
+
+def read_berths(database: Database) -> list[int]:
+    # By `_id`, since the unique index might hide the very booking that it failed to refuse.
+    return [booking["key"] for booking in database.berths.find(hint=[("_id", 1)])]
 
 
 def pallet_at(pallet: int, site: int) -> dict:

@@ -12,7 +12,7 @@ import pymongo
 from pymongo import ReadPreference, ReturnDocument, UpdateOne, WriteConcern
 from pymongo.client_session import ClientSession
 from pymongo.collection import Collection
-from pymongo.errors import OperationFailure, PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError, WriteConcernError
 from pymongo.read_concern import ReadConcern
 
 from . import schema
@@ -27,6 +27,7 @@ TIMEOUTS_S = [0.25] * 10 + [1] * 6 + [3] * 3 + [None]
 WRITE_CONCERNS = [WriteConcern(), WriteConcern(w=1), WriteConcern(w=1, j=False), WriteConcern(w="majority")]
 READ_CONCERNS = [None, "local", "available", "majority", "linearizable"]
 READ_PREFERENCES = [ReadPreference.PRIMARY, ReadPreference.SECONDARY_PREFERRED, ReadPreference.NEAREST]
+UNSATISFIABLE_WRITE_CONCERN = 100
 
 
 class Client:
@@ -53,6 +54,8 @@ class Client:
             self.snapshot_session: 3,
             self.batch: 3,
             self.unacknowledged_write: 1,
+            self.write_to_all_three: 1,
+            self.book_berth: 3,
             self.move_pallet: 4,
             self.move_stock: 6,
             self.change_shift: 6,
@@ -128,6 +131,18 @@ class Client:
         with contextlib.suppress(PyMongoError), pymongo.timeout(1):
             lists.update_one(schema.by_shard_key(key), schema.appending(key, element), upsert=True)
 
+    def write_to_all_three(self) -> None:
+        """The write concern is refused and the write stands, so the refusal is an acknowledgement."""
+        key, element = abs(self._key()), next(self.elements)
+        lists = self._lists(write_concern=WriteConcern(w=3))
+        with self._operation("write w:3", None, lists) as operation:
+            operation.steps.append([APPEND, key, element])
+            try:
+                lists.update_one(schema.by_shard_key(key), schema.appending(key, element), upsert=True)
+            except WriteConcernError as error:
+                if error.code != UNSATISFIABLE_WRITE_CONCERN:
+                    raise
+
     def read_one(self) -> None:
         session = self._maybe_session()
         # MongoDB refuses the other two levels in a causal session.
@@ -191,6 +206,18 @@ class Client:
             if not counts_first:
                 force_conflict()
 
+    def book_berth(self) -> None:
+        """Nothing but the unique index stops two bookings of one berth."""
+        berths, berth = self.driver[schema.DATABASE].berths, {"key": self.random.randrange(schema.BERTHS)}
+        session = self.session if self._chance(0.6) else None
+        with self._transaction("booking") if session else self._operation("booking", None, berths) as operation:
+            operation.wrote = True
+            if self._chance(0.6):
+                berths.delete_one(berth, session=session)
+            if self._chance(0.6) or session:
+                berths.insert_one({"_id": next(self.elements), **berth}, session=session)
+                self._dawdle()
+
     def census(self) -> None:
         pallets = self.driver[schema.DATABASE].pallets
         query = self.random.choice([{}, {"pallet": {"$gte": 0}}])
@@ -198,6 +225,7 @@ class Client:
             cursor = pallets.find(query, batch_size=self.random.choice([0, 7]))
             operation.pallets = [document["pallet"] for document in cursor]
             operation.stock = schema.count_stock(pallets.database, batch_size=self.random.choice([0, 2]))
+            operation.berths = schema.read_berths(pallets.database)
 
     def deliver_late(self) -> None:
         """Repeats a command from long ago, perhaps from before a failover or from before its ID was called aborted."""

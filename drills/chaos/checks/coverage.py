@@ -27,6 +27,7 @@ LEAST = {
     "ok_move": 10,
     "ok_transfer": 10,
     "ok_shift": 10,
+    "ok_booking": 5,
     "ok_census": 10,
     "ok_batch": 10,
     "ok_audit": 6,

@@ -17,6 +17,8 @@ def check(history: History) -> Iterator[Violation]:
             yield Violation("stock-conserved", f"the stock was seen as {stock}", [operation])
         if operation.rota and not all(map(max, operation.rota[::2], operation.rota[1::2])):
             yield Violation("skew-prevented", f"both of a pair were off duty: {operation.rota}", [operation])
+        if operation.berths and len(set(operation.berths)) < len(operation.berths):
+            yield Violation("unique", f"a berth was booked twice: {sorted(operation.berths)}", [operation])
         committed = operation.outcome == OK or any(answer == "committed" for _, _, answer in operation.answers)
         if operation.transfer and committed:
             source, target, amount = operation.transfer

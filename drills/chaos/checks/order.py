@@ -8,6 +8,9 @@ from collections.abc import Callable, Iterator
 from ..record import OK, Operation
 from .history import History, Violation, acknowledged_at, snapshot_reads
 
+# Who learned, and when, that which list reached which position.
+News = tuple[str | None, float, int, int]
+
 
 def check(history: History) -> Iterator[Violation]:
     yield from _check_freshness(history)
@@ -26,7 +29,7 @@ def sessions(history: History) -> list[list[Operation]]:
 
 def _check_freshness(history: History) -> Iterator[Violation]:
     """A read outside a transaction sees every write acknowledged before it began, unless it names a past time."""
-    acknowledgements = _Acknowledgements(history, lambda writer: (None, acknowledged_at(writer)))
+    acknowledgements = _Knowledge(history, _writes(history, lambda writer: (None, acknowledged_at(writer))))
     for operation in history.operations:
         if not operation.in_transaction:
             for key, elements in itertools.islice(snapshot_reads(operation), operation.first_read_steps):
@@ -37,29 +40,41 @@ def _check_freshness(history: History) -> Iterator[Violation]:
 
 
 def _check_cluster_time(history: History) -> Iterator[Violation]:
-    """Every snapshot includes all up to the cluster time that its driver sends, and so all that driver's writes."""
-    acknowledgements = _Acknowledgements(
-        history, lambda writer: (writer.driver, writer.end if writer.outcome == OK else None)
-    )
+    """Every snapshot includes all up to the cluster time that its driver sends, and so all that it wrote or read."""
+    written = _writes(history, lambda writer: (writer.driver, writer.end if writer.outcome == OK else None))
+    known = _Knowledge(history, itertools.chain(written, _reads(history)))
     for operation in history.operations:
         if operation.driver:
             for key, elements in snapshot_reads(operation):
-                if writer := acknowledgements.missed(operation.driver, operation, key, elements):
-                    what = f"a read of list {key} missed a write acknowledged earlier to the same driver"
+                if writer := known.missed(operation.driver, operation, key, elements):
+                    what = f"a read of list {key} missed a write that the same driver had made or seen"
                     yield Violation("cluster-time", what, [writer, operation])
 
 
-class _Acknowledgements:
-    """How far each list was known to reach, over time. `heard` says who learned of a write, and when, if ever."""
+def _writes(history: History, heard: Callable[[Operation], tuple[str | None, float | None]]) -> Iterator[News]:
+    """`heard` says who learned of a write, and when, if ever."""
+    for (key, element), position in history.position.items():
+        if writer := history.writer.get((key, element)):
+            hearer, time = heard(writer)
+            if time is not None:
+                yield hearer, time, key, position
 
-    def __init__(self, history: History, heard: Callable[[Operation], tuple[str | None, float | None]]):
+
+def _reads(history: History) -> Iterator[News]:
+    for reader in history.operations:
+        for key, elements in snapshot_reads(reader):
+            if elements and history.is_prefix(key, elements) and (key, elements[-1]) in history.writer:
+                yield reader.driver, reader.end, key, len(elements) - 1
+
+
+class _Knowledge:
+    """How far each list was known to reach, over time."""
+
+    def __init__(self, history: History, news: Iterator[News]):
         self.history = history
         writes = defaultdict(list)
-        for (key, element), position in history.position.items():
-            if writer := history.writer.get((key, element)):
-                hearer, time = heard(writer)
-                if time is not None:
-                    writes[hearer, key].append((time, position))
+        for hearer, time, key, position in news:
+            writes[hearer, key].append((time, position))
         self.times, self.furthest = {}, {}
         for hearer_and_key, known in writes.items():
             known.sort()

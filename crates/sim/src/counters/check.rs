@@ -134,9 +134,7 @@ impl Replay<'_> {
             (None, ReadTime::Any) => (Promise::Snapshot, Timestamp::ZERO, Timestamp::MAX),
             (None, ReadTime::Fresh) => {
                 let is_read = |counter: &usize| operation.steps.iter().any(|step| step.counter as usize == *counter);
-                let owed = |other: &Operation| {
-                    other.told.is_some_and(|(_, at)| at < operation.began) && written(other).iter().any(is_read)
-                };
+                let owed = |other: &Operation| precedes(other, operation) && written(other).iter().any(is_read);
                 let acknowledged = self.commit_times.iter().filter(|(other, _)| owed(&self.operations[**other]));
                 let acknowledged = acknowledged.map(|(_, &time)| time);
                 (Promise::FreshRead, acknowledged.max().unwrap_or_default(), Timestamp::MAX)
@@ -148,7 +146,10 @@ impl Replay<'_> {
         };
         let reads: Vec<_> = operation.steps.iter().enumerate().filter(unwritten).map(|(_, step)| step).collect();
         let holds_at = |time| {
-            let shown = |step: &&Step| self.counters[step.counter as usize].at(time).any(|row| self.shows(step, row));
+            let shown = |step: &&Step| {
+                let mut rows = self.counters[step.counter as usize].at(time);
+                rows.any(|row| self.shows(step, row) && self.has_plain_writes_owed(operation, step.counter, row))
+            };
             reads.iter().all(shown)
         };
         let later = times.iter().copied().filter(|&time| earliest < time && time <= latest);
@@ -158,6 +159,14 @@ impl Replay<'_> {
             "the reads of {number} held at no one time from {earliest:?} to {latest:?}: {operation:?}"
         );
         Ok(())
+    }
+
+    /// Plain writes have no commit time to hold a fresh read to, so they are looked for in the version itself.
+    fn has_plain_writes_owed(&self, reader: &Operation, counter: i32, row: Option<&Row>) -> bool {
+        let all = self.counters[counter as usize].latest().1.iter().flat_map(|latest| &latest.plain);
+        let mut missed = all.skip(row.map_or(0, |row| row.plain.len()));
+        !matches!(reader.time, ReadTime::Fresh)
+            || !missed.any(|&(number, _)| precedes(&self.operations[number], reader))
     }
 
     /// Whether a step that read would have been shown what it was, had this been the counter.
@@ -187,10 +196,37 @@ impl Versions {
     }
 }
 
+fn precedes(writer: &Operation, reader: &Operation) -> bool {
+    writer.told.is_some_and(|(_, at)| at < reader.began)
+}
+
 fn written(operation: &Operation) -> Vec<usize> {
     let writes = operation.steps.iter().filter(|step| !matches!(step.event, Event::Saw(_)));
     let mut counters: Vec<_> = writes.map(|step| step.counter as usize).collect();
     counters.sort_unstable();
     counters.dedup();
     counters
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::counters::model::ANY_BALANCE;
+    use crate::dice::millis;
+
+    #[test]
+    fn a_fresh_read_must_see_an_acknowledged_plain_write() {
+        let broken_by_a_miss_at = |began| {
+            let only = |event| vec![Step { counter: 0, guard: ANY_BALANCE, event }];
+            let told = Some((Outcome::Committed, millis(2)));
+            let write = Operation { is_plain_write: true, steps: only(Event::Added(1)), told, ..Operation::default() };
+            let saw = Event::Saw(Some(Row { balance: FIRST_BALANCE, ..Row::default() }));
+            let read = Operation { began, time: ReadTime::Fresh, steps: only(saw), ..Operation::default() };
+            let last = Row { balance: FIRST_BALANCE + 1, plain: vec![(0, 0)], ..Row::default() };
+            let record = Record { operations: vec![write, read], final_rows: vec![(0, last)], ..Record::default() };
+            check(&record, 1, &CommitTimes::new(), &mut Coverage::default()).err().map(|violation| violation.promise)
+        };
+        assert_eq!(broken_by_a_miss_at(millis(1)), None);
+        assert_eq!(broken_by_a_miss_at(millis(3)), Some(Promise::FreshRead));
+    }
 }
