@@ -10,7 +10,7 @@ aborts a younger holder whenever an older transaction arrives, though that holde
 breaks them all. A group sees a holder that waits in its own queues, and says so after a millisecond to the router, which
 tells the other groups. (Queues go by age; [hot-documents.md](hot-documents.md) has the collapse that taught us why.)
 Two further rules keep one group's outage from spreading: a holder that
-waits for a group with no primary, or that has waited 100 ms for anything, may be wounded by anyone.
+waits for a silent group (see commit-rounds.md), or that has waited 100 ms for anything, may be wounded by anyone.
 
 **Having waited**, a transaction finds the document newer than its snapshot. The group runs the statement at its
 current time at once, and says so; the router then checks the transaction's earlier reads at that time before it shows
