@@ -11,7 +11,7 @@ use crate::shard::{Shard, Task};
 use crate::waiting::Wait;
 
 pub(crate) const ROWS_PER_STATEMENT: usize = 8;
-/// Listing this many of a document's index keys takes about as long as examining a row.
+/// Listing this many of a document's index keys, or passing this many dead entries, takes about as long as examining a row.
 pub(crate) const KEYS_PER_ROW: usize = 16;
 const BYTES_PER_ROW: usize = 8 << 10;
 const TURNS_BETWEEN_BREAKS: usize = 16;

@@ -324,7 +324,7 @@ impl Run<'_, '_, '_> {
         let mut own = in_direction(own.into_iter().flatten(), plan.reverse).peekable();
         let range = Scan { table: Table::Indexes, start, end, reverse: plan.reverse, one_document: false };
         let mut scan = EntryScan::new(view, range, time, rows_max);
-        let mut stored = None;
+        let (mut stored, mut dead) = (None, 0);
         loop {
             if stored.is_none() {
                 stored = scan.next()?;
@@ -335,6 +335,10 @@ impl Run<'_, '_, '_> {
             let flow = match dead_since.flatten() {
                 Some(since) if !self.source.own.is_some_and(|own| own.entries.contains(&entry)) => {
                     self.searched.changed_at = self.searched.changed_at.max(since);
+                    dead += 1;
+                    if dead % KEYS_PER_ROW != 0 {
+                        continue;
+                    }
                     ControlFlow::Continue(())
                 }
                 _ => {

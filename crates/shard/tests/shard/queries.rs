@@ -142,7 +142,7 @@ fn every_query_agrees_with_a_plain_map_and_history_is_cleaned_up() {
 
 #[test]
 fn a_run_of_dead_entries_is_walked_once_and_hides_nothing() {
-    let mut primary = Primary::new(ShardConfig { rows_per_turn: 50, ..ShardConfig::default() });
+    let mut primary = Primary::new(ShardConfig { rows_per_turn: 16, ..ShardConfig::default() });
     let built = primary.add_index(rawdoc! { "key": { "a": 1 }, "name": "a" });
     primary.call(built).unwrap();
     let set = |a| update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "a": a } });
