@@ -1,10 +1,15 @@
 //! How much work is done before the thread is given back.
 //!
 //! A node has one thread, and its backups elect another primary if that stays busy for a second. So work is counted,
-//! in rows or what takes about as long. A request gets a *turn* of `rows_per_turn` rows, and after a few turns' worth
-//! all further reads and writes wait until the node has seen to its heartbeats.
+//! in rows or what takes about as long. A request gets a *turn* of `rows_per_turn` rows. After half a turn's
+//! worth in all, further reads and writes join a backlog until the node has seen to its sockets and its log.
+//!
+//! Transactions' statements go to the front of that backlog. Under overload each would otherwise queue behind thousands
+//! of other requests while its transaction held locks, until the busy documents served nobody and throughput halved.
 
-use waybill_protocol::Request;
+use std::time::Duration;
+
+use waybill_protocol::{Instant, ReadTime, Request, WriteScope};
 use waybill_storage::{Store, StoreError};
 
 use crate::shard::{Shard, Task};
@@ -14,7 +19,10 @@ pub(crate) const ROWS_PER_STATEMENT: usize = 8;
 /// Listing this many of a document's index keys, or passing this many dead entries, takes about as long as examining a row.
 pub(crate) const KEYS_PER_ROW: usize = 16;
 const BYTES_PER_ROW: usize = 8 << 10;
-const TURNS_BETWEEN_BREAKS: usize = 16;
+/// Other work that has waited this long goes ahead of transactions, so it cannot starve.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// A longer batch is a bulk job.
+const SHORT_BATCH: usize = 16;
 
 /// What a large document costs beyond a small one.
 pub(crate) fn rows_in(bytes: usize) -> usize {
@@ -28,11 +36,41 @@ impl Shard {
 
     /// Votes and decisions never wait for a break: others are waiting for their locks.
     pub(crate) fn run_or_defer(&mut self, store: &dyn Store, task: Task) -> Result<(), StoreError> {
-        let break_is_due = self.effort >= TURNS_BETWEEN_BREAKS * self.config.rows_per_turn as usize;
-        if break_is_due && matches!(task.request, Request::Read(_) | Request::Write(_)) {
-            self.park(task, Wait::Until(self.now.instant));
+        if (self.break_is_due() || self.waiting.has_backlog())
+            && matches!(task.request, Request::Read(_) | Request::Write(_))
+        {
+            self.counters.backlogged += 1;
+            let rank = self.rank(&task);
+            self.park(task, Wait::Backlog(rank));
             return Ok(());
         }
         self.run(store, task)
+    }
+
+    pub(crate) fn run_backlog(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        self.effort = 0;
+        while !self.break_is_due()
+            && let Some(task) = self.waiting.take_backlogged(&mut self.locks)
+        {
+            self.run(store, task)?;
+            self.run_woken(store)?;
+        }
+        Ok(())
+    }
+
+    fn break_is_due(&self) -> bool {
+        self.effort > self.config.rows_per_turn as usize / 2
+    }
+
+    /// Lower goes first. Work that has had a turn already takes its place behind what has come since.
+    fn rank(&self, task: &Task) -> Instant {
+        let in_transaction = match &task.request {
+            Request::Write(write) => {
+                write.statements.len() <= SHORT_BATCH && matches!(write.scope, WriteScope::Transaction { .. })
+            }
+            Request::Read(read) => read.resume.is_none() && matches!(read.time, ReadTime::At(_)),
+            _ => false,
+        };
+        if in_transaction { self.now.instant } else { self.now.instant + HEAD_START }
     }
 }

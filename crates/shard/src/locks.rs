@@ -131,7 +131,7 @@ impl Locks {
                 }
                 self.by_key.entry(key.clone()).or_default().writers.insert((age, ticket));
             }
-            Wait::Until(_) => {}
+            Wait::Until(_) | Wait::Backlog(_) => {}
         }
     }
 

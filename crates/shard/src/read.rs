@@ -8,7 +8,7 @@ use waybill_protocol::{Document, Page, Pin, Read, ReadTime, Timestamp, Yield, de
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
-use crate::effort::rows_in;
+use crate::effort::{ROWS_PER_STATEMENT, rows_in};
 use crate::halt::{Result, fail};
 use crate::open::aborted;
 use crate::search::{Bookmark, Search, Source};
@@ -130,7 +130,7 @@ impl Shard {
                 ControlFlow::Continue(())
             })
         })?;
-        self.effort += searched.rows + rows_in(bytes);
+        self.effort += ROWS_PER_STATEMENT + searched.rows + rows_in(bytes);
         self.check_unshared(&searched)?;
         // When any one match will do, the answer stands for as long as that document does.
         let any_one = last_match.as_ref().filter(|_| limit == 1 && search.sort.is_none() && bookmark.is_none());

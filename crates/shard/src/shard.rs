@@ -110,6 +110,8 @@ pub struct ShardCounters {
     pub increments_out_of_turn: u64,
     /// Open transactions dropped with their router, or for their age.
     pub abandoned: u64,
+    /// Requests that had to wait for the thread.
+    pub backlogged: u64,
     pub overloaded: u64,
 }
 
@@ -226,7 +228,6 @@ impl Shard {
 
     pub fn handle_timeout(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
         self.now = now;
-        self.effort = 0;
         self.linger_until.take_if(|until| *until <= now.instant).inspect(|_| self.outbox.hurry(self.overlay.latest()));
         if now.instant >= self.upkeep_due {
             self.upkeep_due = now.instant + UPKEEP_PERIOD;
@@ -237,12 +238,17 @@ impl Shard {
             self.continue_builds(store)?;
         }
         self.run_woken(store)?;
-        self.review_waiters(store)
+        self.review_waiters(store)?;
+        self.run_backlog(store)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let builds = (!self.builds.is_empty()).then_some(self.builds_due);
-        [Some(self.upkeep_due), builds, self.linger_until, self.waiting.next_review()].into_iter().flatten().min()
+        let backlog = self.waiting.has_backlog().then_some(self.now.instant);
+        [Some(self.upkeep_due), backlog, builds, self.linger_until, self.waiting.next_review()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The next entry to propose, if it is worth a sync yet. The longer the caller waits, the more it holds.

@@ -25,12 +25,16 @@ const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
 /// that forms behind it would spread that outage to healthy groups.
 const SUSPECT_OUTAGE: Duration = Duration::from_millis(100);
 
+const NEVER: Instant = Instant(Duration::MAX);
+
 #[derive(Clone, Debug)]
 pub(crate) enum Wait {
     /// For the outcome of the prepared transaction that holds this lock.
     ToRead(LockKey),
     ToWrite(LockKey),
     Until(Instant),
+    /// For the thread, with this rank; see `effort`.
+    Backlog(Instant),
 }
 
 /// Names one spell of waiting.
@@ -42,6 +46,7 @@ pub(crate) struct Waiting {
     parked: FxHashMap<Ticket, Parked>,
     by_request: FxHashMap<(LinkId, RequestId), Ticket>,
     reviews: BTreeSet<(Instant, Ticket)>,
+    backlog: BTreeSet<(Instant, Ticket)>,
     last_ticket: Ticket,
 }
 
@@ -64,6 +69,15 @@ impl Waiting {
         self.parked.contains_key(&ticket)
     }
 
+    pub(crate) fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    pub(crate) fn take_backlogged(&mut self, locks: &mut Locks) -> Option<Task> {
+        let &(_, ticket) = self.backlog.first()?;
+        self.take(locks, ticket)
+    }
+
     pub(crate) fn next_review(&self) -> Option<Instant> {
         self.reviews.first().map(|&(at, _)| at)
     }
@@ -72,8 +86,10 @@ impl Waiting {
         let Parked { task, wait, review_at, .. } = self.parked.remove(&ticket)?;
         self.reviews.remove(&(review_at, ticket));
         self.by_request.remove(&(task.link, task.id));
-        if let Wait::ToWrite(key) = &wait {
-            locks.dequeue(key, ticket, task.age);
+        match &wait {
+            Wait::ToWrite(key) => locks.dequeue(key, ticket, task.age),
+            Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
+            Wait::ToRead(_) | Wait::Until(_) => {}
         }
         Some(task)
     }
@@ -124,6 +140,10 @@ impl Shard {
         let ticket = self.waiting.last_ticket;
         let review_at = match wait {
             Wait::Until(at) => at,
+            Wait::Backlog(rank) => {
+                self.waiting.backlog.insert((rank, ticket));
+                NEVER
+            }
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {
                 assert!(!self.locks.holders(key).is_empty(), "a request would wait for ever on {key:?}, which is free");
                 self.counters.lock_waits += 1;
@@ -138,7 +158,7 @@ impl Shard {
         };
         self.locks.enqueue(&wait, ticket, task.age);
         self.waiting.by_request.insert((task.link, task.id), ticket);
-        self.waiting.reviews.insert((review_at, ticket));
+        self.waiting.reviews.extend(Some((review_at, ticket)).filter(|_| review_at != NEVER));
         self.waiting.parked.insert(ticket, Parked { task, wait, review_at });
     }
 
