@@ -31,15 +31,17 @@ step down, where now it only waits. That is a poor trade for this product. The c
 
 Each router thread has its own link to every node and batches only its own clients. On a 32-core machine, 2, 4 and 8
 threads a router gave 2,768, 2,144 and 1,841, and the primaries, which pay for every small read and write on those
-links, were what saturated. A fixed small number would cap a busy router, so a thread now takes 64 clients before the
-next gets any.
+links, were what saturated. A fixed small number would cap a busy router, so at first a thread took 64 clients
+before the next got any.
 
 | Up to 4 threads | Flat out, 128 clients | 3,000 writes/s |
 |---|---|---|
 | dealt evenly | 2,609 (31); 2,605 (35); 2,365 (39) | 1,001; 1,078; 924 |
 | filled in turn | 2,867 (28); 3,259 (24); 3,237 (27) | 1,080; 1,143; 1,218 |
 
-The cost: fewer than 64 clients that each make a router work hard, with large sorts say, share one thread. Moving idle
+On 32 cores that went too far: 128 clients on one thread of each router fell from 26,000 writes a second to 20,800, and
+were no cheaper than on two. So the second thread now comes in at 32 clients, the third at 128 and the fourth at 288.
+The cost: a few clients that each make a router work hard, with large sorts say, share one thread. Moving idle
 connections between threads by measured load would fix that, and has not been built.
 
 ## The build and the allocator

@@ -27,8 +27,9 @@ use event_loop::EventLoop;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
-/// A worker batches only its own clients' requests, so a few clients are cheapest kept together on one.
-const CLIENTS_BEFORE_SPREADING: i64 = 64;
+/// A worker batches only its own clients' requests, so the second is used only past this many clients, the third past
+/// four times as many, and the fourth past nine times.
+const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
 
 struct WorkerThread {
     mailbox: Mailbox<TcpStream>,
@@ -69,7 +70,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     deal(poll, listener, &workers, settings.connections_max)
 }
 
-/// Gives each new client to the first worker that has room, or else to the one that has fewest.
+/// Gives each new client to the worker that has fewest, of those in use.
 fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
     let mut events = Events::with_capacity(1);
     let mut complain_at = Instant::now();
@@ -77,9 +78,10 @@ fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connec
         net::wait(&mut poll, &mut events, &[listener.retry_at()]);
         let now = Instant::now();
         while let Some(socket) = listener.accept(now) {
-            if workers.iter().map(|worker| worker.connections.get()).sum::<i64>() < connections_max as i64 {
-                let worker =
-                    workers.iter().min_by_key(|worker| worker.connections.get().max(CLIENTS_BEFORE_SPREADING - 1));
+            let clients: i64 = workers.iter().map(|worker| worker.connections.get()).sum();
+            if clients < connections_max as i64 {
+                let in_use = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
+                let worker = workers.iter().take(in_use).min_by_key(|worker| worker.connections.get());
                 let worker = worker.expect("there is a worker");
                 worker.connections.inc();
                 worker.mailbox.post(socket);
