@@ -7,16 +7,13 @@
 | Bloom filters on a document's key without its version | Reading a document is a seek, which whole-key filters do not help. Other scans ask for total order. |
 | Partitioned indexes and filters, inside the block cache | Memory must not grow with the data. |
 | `Sweeper` as the compaction filter | Old versions cost no log entries and no extra pass. |
-| LZ4 at the last level only | Upper levels are rewritten soon. Not measured against other choices. |
+| LZ4 throughout | It costs about 1% of the CPU, and saves 8% even of random text. |
 | Compactions at low CPU priority, flushes at normal | A starved flush would stall the writes that starve it. |
-| No blob files | The sweeper decides by key, but RocksDB's C interface hands a filter every value, so each compaction would read the blobs that it was meant to leave alone. Not measured. |
+| Blob files for large versions | A third of the bytes compacted; see [blob-files.md](blob-files.md). |
 
-`cache_mib` is halved between the block cache and the primary's cache of latest documents. Write buffers come on top: a
-quarter of `cache_mib` for each table, from 4 to 64 MiB.
-
-In one profile of the main job (five groups, flat out, a busy 32-core machine), finding the place for a new row in a
-write buffer was the largest single cost outside the kernel, at 5.8% of all samples. Flushes were 2.4%. The run was too
-short to compact, so the cost of compaction is still unmeasured.
+Three quarters of `cache_mib` go to the primary's cache of latest documents, and one to the block cache. Write buffers
+come on top: up to a quarter of `cache_mib` each, from 3 to 64 MiB. Each of the three tables usually has one, and four if
+flushes fall behind. [ten-minutes.md](ten-minutes.md) has the measurements, and the settings that made no difference.
 
 ## Damage
 

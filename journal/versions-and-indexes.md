@@ -12,7 +12,8 @@ about 200 MB/s of new versions, before three copies, the log, flushes and compac
    computes the delta; backups store it without reading anything.
 
 **Chosen: 3**, with a cache of latest versions on the primary so that a busy document is never rebuilt. Setting
-`deltas_max` to 0 gives option 2. A delta is found field by field and into nested documents, because a common prefix
+`deltas_max` to 0 gives option 2, which [was measured](whole-or-deltas.md) and lost.
+A delta is found field by field and into nested documents, because a common prefix
 and suffix miss the usual case: a status near the start and an array at the end, with the bulk in between.
 
 **Clean-up** is a compaction filter: beneath a whole version at or below the horizon, everything goes. It costs no log

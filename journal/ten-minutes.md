@@ -1,0 +1,59 @@
+# Ten minutes on data far larger than the cache
+
+Five groups and the load generator share one 8-core virtual machine and its one disk, which carried 19,200 writes/s flat
+out. With `cache_mib=64`, each member starts with four times its cache and ends with eighteen times.
+
+    benchmarks/storage.py target/release/waybill --set cache_mib=64 --set log_retention_mib=128 \
+        -- --docs 400000 --rate 11503 --seconds 600
+
+Each column is one run, and every audit was clean. The later builds also have a few changes to the request path.
+
+| At 60% of flat out | Before | After | With smaller levels (rejected) |
+|---|---|---|---|
+| Move p50, p99, p99.9, ms | 7.7, 61, 230 | 7.2, 29, 58 | 7.2, 30, 135 |
+| p99 of the worst second | 866 | 114 | 700 |
+| p99 of the median second, first and last minute | 16, 24 | 19, 23 | 15, 23 |
+| Writes per server CPU-second | 2,205 | 2,303 | 2,331 |
+| µs a write, first and last minute | not sampled | 415, 439 | 411, 438 |
+| All fifteen stores at the end, GiB | 17.5 | 16.9 | 17.0 |
+
+Most of the gain is from [blob files](blob-files.md). After them:
+
+- **CPU for a write**, in µs: primaries 195, routers 83, log threads 64, backups 56, compactions 26, flushes 9.
+- **Write amplification is about 4.** A write brings 2.0 KB of new documents, counting three copies, and causes 3.4 KB of
+  log, 2.2 KB of flushes and 2.5 KB of compactions. The disk also rounds each log sync up to whole blocks.
+- **Space amplification is about 1.03**, with indexes, five minutes of history and compression counted.
+- **Memory is flat.** The largest node ended each minute between 176 and 195 MiB, and peaked at 208.
+
+**The target is not fully met.** At this load the p99.9 is still twice the p99, the last minute costs 6% more CPU than the
+first, and on a machine this full that turns into a p50 of 8.6 ms against 6.2. We did not find the cause of the 700 ms
+second, so a run like it may happen with the kept settings too. At 6,000 writes/s, on another machine, 400 s were level: a
+p99 of 9.6 ms and a p99.9 of 16, at 716 µs a write in the first minute and 710 in the last. Ten minutes there with the
+smaller levels gave 11 and 21, and rose from 697 to 743 µs.
+
+**Cold reads.** These machines have 32 GB, so the kernel's page cache held what ours did not. Emptying it every 5 s, at
+6,000 writes/s on 1.2 million documents, took the move p99 from 8.3 and 7.5 ms to 12.8 and 15.0, and the p99.9 from 15 and
+12 to 31 and 96. A read from disk still blocks the node's one thread. On a slow disk, that is what to fix next.
+
+## Smaller things
+
+Three alternate runs each, of 12 to 60 s. CPU is in µs for a write, over all the members of that kind.
+
+| Idea | Result | |
+|---|---|---|
+| Backups apply every 25 ms, and write only the last state of each record | backups 93, 90, 94 to 81, 79, 81 | kept |
+| 56 MiB of the 64 for latest documents, not 32 | primaries 220, 213, 229 to 205, 209, 220 | kept, as three quarters |
+| LZ4 for blobs and every level | 8% less space on random text; flushes 5, 6, 7 to 8, 10, 13 | kept |
+| Members' write buffers differ in size, so that they flush apart | not measured on its own | kept |
+| The log is written in small pieces, so that Linux caches it in small ones | a sync, alone in a loop: 50, 45, 43 to 40, 39, 44 | kept |
+| `O_DIRECT` for the log | 36, 38, 38 in that loop; too little for the padding it needs | not built |
+| Write buffers of 4, 16 and 64 MiB | backups 77, 83, 90; compactions 26, 7, and none yet | unchanged |
+| An insert hint for each session's row | backups 78, 80, 81 | no gain |
+| HyperClock cache, with 4 KiB blocks | primaries 217, 218, 223 | no gain |
+| Compactions' reads held to 16 MiB/s, at normal priority | p99.9 of 39, 61, 128 ms against 60, 55, 52 | no gain |
+| All background writes held to 40 MiB/s | p99.9 of 86, 87, 74 ms, and loading took twice as long | worse |
+| Every table's first level as small as a write buffer | compactions 28, 27, 25 against 28, 28, 29 | no gain |
+
+We had expected pacing the compactions to be the cure. Writing less was. Other kinds of memtable were not tried: the hashed
+ones cannot scan cheaply, and the vector sorts itself for every read. RocksDB's `new` already goes to mimalloc, and what is
+left for the C library's `malloc` was under 0.1% of a primary's time.
