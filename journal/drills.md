@@ -31,3 +31,6 @@ statuses, since asking settles.
 **What they found.** The first runs of `long-partition` and `coordinator-loss` failed, on a machine with a load average
 of 130: the main job stalled once and never recovered. It was tempting to blame the machine. The cause was the order of
 lock queues; see [hot-documents.md](hot-documents.md). The drills were not changed.
+
+**No needless elections.** Ten minutes of the main job flat out on an 8-core machine (13,455 writes a second, with the
+servers and the load generator competing for every core) saw no election and no step-down.

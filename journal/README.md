@@ -1,0 +1,51 @@
+# The journal
+
+One page for each decision: the problem and how we knew, what was tried with its numbers, and what failed.
+
+**Replication**
+- [The log holds rows, and only a primary has a shard](physical-log.md)
+- [The log's files](log-format.md)
+- [Failover, and what replication costs](failover.md)
+- [The restart gate](restart-gate.md)
+- [Resync](resync.md)
+
+**Transactions and time**
+- [One round to commit, against a logged decision](commit-rounds.md)
+- [Routers settle transactions in doubt](settling-through-routers.md)
+- [Who waits, and who is wounded](locks-and-waiting.md)
+- [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md)
+- [A fresh read across groups in one round](fresh-reads.md)
+- [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
+- [Writing one document without its shard key](writes-without-the-shard-key.md)
+
+**Storage**
+- [Versions as deltas, and index entries without versions](versions-and-indexes.md)
+- [Whole documents against deltas](whole-or-deltas.md)
+- [How RocksDB is set up](rocksdb.md)
+- [Values inline against blob files](blob-files.md)
+- [A document updated a million times](worn-documents.md)
+- [Long work beside live requests](long-work.md)
+
+**Routers and drivers**
+- [The router is async code on an executor of its own](router-core.md)
+- [The catalog is ordinary documents](catalog.md)
+- [Speaking to drivers](wire-protocol.md)
+- [Documents stay as bytes](raw-documents.md)
+
+**Speed**
+- [The baseline](baseline.md)
+- [The load generator has its own client](load-generator.md)
+- [Threads and sockets](threads.md)
+- [CPU per write: the request path](cpu-per-write.md)
+- [Past capacity, transactions go first](overload.md)
+- [RocksDB is compiled once](build-cache.md)
+
+**Evidence, and the bugs that it found**
+- [The simulator](simulator.md), and [what it found](bugs-found-by-simulation.md)
+- [Model checking](model-checking.md)
+- [The drills](drills.md)
+- [The black-box check](black-box-check.md)
+- [Checking shared increments](checking-shared-increments.md)
+- [Checking the query language against MongoDB](checking-against-mongodb.md)
+- [An independent review](independent-review.md)
+- [The last checks](final-checks.md)
