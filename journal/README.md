@@ -25,6 +25,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Values inline against blob files](blob-files.md)
 - [A document updated a million times](worn-documents.md)
 - [Long work beside live requests](long-work.md)
+- [Ten minutes on data beyond the cache](ten-minutes.md)
 
 **Routers and drivers**
 - [The router is async code on an executor of its own](router-core.md)
