@@ -52,7 +52,8 @@ connections between threads by measured load would fix that, and has not been bu
 | fat LTO, one codegen unit, and `panic = "abort"` | 4,238; 4,142; 3,931 |
 | thin LTO, mimalloc returning memory only after 30 s | 3,559; 3,706; 4,102 |
 
-Fat LTO is kept, for about 5% and a slower release build; panics still unwind, since the simulator catches them.
+Fat LTO is kept, for about 5%. It takes a release build from half a minute to two and a half; while profiling, set
+`CARGO_PROFILE_RELEASE_LTO=thin` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`. Panics still unwind, since the simulator catches them.
 Clearing fresh pages was 5% of a primary's time, and we guessed that the allocator was giving them back too soon. It
 was not: that is memtables and caches growing.
 
