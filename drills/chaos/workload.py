@@ -408,7 +408,7 @@ def _deliver_and_note(operation: Operation, command: dict, port: int) -> None:
         return
     if "commitTransaction" not in command:
         if reply["ok"]:
-            operation.replies.append(reply["n"] if "update" in command else (reply["value"] or {}).get("list"))
+            operation.replies.append((reply["value"] or {}).get("list") if "findAndModify" in command else reply["n"])
     elif operation.wrote and (reply["ok"] or "TransientTransactionError" in reply.get("errorLabels", [])):
         operation.answers.append([time.monotonic(), f"commit at {port}", "committed" if reply["ok"] else "aborted"])
 
