@@ -1,0 +1,56 @@
+# The last checks
+
+An independent check of commit `8b52de0`, the last to change the server. Eight runs of the chaos drill were clean. One
+had a violation, which fits a documented edge and is not fixed.
+
+## Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| `28fd098`: tightenings in the simulator and the replica's tests | Sound. Each part is stricter, or restores what had been relaxed. |
+| Counters: a fresh read need follow only commits to what it reads | Sound: that is the promise. But only transactions were owed, so a fresh read could miss an acknowledged plain write unnoticed. **Tightened**; 4,000 seeds passed. |
+| `8528d7a`: a failover test sends `$clusterTime` | Undone by `08c03cc`, which changed the system instead. The test is as first written. |
+| `fa9afcb`: the transaction behind a stuck increment sets, rather than increments | Right for the new design, in which increments join. The guarantees overstated who does not wait, and were corrected. |
+| `8b52de0`: 500 counter seeds, up from 150 | As strict, since it keeps the 150. With those alone every promise holds, but no seed reaches `TiedIncrements`, which fails the test. The 500 reach it once, so a script for it would be sturdier. |
+
+## The promises, listed afresh
+
+The list was drawn from the brief, the README and the guarantees, and compared with the drill's. Three promises were
+missing, and were added: unique indexes, that a write with `w: 3` stands, and that a snapshot includes what its driver
+has *read*. These the drill still cannot see, or does not try:
+
+- that a majority has synced a commit at the moment of its reply, other than by losing it later;
+- the lesser time limits (2 s, 30 s, 60 s, five minutes), and that a status never expires;
+- which requests wait behind a prepared transaction: its probes use only documents that no transaction holds;
+- vouching, the refusal of a far-off cluster time, and dropping or moving a collection.
+
+## The chaos drill
+
+New seeds, each run once, three at a time on a busy 32-core machine: 42 minutes of faults under load. Each long run
+dealt all 37 kinds of fault, and none was skipped. The gap is the longest time that a group, free to serve, took no
+write through some router.
+
+| Seed | Seconds | Faults | Operations | Resyncs | Gap, s | Violations |
+|---|--:|--:|--:|--:|--:|--:|
+| 1001 | 380 | 96 | 379,655 | 17 | 1.68 | 0 |
+| 1002 | 380 | 88 | 407,182 | 0 | 1.74 | 0 |
+| 1003 | 380 | 90 | 406,558 | 9 | 1.35 | 0 |
+| 1004 | 380 | 95 | 422,592 | 8 | 1.72 | 0 |
+| 1005 | 380 | 88 | 414,174 | 4 | 1.38 | **1** |
+| 1006 | 380 | 98 | 420,916 | 6 | 1.75 | 0 |
+| 1011 | 90 | 23 | 98,714 | 0 | 1.27 | 0 |
+| 1012 | 90 | 22 | 106,648 | 0 | 1.35 | 0 |
+| 1013 | 90 | 29 | 104,077 | 1 | 1.73 | 0 |
+
+**Seed 1005 broke `sound-replies`.** A retryable `findAndModify` was told "no match" at about the moment when another
+client's transaction was creating the collection. Its element then appeared in the list, once. The drill sends some
+commands again on purpose, and the fourth promise warns that "no match" in a missing collection leaves no receipt, so
+that a delayed copy can take effect. Staged without any fault, that is just what happens; if the collection exists, the
+copy gets "no match" again. This is the likely cause, but the record shows neither that a copy was sent nor when the
+collection came to be. The rule is stricter than the documented promise. It was left so, and the drill will now and
+then fail this way until that answer leaves a receipt.
+
+**A fault in the drill.** The record could not show the copy because replies to a repeated `findAndModify` were never
+recorded: it has an `update` field, was taken for an `update` command, and the error was swallowed. So `exactly-once`
+had compared the replies of plain updates only, though it would have seen any element applied twice. The three short
+runs came after the fix, and compared 3,276 repeated writes of both kinds.
