@@ -208,5 +208,7 @@ fn allow_connections(args: &Args) -> anyhow::Result<()> {
         .context("cannot raise the limit on open files")?;
     let allowed = maximum.unwrap_or(u64::MAX);
     ensure!(needed <= allowed, "this needs {needed} open files, but `ulimit -Hn` allows {allowed}; lower --clients");
+    // Each doubling of the kernel's table of descriptors stops a thread for some 30 ms, so grow it before the run.
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), needed as i32 - 1));
     Ok(())
 }
