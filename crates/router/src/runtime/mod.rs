@@ -1,5 +1,6 @@
 //! What the rest of the router stands on: tasks, timers, a clock, and requests that find their group's primary.
 
+mod admission;
 mod call;
 mod clock;
 mod executor;
@@ -10,6 +11,8 @@ mod timers;
 
 use std::sync::{Mutex, MutexGuard};
 
+pub(crate) use admission::Admission;
+pub use admission::Place;
 pub(crate) use call::Calls;
 pub(crate) use clock::SharedClock;
 pub(crate) use executor::Executor;
