@@ -22,7 +22,7 @@ pub use error::{Advice, Error, Result};
 pub use operation::{Context, Mode, Operation};
 pub use read::{Batch, Batching, CursorId, Find, GroupPlan};
 pub use router::{Config, Router, Stats};
-pub use runtime::{Effect, NodeId, Place, TaskId};
+pub use runtime::{Effect, NodeId, TaskId};
 pub use transaction::{HoldPoint, RecoveryToken, Status};
 pub use waybill_catalog::{IndexChoice, RangeChoice};
 pub use worker::Worker;

@@ -31,8 +31,6 @@ pub struct Config {
     pub session_idle_limit: Duration,
     /// What one query may hold in order to sort without an index.
     pub sort_bytes_max: usize,
-    /// Commands that one worker runs at once, before new ones queue: enough to keep batches large.
-    pub commands_per_worker: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,7 +78,6 @@ impl Config {
             cursor_idle_limit: Duration::from_secs(10 * 60),
             session_idle_limit: Duration::from_secs(30 * 60),
             sort_bytes_max: 100 << 20,
-            commands_per_worker: 384,
         }
     }
 }

@@ -17,7 +17,7 @@ use waybill_protocol::{
 use crate::error::Cause;
 use crate::router::Process;
 use crate::routing::Loads;
-use crate::runtime::{Admission, Executor, Links, Timers, lock};
+use crate::runtime::{Executor, Links, Timers, lock};
 use crate::{Effect, NodeId, Result, Router, TaskId};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,7 +34,6 @@ pub(crate) struct Core {
     router: Router,
     now: Cell<Now>,
     executor: Executor,
-    pub(crate) admission: RefCell<Admission>,
     pub(crate) timers: RefCell<Timers>,
     pub(crate) links: RefCell<Links>,
     pub(crate) loads: RefCell<Loads>,
@@ -60,7 +59,6 @@ impl Worker {
         let mut links = Links::new(router.id(), router.config().election_wait);
         links.add_group(now.instant, GroupId::CATALOG, &router.config().catalog);
         Self(Rc::new(Core {
-            admission: RefCell::new(Admission::new(router.config().commands_per_worker)),
             router,
             now: Cell::new(now),
             executor: Executor::default(),
@@ -113,7 +111,6 @@ impl Worker {
         }
         self.0.links.borrow_mut().handle_timeout(now.instant);
         self.0.timers.borrow_mut().fire(now.instant);
-        self.0.admission.borrow_mut().advance(now.instant);
         self.0.executor.run();
     }
 
@@ -127,11 +124,7 @@ impl Worker {
         if self.0.executor.has_ready() {
             return Some(self.now().instant);
         }
-        let others = [
-            self.0.timers.borrow().next(),
-            self.0.links.borrow().poll_timeout(),
-            self.0.admission.borrow().poll_timeout(),
-        ];
+        let others = [self.0.timers.borrow().next(), self.0.links.borrow().poll_timeout()];
         others.into_iter().flatten().chain([self.0.ping_due.get()]).min()
     }
 

@@ -144,11 +144,10 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         // A commit needs no time, and may be the repeat of one that succeeded: refusing it would read as a failure.
         worker.observe(time).or_else(|error| if command.kind == Kind::EndTransaction { Ok(()) } else { Err(error) })?;
     }
-    let mut context = call.options.context()?;
+    let context = call.options.context()?;
     match command.handler {
         Handler::Direct(handler) => handler(call).await,
         Handler::Operation(handler) => {
-            let _place = worker.admit(&mut context).await;
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
             handler(call, &mut operation).await?;

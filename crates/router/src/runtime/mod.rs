@@ -1,6 +1,5 @@
 //! What the rest of the router stands on: tasks, timers, a clock, and requests that find their group's primary.
 
-mod admission;
 mod call;
 mod clock;
 mod executor;
@@ -11,8 +10,6 @@ mod timers;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub(crate) use admission::Admission;
-pub use admission::Place;
 pub(crate) use call::Calls;
 pub(crate) use clock::SharedClock;
 pub(crate) use executor::Executor;

@@ -41,9 +41,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     process::reserve_descriptors(settings.connections_max);
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
-    let mut core_config = Config { test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
-    // More threads do not make the groups behind them any faster.
-    core_config.commands_per_worker = (core_config.commands_per_worker / settings.router_threads).max(64);
+    let core_config = Config { test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
     let router = Router::new(core_config, process::random());
     let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
