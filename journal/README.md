@@ -39,6 +39,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Threads and sockets](threads.md)
 - [CPU per write: the request path](cpu-per-write.md)
 - [Past capacity, transactions go first](overload.md)
+- [Measuring side by side, and a queue that lost](side-by-side.md)
 - [RocksDB is compiled once](build-cache.md)
 
 **Evidence, and the bugs that it found**
