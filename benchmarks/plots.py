@@ -35,7 +35,7 @@ def _latency_against_load(results: Results) -> Figure:
     axes.set(xlabel="Writes a second offered, each with a read", xlim=(0, None))
     axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
     axes.set_title("Each dot is a run, and lines join medians. A round stops at its first miss.", loc="left", size=10)
-    axes.legend(frameon=False)
+    figure.legend(frameon=False, loc="outside lower center", ncols=3)
     return figure
 
 
@@ -54,7 +54,7 @@ def _failover(results: Results) -> Figure:
     throughput.set(ylabel="Writes acknowledged a second", ylim=(0, None))
     throughput.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
     throughput.set_title("A primary is killed with SIGKILL, and stays down. Each line is a run.", loc="left", size=10)
-    throughput.legend(frameon=False)
+    figure.legend(frameon=False, loc="outside lower center")
     throughput.spines[["top", "right"]].set_visible(False)
     for axes in (throughput, latency):
         axes.axvline(0, color="black", linewidth=0.8, linestyle=":")

@@ -27,5 +27,5 @@ one of 96 places on each thread. One run each, on a quiet 32-core machine:
 | Offered twice that: writes/s; retries | 46,709; 3,299 | 42,957; 1,457 |
 | Burst from 17,500 a second: move p99 in it; time to drain | 37 ms; 32 ms | 96 ms; 83 ms |
 
-The queue halved the retries and made everything else worse, so it was removed. It is in the commit "Queue new commands
-in the router when it is past capacity", and the next commit removes it.
+The queue halved the retries and made everything else worse, so it was removed. It is in `4a3f2e2`, and `3483174`
+removes it.
