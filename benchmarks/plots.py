@@ -40,7 +40,7 @@ def _latency_against_load(results: Results) -> Figure:
 
 
 def _failover(results: Results) -> Figure:
-    figure = Figure(figsize=(8, 5.4), layout="constrained")
+    figure = Figure(figsize=(8, 6.4), layout="constrained")
     throughput, latency = figure.subplots(2, sharex=True)
     for system in results.systems(part="failover"):
         for number, run in enumerate(results.select(part="failover", system=system)):
