@@ -198,3 +198,16 @@ def test_a_delayed_write_does_not_run_after_a_later_one(session):
         late = session.retryable(session.increment(0), number=1, router=router)
         assert late.get("writeErrors", [late])[0]["code"] == 225, late
     assert session.balances() == [1, 0, 0]
+
+
+@pytest.mark.parametrize("query", [{"_id": 1}, {"n": 0}])
+@pytest.mark.parametrize("made", [shard, lambda collection: collection])
+def test_no_match_in_a_missing_collection_is_final(cluster, db, query, made):
+    updates = [{"q": query, "u": {"$inc": {"n": 1}}}] * 300
+    command = {"update": "late", "updates": updates, "lsid": new_session(), "txnNumber": Int64(1)}
+    with Connection(cluster.ports[0]) as first, Connection(cluster.ports[1]) as second:
+        assert first.command(db.name, command)["n"] == 0
+        assert db.list_collection_names() == []
+        made(db.late).insert_one({"_id": 1, "n": 0})
+        assert second.command(db.name, command)["n"] == 0
+    assert db.late.find_one() == {"_id": 1, "n": 0}

@@ -14,10 +14,12 @@ pub enum SystemCollection {
     Counters,
     /// The transactions that every group was asked to refuse, so that a group added later refuses them too.
     Fences,
+    /// Always empty, and installed in any group: it stands in for collections that do not exist.
+    Nothing,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 4] = [Self::Groups, Self::Collections, Self::Counters, Self::Fences];
+    pub const ALL: [Self; 5] = [Self::Groups, Self::Collections, Self::Counters, Self::Fences, Self::Nothing];
 
     /// Users' collections have ids above this.
     pub const ID_MAX: u32 = 15;
@@ -28,6 +30,7 @@ impl SystemCollection {
             Self::Collections => "catalog.collections",
             Self::Counters => "catalog.counters",
             Self::Fences => "catalog.fences",
+            Self::Nothing => "catalog.nothing",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
         Route::new(entry).expect("an unsharded entry has nothing to parse")

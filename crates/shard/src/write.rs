@@ -71,6 +71,10 @@ impl Shard {
         receipts: &mut Receipts,
         progress: &mut Progress,
     ) -> Result<()> {
+        // Another copy of this write is being carried out as a transaction, and will leave a receipt if it commits.
+        if let Some(lock) = self.sealed.receipt_lock(id) {
+            return Err(Wait::ToRead(lock).into());
+        }
         let fenced = session.fate(self.overlay.view(store), id.number)? == Fate::Refused;
         if session.has_passed(id.number) || fenced || self.sealed.attempt_of(id).is_some() {
             return Err(too_old(id));

@@ -19,6 +19,8 @@ use crate::operation::{Scope, perform};
 use crate::transaction::Transaction;
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
+const MISSES_AT_ONCE: usize = 256;
+
 struct Batch {
     writes: Vec<WriteOp>,
     first_number: u32,
@@ -77,6 +79,9 @@ impl Operation {
                     self.step(&mut batch, &route, id).await?;
                     routed_by = Some(route);
                 }
+                None if self.retryable_id().is_some() && batch.writes[index].check().is_ok() => {
+                    Box::pin(self.miss_for_good(&mut batch, index)).await?;
+                }
                 None => {
                     batch.take(index);
                     batch.record(index, batch.writes[index].check().map(|()| Applied::default()))?;
@@ -97,6 +102,21 @@ impl Operation {
             }
         }
         Ok(outcomes)
+    }
+
+    /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`.
+    async fn miss_for_good(&mut self, batch: &mut Batch, first: usize) -> Result<(), Cause> {
+        let fresh = if first == batch.next { batch.writes.len() - first } else { 1 };
+        let well_formed =
+            batch.writes[first..][..fresh.min(MISSES_AT_ONCE)].iter().take_while(|write| write.check().is_ok());
+        let number = batch.first_number + first as u32;
+        for (index, result) in (first..).zip(self.record_misses(number..number + well_formed.count() as u32).await?) {
+            if !batch.stopped {
+                batch.take(index);
+                batch.record(index, Applied::from_result(result))?;
+            }
+        }
+        Ok(())
     }
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".

@@ -5,6 +5,7 @@
 
 mod batch;
 mod many;
+mod missing;
 mod op;
 mod search;
 mod send;

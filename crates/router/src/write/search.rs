@@ -24,7 +24,7 @@ use crate::{Applied, Operation, WriteOp};
 /// Each try that fails lost to a write that succeeded, so this many mean a document under siege.
 const TRIES_MAX: u32 = 100;
 
-const NO_MATCH: StatementResult =
+pub(super) const NO_MATCH: StatementResult =
     StatementResult::Done { matched: false, modified: false, upserted_id: None, image: None };
 
 /// Where a retryable statement's receipt belongs.
