@@ -1,7 +1,7 @@
 # The last checks
 
-An independent check of commit `8b52de0`, the last to change the server. Eight runs of the chaos drill were clean. One
-had a violation, which fits a documented edge and is not fixed.
+An independent check of commit `8b52de0`. Eight runs of the chaos drill were clean. One had a violation, whose likely
+cause `766c207` fixed. The check was then [repeated](#after-the-fix), and found none.
 
 ## Changes to fault tests
 
@@ -44,13 +44,40 @@ write through some router.
 
 **Seed 1005 broke `sound-replies`.** A retryable `findAndModify` was told "no match" at about the moment when another
 client's transaction was creating the collection. Its element then appeared in the list, once. The drill sends some
-commands again on purpose, and the fourth promise warns that "no match" in a missing collection leaves no receipt, so
-that a delayed copy can take effect. Staged without any fault, that is just what happens; if the collection exists, the
-copy gets "no match" again. This is the likely cause, but the record shows neither that a copy was sent nor when the
-collection came to be. The rule is stricter than the documented promise. It was left so, and the drill will now and
-then fail this way until that answer leaves a receipt.
+commands again on purpose, and the fourth promise warned that "no match" in a missing collection left no receipt, so
+that a delayed copy could take effect. Staged without any fault, that is just what happened; if the collection existed,
+the copy got "no match" again. This is the likely cause, but the record shows neither that a copy was sent nor when the
+collection came to be. The rule was stricter than the documented promise. It was left so, and the server was fixed.
 
 **A fault in the drill.** The record could not show the copy because replies to a repeated `findAndModify` were never
 recorded: it has an `update` field, was taken for an `update` command, and the error was swallowed. So `exactly-once`
 had compared the replies of plain updates only, though it would have seen any element applied twice. The three short
 runs came after the fix, and compared 3,276 repeated writes of both kinds.
+
+## After the fix
+
+Another independent check, of `766c207`. "No match" in a missing collection now leaves a receipt in every group.
+`test_no_match_in_a_missing_collection_is_final` guards it: its four cases fail on the build before and pass on this one.
+
+| Change to a fault test | Verdict |
+|---|---|
+| `69f5bac`: fresh reads of counters, unique indexes, `w: 3`, what a driver has read | Stricter. Every old condition and least count stays, though the two new operations take a small share of the load. One gap: a `w: 3` write that wrongly got no error would pass the drill. |
+| `4d44eb3`: replies to a repeated `findAndModify` | Stricter. They are now compared, and those of updates are compared as before. |
+
+Three claims in the guarantees have changed since `8b52de0`, and none contradicts the drill's list. That "no match" is
+final is held by `exactly-once` and `sound-replies`. The drill does not test the other two, which say who waits: those
+behind a shared counter, and a retryable update or delete in a missing collection, which now needs every group.
+
+Each seed ran once, for 320 s, six at a time on a 32-core machine. Each dealt all 37 kinds of fault, and skipped none.
+
+| Seed | Faults | Operations | Resyncs | Gap, s | Violations |
+|---|--:|--:|--:|--:|--:|
+| 1005 | 79 | 288,577 | 2 | 1.36 | 0 |
+| 2001 | 75 | 282,367 | 2 | 1.34 | 0 |
+| 2002 | 73 | 269,088 | 1 | 1.18 | 0 |
+| 2003 | 78 | 307,519 | 13 | 1.33 | 0 |
+| 2004 | 77 | 283,720 | 4 | 1.23 | 0 |
+| 2005 | 80 | 268,224 | 4 | 1.86 | 0 |
+
+A seed does not fix how processes interleave, and the first violation came once in nine runs. So the clean run of 1005
+says little about the fix; the evidence for it is the test.
