@@ -81,3 +81,33 @@ Each seed ran once, for 320 s, six at a time on a 32-core machine. Each dealt al
 
 A seed does not fix how processes interleave, and the first violation came once in nine runs. So the clean run of 1005
 says little about the fix; the evidence for it is the test.
+
+## The simulator and the drills
+
+Run on both commits, once each, on 8-core virtual machines. Every drill had the main job beside it, and a clean audit.
+
+| | `8b52de0` | `766c207` |
+|---|---|---|
+| Simulator, new seeds | 180,000, none failed | 120,000, none failed |
+| `prepared-failover` | 3,000 prepared; first write in 810 ms, settled in 936 ms | 3,001; 299 ms, 371 ms |
+| `coordinator-loss` | 10,000 in flight, settled in 1,334 ms | 10,000; 1,371 ms |
+| `long-partition`: rollback | 4,140 operations | 4,121 |
+| `long-partition`: resync | 2.36 GB in 36.7 s, at the full rate; p99 from 9.9 to 16.7 ms | 2.36 GB in 36.9 s, at the full rate; p99 from 10.4 to 20.5 ms |
+
+The last figure only just meets the aim of at most double.
+
+On `766c207`, twenty trials of each fault gave these times to the group's next commit. No other group waited more than
+12 ms, and a paused or cut-off router's locks were gone within 2.07 s.
+
+| Fault | Median, ms | Worst, ms |
+|---|--:|--:|
+| Kill | 29 | 52 |
+| SIGTERM | 6 | 9 |
+| Pause | 1,131 | 1,339 |
+| Cut | 1,128 | 1,333 |
+
+Two checks ran on `8b52de0` alone, since the fix touches neither elections nor disks:
+
+- Ten minutes flat out, at 13,964 writes a second, brought no election.
+- One group on three virtual machines, taking 2,000 writes a second, lost power and with it every unsynced write: first
+  one machine, then all three. It came back by itself both times, and the audit was clean.
