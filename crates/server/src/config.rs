@@ -44,6 +44,12 @@ pub struct NodeArgs {
     /// On tmpfs, and never backed up: a small file here proves the disk current after a crash [default: /dev/shm]
     #[arg(long, env = "WAYBILL_MARK_DIR", value_name = "DIR")]
     mark_dir: Option<PathBuf>,
+    /// The rack or data centre that this node is in. Primaries are spread evenly over zones, and within each over machines
+    #[arg(long, env = "WAYBILL_ZONE", value_name = "NAME")]
+    zone: Option<String>,
+    /// The machine that this node is on, for the same purpose [default: its host name]
+    #[arg(long, env = "WAYBILL_MACHINE", value_name = "NAME")]
+    machine: Option<String>,
     /// Form a new group. For each member's very first start only: with it, an empty disk counts as new, not as lost
     #[arg(long)]
     #[serde(skip)]
@@ -101,6 +107,10 @@ pub(crate) struct NodeConfig {
     pub http: SocketAddr,
     #[serde(default = "default_mark_dir")]
     pub mark_dir: PathBuf,
+    #[serde(default)]
+    pub zone: String,
+    #[serde(default = "host_name")]
+    pub machine: String,
     /// Never from a file or the environment, where it would be left on.
     #[serde(skip)]
     pub new_group: bool,
@@ -182,6 +192,10 @@ fn check_members(flag: &str, addresses: &[String]) -> anyhow::Result<()> {
 
 fn loopback<const PORT: u16>() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, PORT).into()
+}
+
+fn host_name() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned()
 }
 
 fn default_mark_dir() -> PathBuf {

@@ -63,7 +63,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     for (peer, address) in (1..).map(MemberId).zip(&config.members).filter(|(peer, _)| *peer > member) {
         links.call(clocks.read().0, Party::Node(group, peer), address);
     }
-    tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as {own}");
+    let NodeConfig { listen, zone, machine, .. } = &config;
+    tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let peers = Default::default();
     match (EventLoop { core, disk, clocks, poll, listener, links, peers, inbox, log_jobs }).run() {
