@@ -20,15 +20,17 @@ mod sort;
 mod update;
 mod validate;
 mod value;
+mod variables;
 mod work;
 
 pub use error::{Code, Error, Result};
 pub use filter::Filter;
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, plan};
-pub use pipeline::{Pipeline, Source};
+pub use pipeline::{Access, Pipeline, Source, namespaces};
 pub use projection::Projection;
 pub use sort::Sort;
 pub use update::{Update, UpdateContext};
 pub use validate::{DOCUMENT_BYTES_MAX, storable, trusted, validate};
 pub use value::{compare, field};
+pub use variables::Variables;
 pub use work::WorkMeter;

@@ -28,7 +28,6 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "encryptedFields",
     "expireAfterSeconds",
     "indexOptionDefaults",
-    "let",
     "max",
     "min",
     "pipeline",

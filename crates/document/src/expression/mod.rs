@@ -38,6 +38,7 @@ use std::cell::Cell;
 use self::call::{Call, Form, Operator};
 pub(crate) use self::{
     call::{Names, OPTIONAL},
+    parse::check_variable_name,
     summary::positive_count,
 };
 use crate::{
@@ -103,6 +104,11 @@ pub(crate) struct Scope<'a> {
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
         Self { root, now, innermost: None, work: None }
+    }
+
+    /// Makes all the expressions that are evaluated in this scope share one limit on their work.
+    pub(crate) fn metered(self, work: &'a Cell<usize>) -> Self {
+        Self { work: self.work.or(Some(work)), ..self }
     }
 
     /// Gives values to variables, in the order that the parser was told their names.
@@ -181,7 +187,7 @@ impl Expression {
 }
 
 /// Unlike a filter's, this path maps over arrays and keeps their shape, and a number in it is only ever a name.
-fn follow(value: Value, path: Option<&str>) -> ValueBuf {
+pub(crate) fn follow(value: Value, path: Option<&str>) -> ValueBuf {
     let Some(path) = path else { return value.into() };
     match value.kind {
         Kind::Document => {

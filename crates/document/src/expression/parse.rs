@@ -108,7 +108,7 @@ impl Parser {
 
 static REMOVE: Operator = Operator::new("$$REMOVE", Form::Any, |_| Ok(ValueBuf::missing()));
 
-fn check_variable_name(name: &str, may_start: fn(char) -> bool) -> Result<()> {
+pub(crate) fn check_variable_name(name: &str, may_start: fn(char) -> bool) -> Result<()> {
     let legal = name.starts_with(|first: char| may_start(first) || !first.is_ascii())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_' || !c.is_ascii());
     ensure!(legal, FailedToParse, "'{name}' is not a valid variable name");

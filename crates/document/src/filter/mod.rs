@@ -9,6 +9,8 @@ mod schema;
 mod test;
 mod walk;
 
+use std::cell::Cell;
+
 use bson::{RawBsonRef, RawDocument};
 
 pub(crate) use self::{
@@ -87,7 +89,7 @@ impl Condition {
     }
 
     pub(crate) fn matches(&self, document: Value) -> Result<bool> {
-        self.holds(&Scope::new(document, None))
+        self.holds(&Scope::new(document, None).metered(&Cell::new(0)))
     }
 
     pub(crate) fn holds(&self, scope: &Scope) -> Result<bool> {

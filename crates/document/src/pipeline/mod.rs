@@ -5,6 +5,7 @@
 
 mod facet;
 mod group;
+mod namespaces;
 mod output;
 mod reshape;
 mod sort;
@@ -17,7 +18,10 @@ use std::ops::ControlFlow;
 use bson::{DateTime, RawArray, RawDocument, RawDocumentBuf};
 
 pub(crate) use self::reshape::Reshape;
-pub use self::source::Source;
+pub use self::{
+    namespaces::{Access, namespaces},
+    source::Source,
+};
 use crate::{DOCUMENT_BYTES_MAX, Result, expression::Scope, value::Value};
 
 pub struct Pipeline {

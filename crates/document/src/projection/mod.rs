@@ -5,6 +5,8 @@
 
 mod parse;
 
+use std::cell::Cell;
+
 use bson::{RawDocument, RawDocumentBuf};
 
 pub(crate) use self::parse::Dialect;
@@ -73,7 +75,7 @@ impl Projection {
             return Ok(selected);
         }
         let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64);
-        self.root.compute_fields((&selected).into(), scope, &mut computed)?;
+        self.root.compute_fields((&selected).into(), &scope.metered(&Cell::new(0)), &mut computed)?;
         let computed = computed.finish();
         check_computed_depth((&computed).into())?;
         Ok(computed)

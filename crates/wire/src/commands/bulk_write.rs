@@ -5,6 +5,7 @@ use waybill_protocol::{Document, Query};
 use waybill_router::{Advice, Applied, Operation, Result, WriteOp};
 
 use super::reads::{hint, listing_cursor_option};
+use super::variables;
 use super::writes::{affected, update_document, update_op};
 use crate::arguments::Arguments;
 use crate::call::{Call, writable};
@@ -41,7 +42,8 @@ struct Totals {
 
 pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (statements, namespaces) = (call.batch("ops")?, call.batch("nsInfo")?);
-    let runs = read_runs(&statements, &namespaces)?;
+    let (mut runs, variables) = (read_runs(&statements, &namespaces)?, variables::take(call)?);
+    runs.iter_mut().flat_map(|run| &mut run.writes).try_for_each(|write| variables::bind_write(&variables, write))?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);
     call.arguments.ignore(&["bypassDocumentValidation"]);

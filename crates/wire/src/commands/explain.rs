@@ -3,12 +3,13 @@
 //! Groups choose indexes as they run a query, so it is run at every verbosity, to its end whatever its limit. A write
 //! is explained by its query, and changes nothing.
 
-use bson::{RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, Pipeline, field, trusted};
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, Error, Pipeline, Variables, field, trusted};
 use waybill_protocol::{Document, Query};
 use waybill_router::{GroupPlan, Operation, Result, WriteOp};
 
 use super::reads::{hint, read_count, read_find, unsorted_query};
+use super::variables;
 use super::writes::{read_delete, read_find_and_modify, read_update};
 use crate::arguments::Arguments;
 use crate::call::Call;
@@ -37,7 +38,9 @@ pub(super) async fn explain_aggregate(call: &mut Call<'_>, operation: &mut Opera
 
 async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistics: bool) -> Result<()> {
     let namespace = call.namespace()?;
-    let (query, skip, limit) = read_query(call)?;
+    let variables = variables::take(call)?;
+    let (mut query, skip, limit) = read_query(call, &variables)?;
+    variables::bind_filter(&variables, &mut query.filter)?;
     call.finish_arguments()?;
     let filter = query.filter.clone();
     let plans = operation.explain(&namespace, query).await?;
@@ -71,7 +74,7 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
 }
 
 /// The query that the command would send to groups, with its skip and its limit.
-fn read_query(call: &mut Call) -> Result<(Query, u64, Option<u64>), Error> {
+fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Option<u64>), Error> {
     let now = call.wall_clock();
     let arguments = &mut call.arguments;
     arguments.ignore(&["ordered", "cursor", "allowDiskUse", "bypassDocumentValidation"]);
@@ -83,14 +86,17 @@ fn read_query(call: &mut Call) -> Result<(Query, u64, Option<u64>), Error> {
             return Ok((unsorted_query(arguments, "query")?, 0, None));
         }
         "aggregate" => {
-            let source = Pipeline::parse(arguments.required::<&RawArray>("pipeline")?, now)?.source().clone();
+            let mut stages: Vec<Document> = arguments.required("pipeline")?;
+            variables::bind_stages(variables, &mut stages)?;
+            let stages: RawArrayBuf = stages.iter().map(|stage| trusted(stage)).collect();
+            let source = Pipeline::parse(&stages, now)?.source().clone();
             let owned = |document: RawDocumentBuf| Document::from(document.into_bytes());
             let query = Query { filter: owned(source.filter), sort: source.sort.map(owned), hint: hint(arguments)? };
             return Ok((query, source.skip, source.limit));
         }
         "update" => read_update(&only_statement(arguments, "updates")?)?,
         "delete" => read_delete(&only_statement(arguments, "deletes")?)?,
-        "findAndModify" | "findandmodify" => read_find_and_modify(arguments)?.0,
+        "findAndModify" | "findandmodify" => read_find_and_modify(arguments, variables)?.0,
         other => return Err(Error::unsupported(format_args!("explaining {other}"))),
     };
     match write {

@@ -11,6 +11,7 @@ mod reads;
 mod sessions;
 mod sharding;
 mod testing;
+mod variables;
 mod writes;
 
 use futures::future::LocalBoxFuture;

@@ -5,7 +5,7 @@ use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, Operation, Result};
 
-use super::{CONFIG_DATABASE, config, explain};
+use super::{CONFIG_DATABASE, config, explain, variables};
 use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::reply;
@@ -13,7 +13,8 @@ use crate::writer::Writer;
 
 pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
-    let (find, batching) = read_find(&mut call.arguments)?;
+    let (mut find, batching) = read_find(&mut call.arguments)?;
+    variables::bind_find(&variables::take(call)?, &mut find)?;
     call.finish_arguments()?;
     let batch = if call.database == CONFIG_DATABASE {
         // Boxed, so that this rare path does not enlarge the future of every find.
@@ -48,7 +49,8 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     if call.arguments.flag("explain")? {
         return explain::explain_aggregate(call, operation).await;
     }
-    let stages: Vec<Document> = call.arguments.required("pipeline")?;
+    let mut stages: Vec<Document> = call.arguments.required("pipeline")?;
+    variables::bind_stages(&variables::take(call)?, &mut stages)?;
     if call.subject.as_str().is_none() {
         let first = stages.first().and_then(|stage| trusted(stage).iter().next()?.ok());
         let stage = first.map_or("a pipeline", |(name, _)| name.as_str());
@@ -73,7 +75,8 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
 
 pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
-    let find = read_count(&mut call.arguments)?;
+    let mut find = read_count(&mut call.arguments)?;
+    variables::bind_find(&variables::take(call)?, &mut find)?;
     call.finish_arguments()?;
     let count = if call.database == CONFIG_DATABASE {
         config::find(operation, &namespace, &find).await?.len() as u64
@@ -96,7 +99,8 @@ pub(super) fn read_count(arguments: &mut Arguments) -> Result<Find, Error> {
 
 pub(super) async fn distinct(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
-    let (path, query) = (call.arguments.required("key")?, unsorted_query(&mut call.arguments, "query")?);
+    let (path, mut query) = (call.arguments.required("key")?, unsorted_query(&mut call.arguments, "query")?);
+    variables::bind_filter(&variables::take(call)?, &mut query.filter)?;
     call.finish_arguments()?;
     if call.database == CONFIG_DATABASE {
         return Err(Error::unsupported("distinct on the config database").into());

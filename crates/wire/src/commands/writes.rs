@@ -1,11 +1,12 @@
 //! `insert`, `update`, `delete` and `findAndModify`.
 
 use bson::{RawArray, RawBsonRef, RawDocumentBuf, cstr};
-use waybill_document::{Code, Error, Filter, Projection, field, trusted};
+use waybill_document::{Code, Error, Filter, Projection, Variables, field, trusted};
 use waybill_protocol::{Document, Image, Query};
 use waybill_router::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 use super::reads::hint;
+use super::variables;
 use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::reply;
@@ -90,8 +91,10 @@ pub(super) fn read_delete(statement: &Document) -> Result<WriteOp, Error> {
 async fn write_batch(
     call: &mut Call<'_>,
     operation: &mut Operation,
-    writes: Vec<WriteOp>,
+    mut writes: Vec<WriteOp>,
 ) -> Result<Vec<WriteOutcome>> {
+    let variables = variables::take(call)?;
+    writes.iter_mut().try_for_each(|write| variables::bind_write(&variables, write))?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     // No collection has a validator to bypass.
@@ -130,7 +133,8 @@ pub(super) fn affected(applied: &Applied) -> u64 {
 
 pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
-    let (write, projection) = read_find_and_modify(&mut call.arguments)?;
+    let variables = variables::take(call)?;
+    let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
     call.finish_arguments()?;
     let is_update = matches!(write, WriteOp::Update { .. });
     let outcome = operation.write(&namespace, vec![write], true).await?.pop();
@@ -159,16 +163,21 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
 /// The projection is parsed here, so that a bad one is refused before anything is written.
 pub(super) fn read_find_and_modify(
     arguments: &mut Arguments,
+    variables: &Variables,
 ) -> Result<(WriteOp, Option<(Projection, Filter)>), Error> {
-    let filter = arguments.document_or_empty("query")?;
+    let mut filter = arguments.document_or_empty("query")?;
+    variables::bind_filter(variables, &mut filter)?;
     let projection = match arguments.nonempty("fields")? {
-        Some(fields) => Some((Projection::parse(trusted(&fields))?, Filter::parse(trusted(&filter))?)),
+        Some(mut fields) => {
+            variables::bind_projection(variables, &mut fields)?;
+            Some((Projection::parse(trusted(&fields))?, Filter::parse(trusted(&filter))?))
+        }
         None => None,
     };
     let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
     let (remove, upsert, new) = (arguments.flag("remove")?, arguments.flag("upsert")?, arguments.flag("new")?);
     arguments.ignore(&["bypassDocumentValidation"]);
-    let write = match arguments.optional("update")? {
+    let mut write = match arguments.optional("update")? {
         Some(update) if !remove => {
             let image = Some(if new { Image::After } else { Image::Before });
             WriteOp::Update { query, update: update_document(update, arguments)?, upsert, multi: false, image }
@@ -177,5 +186,6 @@ pub(super) fn read_find_and_modify(
         None if !remove => return Err(Error::new(Code::FailedToParse, "Either an update or remove=true is needed")),
         _ => return Err(Error::new(Code::FailedToParse, "Cannot specify update, upsert or new with remove=true")),
     };
+    variables::bind_write(variables, &mut write)?;
     Ok((write, projection))
 }

@@ -1,0 +1,191 @@
+//! Variables that are given from outside an expression: a command's `let`, a `$lookup`'s, and `$$NOW`.
+//!
+//! Each is a constant by the time that anything uses it, so its value is written in place of its name. Groups then
+//! never hear of variables, and a comparison with one can use an index or a shard key like any other.
+
+use std::cell::Cell;
+
+use bson::{DateTime, RawDocument, RawDocumentBuf};
+
+use crate::{
+    Result,
+    expression::{Expression, check_variable_name, follow},
+    path,
+    validate::check_computed_depth,
+    value::{Kind, Value, ValueBuf, Writer},
+};
+
+#[derive(Default)]
+pub struct Variables {
+    /// A later one hides an earlier one of its name. One without a value is not known yet.
+    values: Vec<(Box<str>, Option<ValueBuf>)>,
+    now: Option<DateTime>,
+    written: Cell<usize>,
+}
+
+/// A value can be named any number of times, so what is written for them all must be bounded.
+const WRITTEN_BYTES_MAX: usize = 64 << 20;
+/// Each use of a variable looks through them all.
+const VARIABLES_MAX: usize = 1000;
+
+/// What a value is to its parser, which decides where variables can be in it.
+#[derive(Clone, Copy)]
+enum Role {
+    Other,
+    Expression,
+    Filter,
+    /// A pipeline, or a document of them.
+    Stages,
+    /// An update statement, with its `u`.
+    Update,
+    /// The operand of a stage that reads or writes another collection.
+    Join,
+}
+
+impl Variables {
+    /// `definitions` is a command's `let`. Each may use those before it.
+    pub fn new(definitions: Option<&RawDocument>, now: DateTime) -> Result<Self> {
+        let mut variables = Self { now: Some(now), ..Self::default() };
+        for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields()) {
+            let definition = variables.bind(ValueBuf::document([("", definition)]).view(), Role::Expression)?;
+            let value = Expression::parse(Value::from(&definition).get(""))?.constant()?.ok_or_else(|| {
+                error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
+            })?;
+            variables.define(name, Some(value))?;
+        }
+        Ok(variables)
+    }
+
+    /// This and its kin give nothing for a document that names no variable.
+    pub fn bind_filter(&self, filter: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.bind_if_named(filter, Role::Filter)
+    }
+
+    pub fn bind_projection(&self, projection: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.bind_if_named(projection, Role::Expression)
+    }
+
+    /// `statement` is as in `Update::parse`.
+    pub fn bind_update(&self, statement: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.bind_if_named(statement, Role::Update)
+    }
+
+    pub fn bind_stage(&self, stage: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        self.bind_if_named(stage, Role::Stages)
+    }
+
+    fn define(&mut self, name: &str, value: Option<ValueBuf>) -> Result<()> {
+        check_variable_name(name, |first| first.is_ascii_lowercase())?;
+        ensure!(self.values.len() < VARIABLES_MAX, BadValue, "at most {VARIABLES_MAX} variables may be defined");
+        self.count(value.as_ref().map_or(0, |value| value.view().bytes.len()))?;
+        self.values.push((name.into(), value));
+        Ok(())
+    }
+
+    fn bind_if_named(&self, document: &RawDocument, role: Role) -> Result<Option<RawDocumentBuf>> {
+        let names_any = document.as_bytes().windows(2).any(|pair| pair == b"$$");
+        names_any.then(|| self.bind(document.into(), role)).transpose()
+    }
+
+    fn bind(&self, container: Value, role: Role) -> Result<RawDocumentBuf> {
+        let mut out = Writer::with_capacity(container.bytes.len() + 64);
+        self.write_fields(container, role, "", &mut Vec::new(), &mut out)?;
+        let bound = out.finish();
+        check_computed_depth((&bound).into())?;
+        Ok(bound)
+    }
+
+    /// `owner` is the container's own name. `hidden` lists the variables that it lies within the scope of.
+    fn write_fields<'a>(
+        &self,
+        container: Value<'a>,
+        role: Role,
+        owner: &str,
+        hidden: &mut Vec<&'a str>,
+        out: &mut Writer,
+    ) -> Result<()> {
+        for (name, value) in container.fields() {
+            let outer = hidden.len();
+            hidden.extend(declared(owner, container, name));
+            ensure!(hidden.len() <= VARIABLES_MAX, BadValue, "at most {VARIABLES_MAX} variables may be defined");
+            match (role.of_field(container, owner, name, value), value.str()) {
+                (Role::Expression, Some(text)) => self.write_reference(name, text, value, hidden, out)?,
+                (role, _) if value.is_container() && !matches!(role, Role::Other) => {
+                    let open = out.open(name, value.kind);
+                    self.write_fields(value, role, name, hidden, out)?;
+                    out.close(open);
+                }
+                _ => out.field(name, value),
+            }
+            hidden.truncate(outer);
+        }
+        Ok(())
+    }
+
+    fn write_reference(&self, name: &str, text: &str, value: Value, hidden: &[&str], out: &mut Writer) -> Result<()> {
+        let reference = text.strip_prefix("$$").map(path::split).filter(|(variable, _)| !hidden.contains(variable));
+        let now = self.now.map(|now| ValueBuf::date(now.timestamp_millis()));
+        let known = reference.and_then(|(variable, _)| match variable {
+            "NOW" => now.as_ref().map(Some),
+            _ => self.values.iter().rfind(|(known, _)| **known == *variable).map(|(_, value)| value.as_ref()),
+        });
+        let (Some(known), Some((_, path))) = (known, reference) else {
+            out.field(name, value);
+            return Ok(());
+        };
+        path.map(path::check).transpose()?;
+        match known.map(|known| follow(known.view(), path)) {
+            // Any expression that is not constant will do, for checking the rest.
+            None => out.field(name, ValueBuf::from("$_id").view()),
+            Some(value) if value.view().is_missing() => out.field(name, ValueBuf::from("$$REMOVE").view()),
+            Some(value) => {
+                self.count(value.view().bytes.len())?;
+                let literal = out.open(name, Kind::Document);
+                out.field("$literal", value.view());
+                out.close(literal);
+            }
+        }
+        Ok(())
+    }
+
+    fn count(&self, bytes: usize) -> Result<()> {
+        self.written.set(self.written.get() + bytes);
+        crate::work::count(bytes);
+        let fits = self.written.get() <= WRITTEN_BYTES_MAX;
+        ensure!(fits, ExceededMemoryLimit, "the variables come to over {WRITTEN_BYTES_MAX} bytes, counting each use");
+        Ok(())
+    }
+}
+
+impl Role {
+    fn of_field(self, container: Value, owner: &str, name: &str, value: Value) -> Self {
+        match (self, name) {
+            (Self::Expression, "$literal" | "$const" | "$elemMatch") => Self::Other,
+            (Self::Expression, _) => self,
+            (Self::Filter, "$expr") => Self::Expression,
+            (Self::Filter, "$and" | "$or" | "$nor") => self,
+            (Self::Filter | Self::Stages, _) if container.is_array() => self,
+            (Self::Stages, _) if owner == "$facet" => self,
+            (Self::Stages, "$facet") => self,
+            (Self::Stages, "$match") | (Self::Join, "restrictSearchWithMatch") => Self::Filter,
+            (Self::Stages, "$lookup" | "$graphLookup" | "$unionWith" | "$merge") => Self::Join,
+            (Self::Stages, "$unwind" | "$unset" | "$count" | "$sort" | "$out") => Self::Other,
+            (Self::Stages, _) | (Self::Join, "let" | "startWith") => Self::Expression,
+            (Self::Update, "u") | (Self::Join, "pipeline" | "whenMatched") if value.is_array() => Self::Stages,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// The variables that an operator declares for one of its arguments.
+fn declared<'a>(operator: &str, arguments: Value<'a>, argument: &str) -> Vec<&'a str> {
+    let names = |field| arguments.get(field).fields().map(|(name, _)| name);
+    match (operator, argument) {
+        ("$let", "in") => names("vars").collect(),
+        ("$map", "in") | ("$filter", "cond") => vec![arguments.get("as").str().unwrap_or("this")],
+        ("$reduce", "in") => vec!["this", "value"],
+        ("$lookup", "pipeline") => names("let").collect(),
+        ("$merge", "whenMatched") => names("let").chain(["new"]).collect(),
+        _ => Vec::new(),
+    }
+}

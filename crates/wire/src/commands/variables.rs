@@ -1,0 +1,47 @@
+//! A command's `let` and `$$NOW`, written into its filters, projections and pipelines before they are sent anywhere.
+
+use bson::{RawDocument, RawDocumentBuf};
+use waybill_document::{Result, Variables, trusted};
+use waybill_protocol::Document;
+use waybill_router::{Find, WriteOp};
+
+use crate::call::Call;
+
+pub(super) fn take(call: &mut Call) -> Result<Variables> {
+    Variables::new(call.arguments.optional::<&RawDocument>("let")?, call.wall_clock())
+}
+
+pub(super) fn bind_filter(variables: &Variables, filter: &mut Document) -> Result<()> {
+    replace(filter, |filter| variables.bind_filter(filter))
+}
+
+pub(super) fn bind_projection(variables: &Variables, projection: &mut Document) -> Result<()> {
+    replace(projection, |projection| variables.bind_projection(projection))
+}
+
+pub(super) fn bind_find(variables: &Variables, find: &mut Find) -> Result<()> {
+    bind_filter(variables, &mut find.query.filter)?;
+    find.projection.iter_mut().try_for_each(|projection| bind_projection(variables, projection))
+}
+
+pub(super) fn bind_stages(variables: &Variables, stages: &mut [Document]) -> Result<()> {
+    stages.iter_mut().try_for_each(|stage| replace(stage, |stage| variables.bind_stage(stage)))
+}
+
+pub(super) fn bind_write(variables: &Variables, write: &mut WriteOp) -> Result<()> {
+    match write {
+        WriteOp::Insert(_) => Ok(()),
+        WriteOp::Delete { query, .. } => bind_filter(variables, &mut query.filter),
+        WriteOp::Update { query, update, .. } => {
+            bind_filter(variables, &mut query.filter)?;
+            replace(update, |statement| variables.bind_update(statement))
+        }
+    }
+}
+
+fn replace(document: &mut Document, bind: impl FnOnce(&RawDocument) -> Result<Option<RawDocumentBuf>>) -> Result<()> {
+    if let Some(bound) = bind(trusted(document))? {
+        *document = bound.into_bytes().into();
+    }
+    Ok(())
+}
