@@ -160,3 +160,25 @@ def test_the_main_job_survives_a_kill(victim):
                 report = running.finish(0)
     assert (report["failures"], report["wrong_answers"]) == (0, 0)
     assert report["longest_gap_ms"] < 10_000
+
+
+def test_generators_share_one_job_and_the_first_reports_on_all(uri, db):
+    with contextlib.ExitStack() as stack:
+        job = ["--rate", 300, "--seconds", 3, "--keep", "--generator"]
+        generators = [stack.enter_context(bench(uri, db, *job, f"{number}/3")) for number in (1, 2, 3)]
+        whole, *parts = [generator.finish(0) for generator in generators]
+    assert [report["generators"] for report in (whole, *parts)] == [3, 1, 1]
+    assert (whole["failures"], whole["wrong_answers"]) == (0, 0)
+    assert whole["writes"] > sum(part["writes"] for part in parts) > 0
+    assert sum(second["writes"] for second in whole["timeline"]) == whole["writes"]
+    collections = ["shipments", "invoices", "customs", "stock", "pallets"]
+    assert whole["audit"]["documents"] == sum(db[name].count_documents({}) for name in collections)
+
+
+def test_damage_to_one_generators_part_fails_the_whole_report(uri, db):
+    job = ["--rate", 100, "--seconds", 1, "--generator"]
+    with bench(uri, db, *job, "1/2") as first, bench(uri, db, "--pause-before-audit", *job, "2/2") as second:
+        second.wait_for("Paused")
+        assert db.customs.delete_one({"_id": Int64(1 << 40)}).deleted_count == 1
+        second.finish(1)
+        assert first.finish(1)["audit"]["violations"]["counts"] == {"missing_document": 1}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use serde::Serialize;
 
+use crate::Part;
 use crate::schedule::BURST_LENGTH;
 
 /// Runs a freight company's peak hour against any MongoDB-compatible server, checks every answer and audits the data.
@@ -51,6 +52,10 @@ pub struct Args {
     /// The database to create, which must not hold data yet [default: a new name]
     #[arg(long)]
     pub database: Option<String>,
+    /// Runs part K of a job that N generators share. Give them all the same other options, which describe the whole
+    /// job, and a --database. They start together, and the first reports on them all
+    #[arg(long, value_name = "K/N", default_value_t = Part::WHOLE)]
+    pub generator: Part,
     /// Leaves the database in place afterwards, as a wrong answer also does
     #[arg(long)]
     pub keep: bool,
@@ -86,7 +91,24 @@ impl Args {
             ensure!(self.rate > 0, "--burst doubles --rate, so that cannot be 0");
             ensure!(self.length() >= needed, "this burst needs --seconds {} or more, to drain", needed.as_secs());
         }
+        if self.generator != Part::WHOLE {
+            let count = self.generator.count;
+            ensure!(self.database.is_some(), "generators find each other by --database, so name one");
+            ensure!(self.workload == Workload::Peak, "only one generator can check a workload of one hot document");
+            ensure!(self.docs >= 100 * u64::from(count), "--docs must be at least 100 for each generator");
+            ensure!(self.all_clients() >= count as usize, "--clients must be at least 1 for each generator");
+        }
         Ok(())
+    }
+
+    /// What generators that share a job must agree on.
+    pub(crate) fn describe_job(&self) -> String {
+        let Self { rate, seconds, docs, seed, burst, timeout, .. } = self;
+        let (count, clients) = (self.generator.count, self.all_clients());
+        format!(
+            "{count} generators, rate {rate}, {seconds} s, {docs} documents, {clients} clients, seed {seed}, \
+             burst {burst:?}, timeout {timeout}"
+        )
     }
 
     pub(crate) fn length(&self) -> Duration {
@@ -97,17 +119,29 @@ impl Args {
         self.burst.map(|at| Duration::from_secs(at.into())).map(|start| start..start + BURST_LENGTH)
     }
 
+    /// This generator's.
     pub(crate) fn clients(&self) -> usize {
+        self.generator.of(self.all_clients() as u64) as usize
+    }
+
+    pub(crate) fn all_clients(&self) -> usize {
         // An open loop keeps starting work while a group elects, and whatever is waiting for it holds a connection.
         let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum.unwrap_or(u64::MAX);
-        let default = if self.rate == 0 { 128 } else { (files / 2).min(10_000) as usize };
+        let default = if self.rate == 0 {
+            128
+        } else {
+            (files / 2).saturating_mul(self.generator.count.into()).min(10_000) as usize
+        };
         self.clients.map_or(default, |clients| clients as usize)
     }
 
     pub(crate) fn threads(&self) -> usize {
         let wanted = match self.rate {
             0 => self.clients().div_ceil(32).min(8),
-            rate => rate.div_ceil(WRITES_PER_THREAD) as usize * if self.burst.is_some() { 2 } else { 1 },
+            rate => {
+                let threads = rate.div_ceil(WRITES_PER_THREAD * self.generator.count) as usize;
+                threads * if self.burst.is_some() { 2 } else { 1 }
+            }
         };
         let default = wanted.min(cores().div_ceil(2));
         self.threads.map_or(default, |threads| threads as usize).min(self.clients())

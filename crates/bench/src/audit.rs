@@ -1,11 +1,12 @@
 //! The final audit: every document, streamed once and compared with the ledger.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use anyhow::Context;
 use bson::RawBsonRef;
 use futures::{StreamExt, TryStreamExt};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::check::{self, Observed};
 use crate::client::{ClusterTime, Command, Error, Pool, ReadConcern, Sequence, Session, Writer};
@@ -17,7 +18,7 @@ use crate::job::pallet_move::Move;
 use crate::job::schema::{Collection, Schema};
 use crate::ledger::Ledger;
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Audit {
     /// Why the audit could not be finished, in which case it proves nothing.
     pub error: Option<String>,
@@ -28,6 +29,17 @@ pub struct Audit {
     /// Documents with so many unanswered writes that only their number was checked.
     pub documents_checked_by_count: u64,
     pub violations: Violations,
+}
+
+impl Audit {
+    pub(crate) fn merge(&mut self, other: Audit) {
+        self.error = self.error.take().or(other.error);
+        self.documents += other.documents;
+        self.unknown_txns_committed += other.unknown_txns_committed;
+        self.unknown_txns_aborted += other.unknown_txns_aborted;
+        self.documents_checked_by_count += other.documents_checked_by_count;
+        self.violations.merge(other.violations);
+    }
 }
 
 /// A cursor does not survive its server, so a scan that meets a fault starts again.
@@ -101,7 +113,8 @@ async fn settle(job: &Job, mut session: Session, plan: Move) -> Result<(bool, Cl
 
 async fn scan(job: &Job, session: &mut Session, collection: Collection) -> Result<(u64, Violations), Failure> {
     let mut inspection = Inspection::new(&job.schema, &job.ledger, collection);
-    let everything = Command::Find(collection.name(), &|w| _ = w.document("filter", |_| {}));
+    let everything =
+        Command::Find(collection.name(), &|w| _ = w.document("filter", |w| job.schema.write_own(w, collection)));
     session.begin_operation(SETUP_TIMEOUT).read(ReadConcern::Majority, everything).await?;
     loop {
         let (documents, cursor) = check::batch(session.reply()?)?;
@@ -120,6 +133,7 @@ pub(crate) struct Inspection<'a> {
     schema: &'a Schema,
     ledger: &'a Ledger,
     collection: Collection,
+    numbers: Range<u64>,
     seen: Vec<bool>,
     documents: u64,
     /// Only for stock: what the pallets say each document holds, and the units found of each item.
@@ -135,8 +149,9 @@ impl<'a> Inspection<'a> {
             stock_levels = schema.network.stock_levels(|pallet| ledger.warehouse_of(pallet));
             units_found = vec![0; schema.network.items as usize];
         }
-        let (seen, violations) = (vec![false; ledger.allocated(collection) as usize], Violations::default());
-        Self { schema, ledger, collection, seen, documents: 0, stock_levels, units_found, violations }
+        let numbers = ledger.allocated(collection);
+        let (seen, violations) = (vec![false; (numbers.end - numbers.start) as usize], Violations::default());
+        Self { schema, ledger, collection, numbers, seen, documents: 0, stock_levels, units_found, violations }
     }
 
     pub(crate) fn inspect(&mut self, document: RawBsonRef) {
@@ -153,10 +168,10 @@ impl<'a> Inspection<'a> {
 
     fn admit<'d>(&mut self, found: Observed<'d>) -> Result<Observed<'d>, Violation> {
         let id = found.id;
-        let is_ours = id.number < self.seen.len() as u64 && self.schema.is_used(id);
+        let is_ours = self.numbers.contains(&id.number) && self.schema.is_used(id);
         require!(is_ours, UnexpectedDocument, "{id} was never inserted");
         require!(
-            !std::mem::replace(&mut self.seen[id.number as usize], true),
+            !std::mem::replace(&mut self.seen[(id.number - self.numbers.start) as usize], true),
             UnexpectedDocument,
             "{id} is there twice"
         );
@@ -192,8 +207,8 @@ impl<'a> Inspection<'a> {
 
     /// How many documents there were, and all that is wrong with them.
     pub(crate) fn finish(mut self) -> (u64, Violations) {
-        for (number, _) in self.seen.iter().enumerate().filter(|(_, is_seen)| !**is_seen) {
-            let id = self.collection.document(number as u64);
+        for (number, _) in self.numbers.clone().zip(&self.seen).filter(|(_, is_seen)| !**is_seen) {
+            let id = self.collection.document(number);
             if self.schema.is_used(id) && self.ledger.must_exist(id) {
                 self.violations
                     .add(Violation { kind: ViolationKind::MissingDocument, detail: format!("{id} is gone") });
@@ -201,7 +216,7 @@ impl<'a> Inspection<'a> {
         }
         for (item, &units) in self.units_found.iter().enumerate() {
             let expected = self.schema.network.units_of(item as u32);
-            if units != expected {
+            if units != expected && self.schema.part.owns_item(item as u32) {
                 let detail = format!("there are {units} units of item {item}, not {expected}");
                 self.violations.add(Violation { kind: ViolationKind::StockNotConserved, detail });
             }

@@ -26,11 +26,11 @@ const NOW: ClusterTime = ClusterTime(1);
 
 impl Books {
     fn loaded() -> Self {
-        let schema = Schema::new(Workload::Peak, 1, 100, 1);
+        let schema = Schema::new(Workload::Peak, 1, 100, 1, crate::Part::WHOLE);
         let mut books = Self { ledger: Ledger::new(&schema), schema, collections: Default::default() };
         let levels = books.schema.network.stock_levels(|pallet| books.ledger.warehouse_of(pallet));
         for collection in Collection::ALL {
-            let ids = (0..books.schema.loaded(collection)).map(|number| collection.document(number));
+            let ids = books.schema.loaded(collection).map(|number| collection.document(number));
             let documents = ids.filter(|&id| books.schema.is_used(id)).map(|id| books.generate(id, &levels));
             books.collections[collection as usize] = documents.collect();
         }

@@ -1,6 +1,6 @@
 //! The two ways in which an operation goes badly: no answer, which may be forgiven, and a wrong one, which is not.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::client::Error;
 
@@ -13,14 +13,14 @@ pub(crate) enum Failure {
 }
 
 /// An answer, or a document in the audit, that no correct server could have given.
-#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("{detail}")]
 pub struct Violation {
     pub kind: ViolationKind,
     pub detail: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
     /// A document whose insert was acknowledged is not there.
@@ -65,7 +65,7 @@ impl From<bson::error::Error> for Violation {
 }
 
 /// Every violation counted, and the first few of each kind kept.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Violations {
     pub counts: std::collections::BTreeMap<ViolationKind, u64>,
     pub examples: Vec<Violation>,

@@ -5,6 +5,7 @@
 //! document must hold the acknowledged writes and some subset of the unanswered ones, each once. Memory grows with the
 //! documents written, not with the writes.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -19,10 +20,10 @@ use crate::job::schema::{Collection, DocumentId, Schema};
 pub(crate) struct Ledger {
     /// Many small maps, so that threads rarely meet and growing one never causes a pause that looks like latency.
     tallies: Vec<Mutex<FxHashMap<DocumentId, Tally>>>,
-    loaded: [u64; 5],
+    loaded: [Range<u64>; 5],
     allocated: [AtomicU64; 5],
     moves_allocated: AtomicU64,
-    /// Each pallet's warehouse, with `CLAIMED` set while a move has it.
+    /// Each pallet's warehouse, with `CLAIMED` set while a move has it, and always if it is another generator's.
     pallets: Vec<AtomicU32>,
     /// The tokens of small updates that were never answered.
     unknown_writes: Mutex<FxHashMap<DocumentId, Vec<u32>>>,
@@ -56,12 +57,15 @@ const SUBSET_SEARCH_MAX: usize = 20;
 impl Ledger {
     pub(crate) fn new(schema: &Schema) -> Self {
         let (loaded, network) = (Collection::ALL.map(|collection| schema.loaded(collection)), &schema.network);
+        let claim = |pallet| if schema.is_used(Collection::Pallets.document(pallet)) { 0 } else { CLAIMED };
         Self {
             tallies: (0..SHARDS).map(|_| Mutex::default()).collect(),
+            allocated: loaded.each_ref().map(|numbers| numbers.end.into()),
             loaded,
-            allocated: loaded.map(AtomicU64::new),
-            moves_allocated: 0.into(),
-            pallets: (0..network.pallets).map(|pallet| network.first_warehouse(pallet).into()).collect(),
+            moves_allocated: schema.part.first_number().into(),
+            pallets: (0..network.pallets)
+                .map(|pallet| (network.first_warehouse(pallet) | claim(pallet)).into())
+                .collect(),
             unknown_writes: Mutex::default(),
             unknown_moves: Mutex::default(),
         }
@@ -79,9 +83,9 @@ impl Ledger {
         change(self.shard(id).entry(id).or_default())
     }
 
-    /// No document has this number or a higher one.
-    pub(crate) fn allocated(&self, collection: Collection) -> u64 {
-        self.allocated[collection as usize].load(Ordering::SeqCst)
+    /// No document of ours has a number outside these.
+    pub(crate) fn allocated(&self, collection: Collection) -> Range<u64> {
+        self.loaded[collection as usize].start..self.allocated[collection as usize].load(Ordering::SeqCst)
     }
 
     pub(crate) fn allocate(&self, collection: Collection) -> DocumentId {
@@ -93,7 +97,7 @@ impl Ledger {
     }
 
     pub(crate) fn must_exist(&self, id: DocumentId) -> bool {
-        id.number < self.loaded[id.collection as usize] || self.tally(id).is_inserted
+        self.loaded[id.collection as usize].contains(&id.number) || self.tally(id).is_inserted
     }
 
     pub(crate) fn floor(&self, id: DocumentId) -> Floor {
@@ -123,7 +127,7 @@ impl Ledger {
     /// Checks a document that a read returned, given its floor from before the read began.
     pub(crate) fn check(&self, found: &Observed, floor: Floor) -> Result<(), Violation> {
         let Observed { id, revision, proof, .. } = *found;
-        require!(id.number < self.allocated(id.collection), UnexpectedDocument, "{id} was never inserted");
+        require!(self.allocated(id.collection).contains(&id.number), UnexpectedDocument, "{id} was never inserted");
         let (tally, least) = (self.tally(id), floor.revision);
         require!(revision >= least.into(), LostWrite, "{id} shows {revision} writes, after {least} were certain");
         require!(revision <= tally.begun.into(), ExtraWrite, "{id} shows {revision} writes, of {} made", tally.begun);

@@ -3,6 +3,7 @@
 //! It shares no code with Waybill, so that a misreading of the protocol on one side is not repeated on the other, and
 //! it treats every server alike. `job` makes the requests, through `client`; `check` and `ledger` judge each answer;
 //! `audit` judges the data afterwards; `worker`, `schedule` and `record` pace and time it all.
+//! Several generators can share one job: `part` divides it, and `team` adds up what they found.
 
 mod args;
 mod audit;
@@ -14,18 +15,22 @@ mod cpu;
 mod failure;
 mod job;
 mod ledger;
+mod part;
 mod progress;
 mod record;
 mod report;
 mod run;
 mod schedule;
+mod silence;
+mod team;
 mod worker;
 
 pub use args::{Args, Workload};
 pub use audit::Audit;
 pub use failure::{Violation, ViolationKind, Violations};
+pub use part::Part;
 pub use record::ErrorCount;
-pub use report::{BurstReport, GroupReport, Report, SecondReport};
+pub use report::{BurstReport, GroupReport, OutageReport, Report, SecondReport};
 
 /// Runs the benchmark, with progress on standard error.
 ///

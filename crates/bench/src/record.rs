@@ -1,16 +1,16 @@
 //! What happened to each operation, kept by the thread that ran it.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Violations};
 use crate::job::Operation;
 use crate::job::placement::Groups;
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
     /// The latency given to work that failed or never started, so that it counts as late.
     timeout: Duration,
@@ -19,7 +19,9 @@ pub(crate) struct Record {
     /// Each move is kept, so that percentiles can be taken afterwards over any time and any groups.
     pub(crate) moves: Vec<MoveSample>,
     /// Of updates and inserts.
+    #[serde(with = "counts")]
     pub(crate) write_latency_us: Histogram<u64>,
+    #[serde(with = "counts")]
     pub(crate) read_latency_us: Histogram<u64>,
     pub(crate) move_retries: u64,
     pub(crate) move_attempts_max: u32,
@@ -27,7 +29,7 @@ pub(crate) struct Record {
     pub(crate) violations: Violations,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Second {
     pub(crate) writes: u64,
     pub(crate) moves: u64,
@@ -37,14 +39,14 @@ pub(crate) struct Second {
     pub(crate) cleared_at: Duration,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct MoveSample {
     pub(crate) due_ms: u32,
     pub(crate) latency_us: u32,
     pub(crate) groups: Groups,
 }
 
-#[derive(Clone, Debug, serde::Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ErrorCount {
     pub count: u64,
     pub example: String,
@@ -67,7 +69,6 @@ pub(crate) enum Ending {
 
 impl Record {
     pub(crate) fn new(timeout: Duration) -> Self {
-        let histogram = || Histogram::new(3).expect("3 significant figures are allowed");
         Self {
             timeout,
             seconds: Vec::new(),
@@ -152,42 +153,28 @@ impl Second {
     }
 }
 
-/// For each group, the longest time in which no thread had a write to it acknowledged.
-pub(crate) struct Silences(Vec<Mutex<Silence>>);
-
-#[derive(Clone, Default)]
-#[repr(align(64))]
-struct Silence {
-    writes: u64,
-    last_write: Duration,
-    longest: Range<Duration>,
+fn histogram() -> Histogram<u64> {
+    Histogram::new(3).expect("3 significant figures are allowed")
 }
 
-impl Silences {
-    pub(crate) fn new(groups: usize) -> Self {
-        Self((0..groups).map(|_| Mutex::default()).collect())
+/// A histogram travels as its values and their counts.
+mod counts {
+    use serde::de::Error;
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub(super) fn serialize<S: Serializer>(histogram: &Histogram<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+        let counts = histogram.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value()));
+        counts.collect::<Vec<_>>().serialize(serializer)
     }
 
-    pub(crate) fn note_write(&self, group: u16, at: Duration) {
-        let mut silence = self.0[usize::from(group)].lock();
-        silence.writes += 1;
-        silence.end_at(at);
-    }
-
-    /// The group's acknowledged writes, and its longest silence, which may be one that lasts to `run_end`.
-    pub(crate) fn of(&self, group: usize, run_end: Duration) -> (u64, Range<Duration>) {
-        let mut silence = self.0[group].lock().clone();
-        silence.end_at(run_end);
-        (silence.writes, silence.longest)
-    }
-}
-
-impl Silence {
-    fn end_at(&mut self, at: Duration) {
-        if at.saturating_sub(self.last_write) > self.longest.end - self.longest.start {
-            self.longest = self.last_write..at;
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Histogram<u64>, D::Error> {
+        let mut histogram = histogram();
+        for (value, count) in Vec::deserialize(deserializer)? {
+            histogram.record_n(value, count).map_err(D::Error::custom)?;
         }
-        self.last_write = self.last_write.max(at);
+        Ok(histogram)
     }
 }
 
@@ -226,14 +213,5 @@ mod tests {
         record.add(finished(9_000, 12_000, Ending::Acknowledged), END);
         assert_eq!(percentile_ms(&record.moves, 0.5), Some(3000.0));
         assert!(record.seconds.iter().all(|second| second.writes == 0));
-    }
-
-    #[test]
-    fn a_group_that_never_comes_back_is_silent_to_the_end() {
-        let silences = Silences::new(2);
-        [1, 2, 6, 9].into_iter().for_each(|second| silences.note_write(0, Duration::from_secs(second)));
-        silences.note_write(1, Duration::from_secs(3));
-        assert_eq!(silences.of(0, END), (4, Duration::from_secs(2)..Duration::from_secs(6)));
-        assert_eq!(silences.of(1, END), (1, Duration::from_secs(3)..END));
     }
 }

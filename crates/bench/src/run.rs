@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::audit::audit;
+use crate::audit::{Audit, audit};
 use crate::client::{ClusterTime, Pool, Session, Topology, block_on};
 use crate::cpu::CpuMeter;
 use crate::job::load::{self, Loader, SETUP_TIMEOUT};
@@ -21,9 +21,11 @@ use crate::job::schema::Schema;
 use crate::job::{Job, scramble, unix_ms};
 use crate::ledger::Ledger;
 use crate::progress::Progress;
-use crate::record::{Record, Silences};
-use crate::report::{Measurements, Report};
+use crate::record::Record;
+use crate::report::{Findings, Report};
 use crate::schedule::Clock;
+use crate::silence::Silences;
+use crate::team::Team;
 use crate::worker::{Share, Stage, Worker};
 use crate::{Args, Phase};
 
@@ -36,6 +38,7 @@ struct Run<'a> {
     topology: Arc<Topology>,
     pool: Rc<Pool>,
     database: Arc<str>,
+    team: Team,
 }
 
 const POLL: Duration = Duration::from_millis(20);
@@ -58,10 +61,17 @@ pub(crate) fn run(args: &Args, observer: &mut dyn FnMut(Phase)) -> anyhow::Resul
     block_on(async {
         let topology = Topology::discover(&args.uri).await?;
         let pool = Pool::new(topology.clone(), AUDIT_CONNECTIONS);
-        let mut run = Run { args, observer, progress: Progress::new(args.quiet), stop, topology, pool, database };
-        load::ensure_unused(&mut run.session(), &run.database).await?;
-        let report = run.load_time_and_audit().await;
-        run.clean_up(report.as_ref().ok()).await;
+        let team =
+            Team { part: args.generator, topology: topology.clone(), database: database.clone(), stop: stop.clone() };
+        let mut run = Run { args, observer, progress: Progress::new(args.quiet), stop, topology, pool, database, team };
+        if args.generator.is_first() {
+            load::ensure_unused(&mut run.session(), &run.database).await?;
+        }
+        let report = run.load_time_and_audit().await.inspect_err(|error| run.team.give_up(error));
+        // After an error the other generators have yet to read of it, in this database.
+        if args.generator.is_first() && (report.is_ok() || args.generator.count == 1) {
+            run.clean_up(report.as_ref().ok()).await;
+        }
         report
     })
 }
@@ -75,8 +85,11 @@ impl Run<'_> {
         let (args, began) = (self.args, Instant::now());
         (self.observer)(Phase::Loading);
         self.progress.say(format_args!("Loading {} documents into {}", args.docs, self.database));
-        let schema = Schema::new(args.workload, args.seed, args.docs, args.clients());
-        load::create_collections(&mut self.session(), &self.database, self.topology.is_sharded).await?;
+        let schema = Schema::new(args.workload, args.seed, args.docs, args.all_clients(), args.generator);
+        if args.generator.is_first() {
+            load::create_collections(&mut self.session(), &self.database, self.topology.is_sharded).await?;
+        }
+        self.team.agree(&args.describe_job())?;
         let loaded_at = self.load(&schema)?;
         let placement = Placement::ask(&mut self.session(), &schema).await?;
         let load_time = began.elapsed();
@@ -85,7 +98,7 @@ impl Run<'_> {
         let (database, timeout) = (self.database.clone(), Duration::from_secs(args.timeout.into()));
         let job = Job { workload: args.workload, database, timeout, schema, placement, ledger, loaded_at };
         let stage = Arc::new(Stage { job, clock: OnceLock::new(), silences });
-        let (measurements, latest) = self.time(&stage)?;
+        let (mut findings, latest) = self.time(&stage, load_time)?;
 
         if args.pause_before_audit {
             eprintln!("Paused: press Enter to audit {}", self.database);
@@ -93,8 +106,11 @@ impl Run<'_> {
         }
         (self.observer)(Phase::Auditing);
         self.progress.say(format_args!("Auditing"));
-        let audit = audit(&stage.job, &self.pool, latest).await;
-        Ok(Report::new(args, &stage, load_time, measurements, audit))
+        findings.audit = audit(&stage.job, &self.pool, latest).await;
+        if let Err(error) = self.team.pool(&mut findings) {
+            findings.audit.error.get_or_insert(format!("the generators could not add up their findings: {error:#}"));
+        }
+        Ok(Report::new(args, &self.database, findings))
     }
 
     fn load(&self, schema: &Schema) -> anyhow::Result<ClusterTime> {
@@ -107,7 +123,11 @@ impl Run<'_> {
                 thread::sleep(POLL);
                 if last_shown.elapsed() >= Duration::from_secs(2) {
                     last_shown = Instant::now();
-                    self.progress.say(format_args!("  {} of {}", loader.paperwork_loaded(), self.args.docs));
+                    self.progress.say(format_args!(
+                        "  {} of {}",
+                        loader.paperwork_loaded(),
+                        self.args.generator.of(self.args.docs)
+                    ));
                 }
             }
             latest_of(threads)
@@ -115,7 +135,7 @@ impl Run<'_> {
     }
 
     /// The timed run. Also returns a time that covers every answer given in it.
-    fn time(&mut self, stage: &Arc<Stage>) -> anyhow::Result<(Measurements, ClusterTime)> {
+    fn time(&mut self, stage: &Arc<Stage>, load: Duration) -> anyhow::Result<(Findings, ClusterTime)> {
         let args = self.args;
         let records: Vec<_> =
             (0..args.threads()).map(|_| Arc::new(Mutex::new(Record::new(stage.job.timeout)))).collect();
@@ -137,6 +157,11 @@ impl Run<'_> {
             let threads: Vec<_> = records.iter().enumerate().map(spawn).collect();
             drop(connecting);
             _ = all_connected.recv();
+            if let Err(error) = self.team.wait_until_all_are_ready() {
+                // The threads are waiting for the clock.
+                stage.clock.get_or_init(|| Clock::start(Duration::ZERO));
+                return Err(error);
+            }
 
             let mut meters = [CpuMeter::start(&args.pids), CpuMeter::start(&[std::process::id()])];
             let clock = stage.clock.get_or_init(|| Clock::start(args.length()));
@@ -150,7 +175,24 @@ impl Run<'_> {
                 record.merge(std::mem::replace(&mut other.lock(), Record::new(stage.job.timeout)));
             }
             let [server_cpu, own_cpu] = meters;
-            Ok((Measurements { record, server_cpu, own_cpu }, latest))
+            let placement = &stage.job.placement;
+            let silence = |group| (placement.name(group).to_owned(), stage.silences.of(group, clock.end()));
+            let findings = Findings {
+                generators: 1,
+                clients: args.clients(),
+                threads: args.threads(),
+                load,
+                started_unix_ms: clock.start_unix_ms,
+                length: clock.end(),
+                record,
+                is_placement_known: placement.is_known(),
+                groups: (0..placement.group_count()).map(silence).collect(),
+                audit: Audit::default(),
+                server_cpu_s: (!args.pids.is_empty()).then(|| server_cpu.seconds()),
+                pids_exited: server_cpu.exited(),
+                generator_cpu_s: own_cpu.seconds(),
+            };
+            Ok((findings, latest))
         })
     }
 
@@ -186,10 +228,11 @@ impl Run<'_> {
 fn share(args: &Args, index: usize) -> Share {
     let (clients, threads) = (args.clients(), args.threads());
     Share {
-        seed: scramble(args.seed).wrapping_add(index as u64),
+        seed: scramble(args.seed).wrapping_add(args.generator.first_number() + index as u64),
         clients: clients / threads + usize::from(index < clients % threads),
         full_pool: args.full_pool,
-        writes_per_second: (args.rate > 0).then(|| f64::from(args.rate) / threads as f64),
+        writes_per_second: (args.rate > 0)
+            .then(|| f64::from(args.rate) / f64::from(args.generator.count) / threads as f64),
         burst: args.burst_window(),
     }
 }

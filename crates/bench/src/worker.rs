@@ -14,8 +14,9 @@ use tokio::sync::Notify;
 use crate::client::{ClusterTime, Pool, Session, Topology};
 use crate::job::placement::Groups;
 use crate::job::{Clerk, Job, Operation};
-use crate::record::{Ending, Finished, Record, Silences};
+use crate::record::{Ending, Finished, Record};
 use crate::schedule::{Alarm, Arrivals, Clock};
+use crate::silence::Silences;
 
 /// One thread's part of the load.
 pub(crate) struct Share {

@@ -1,5 +1,6 @@
 //! Creating the collections and filling them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,7 +19,7 @@ const SESSIONS_PER_THREAD: usize = 4;
 pub(crate) struct Loader<'a> {
     schema: &'a Schema,
     stock_levels: Vec<i64>,
-    /// For each collection, the first number that no thread has taken.
+    /// For each collection, how many numbers the threads have taken.
     next: [AtomicU64; 5],
     paperwork_loaded: AtomicU64,
     stop: &'a AtomicBool,
@@ -79,16 +80,17 @@ impl<'a> Loader<'a> {
                 Collection::Pallets => 1000,
                 _ => 200,
             };
-            let end = self.schema.loaded(collection);
+            let Range { start, end } = self.schema.loaded(collection);
             loop {
                 ensure!(!self.stop.load(Relaxed), "interrupted while loading");
-                let first = self.next[collection as usize].fetch_add(numbers_per_batch, Relaxed);
+                let first = start + self.next[collection as usize].fetch_add(numbers_per_batch, Relaxed);
                 if first >= end {
                     break;
                 }
                 let numbers = first..end.min(first + numbers_per_batch);
                 let ids: Vec<_> =
                     numbers.map(|n| collection.document(n)).filter(|&id| self.schema.is_used(id)).collect();
+                let Some(&first_id) = ids.first() else { continue };
                 let documents = |batch: &mut Sequence| {
                     for &id in &ids {
                         batch.push(|w| self.schema.write_document(w, id, &self.stock_levels));
@@ -97,7 +99,7 @@ impl<'a> Loader<'a> {
                 let insert = Command::Insert(collection.name(), &documents);
                 let inserted = session.begin_operation(SETUP_TIMEOUT).write(insert).await;
                 inserted.with_context(|| format!("cannot load {}", collection.name()))?;
-                check::write_count(session.reply()?, ids.len(), ids[0])?;
+                check::write_count(session.reply()?, ids.len(), first_id)?;
                 if collection.has_contents() {
                     self.paperwork_loaded.fetch_add(ids.len() as u64, Relaxed);
                 }

@@ -8,6 +8,7 @@ pub(crate) mod read;
 pub(crate) mod schema;
 pub(crate) mod write;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -80,19 +81,29 @@ impl Job {
 
     /// A document whose insert has been acknowledged, with a chance that falls as one over its age.
     fn draw_recent(&self, collection: Collection, random: &mut SmallRng) -> DocumentId {
-        let count = self.ledger.allocated(collection);
+        let Range { start, end } = self.ledger.allocated(collection);
+        // The other generators' documents lie between ours in age.
+        let scale = RECENCY_SCALE / f64::from(self.schema.part.count);
         loop {
-            let document = collection.document(count - 1 - zipf(random.random(), count, RECENCY_SCALE));
+            let document = collection.document(end - 1 - zipf(random.random(), end - start, scale));
             if self.ledger.must_exist(document) {
                 return document;
             }
         }
     }
 
+    fn draw_pallet(&self, random: &mut SmallRng) -> u64 {
+        loop {
+            let pallet = random.random_range(0..self.schema.network.pallets);
+            if self.schema.is_used(Collection::Pallets.document(pallet)) {
+                return pallet;
+            }
+        }
+    }
+
     /// An item as often as its pallets move.
     fn draw_item(&self, random: &mut SmallRng) -> u32 {
-        let network = &self.schema.network;
-        network.item_on(random.random_range(0..network.pallets))
+        self.schema.network.item_on(self.draw_pallet(random))
     }
 
     fn draw_stock(&self, random: &mut SmallRng) -> DocumentId {

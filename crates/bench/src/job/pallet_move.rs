@@ -144,7 +144,7 @@ impl Move {
 
     fn draw(job: &Job, shape: Shape, random: &mut SmallRng) -> Option<(Self, Groups)> {
         let network = &job.schema.network;
-        let (pallet, from) = job.ledger.claim_pallet(random.random_range(0..network.pallets))?;
+        let (pallet, from) = job.ledger.claim_pallet(job.draw_pallet(random))?;
         let item = network.item_on(pallet);
         let to = network.draw_destination(item, from, random);
         let line = InvoiceLine { id: job.ledger.allocate_move(), pallet, from, to };

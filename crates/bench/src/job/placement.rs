@@ -5,6 +5,7 @@
 
 use anyhow::{Context, ensure};
 use bson::{RawArrayBuf, rawdoc};
+use serde::{Deserialize, Serialize};
 
 use super::load::SETUP_TIMEOUT;
 use super::network::WAREHOUSES;
@@ -19,7 +20,7 @@ pub(crate) struct Placement {
 }
 
 /// The distinct groups of one operation.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Groups {
     count: u8,
     groups: [u16; 5],
@@ -90,6 +91,10 @@ impl Placement {
 }
 
 impl Groups {
+    pub(crate) fn renumber(&mut self, number: impl Fn(u16) -> u16) {
+        self.groups[..usize::from(self.count)].iter_mut().for_each(|group| *group = number(*group));
+    }
+
     pub(crate) fn as_slice(&self) -> &[u16] {
         &self.groups[..usize::from(self.count)]
     }

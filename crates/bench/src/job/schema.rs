@@ -4,17 +4,20 @@
 //! Every later write adds 1 to its `revision` and a random token to its `proof`; the ledger keeps the same sums.
 
 use std::fmt;
+use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 use super::network::{self, Network};
 use super::scramble;
-use crate::Workload;
 use crate::client::Writer;
+use crate::{Part, Workload};
 
 pub(crate) struct Schema {
     seed: u64,
+    pub(crate) part: Part,
+    /// This generator's.
     docs: u64,
     pub(crate) customers: u64,
     pub(crate) network: Network,
@@ -86,27 +89,56 @@ impl fmt::Display for DocumentId {
 }
 
 impl Schema {
-    pub(crate) fn new(workload: Workload, seed: u64, docs: u64, clients: usize) -> Self {
+    pub(crate) fn new(workload: Workload, seed: u64, docs: u64, clients: usize, part: Part) -> Self {
         // A pallet is in one move at a time, so there must be plenty for every client.
         let pallets = (docs / 10).max(20_000).max(2 * clients as u64);
-        Self { seed, docs, customers: (docs / 4).clamp(1000, 200_000), network: Network::new(workload, pallets) }
+        let (customers, network) = ((docs / 4).clamp(1000, 200_000), Network::new(workload, pallets));
+        Self { seed, part, docs: part.of(docs), customers, network }
     }
 
-    /// The numbers below this are loaded, except in `stock`, which uses only some of them.
-    pub(crate) fn loaded(&self, collection: Collection) -> u64 {
-        match collection {
+    /// The numbers that are loaded, except that `stock` and `pallets` use only some of them.
+    pub(crate) fn loaded(&self, collection: Collection) -> Range<u64> {
+        let count = match collection {
             Collection::Shipments => self.docs / 2,
             Collection::Invoices => self.docs * 35 / 100,
             Collection::Customs => self.docs - self.docs / 2 - self.docs * 35 / 100,
-            Collection::Stock => (self.network.items * network::WAREHOUSES).into(),
-            Collection::Pallets => self.network.pallets,
+            Collection::Stock => return 0..(self.network.items * network::WAREHOUSES).into(),
+            Collection::Pallets => return 0..self.network.pallets,
+        };
+        self.part.first_number()..self.part.first_number() + count
+    }
+
+    /// Whether the number names a document of this generator's, given that it is in range.
+    pub(crate) fn is_used(&self, id: DocumentId) -> bool {
+        match id.collection {
+            Collection::Stock => {
+                let item = network::item_and_warehouse(id).0;
+                self.part.owns_item(item) && self.network.stock_of(item).any(|other| other == id)
+            }
+            Collection::Pallets => self.part.owns_item(self.network.item_on(id.number)),
+            _ => true,
         }
     }
 
-    /// Whether the number names a document, given that it is in range.
-    pub(crate) fn is_used(&self, id: DocumentId) -> bool {
-        id.collection != Collection::Stock
-            || self.network.stock_of(network::item_and_warehouse(id).0).any(|other| other == id)
+    /// A filter for this generator's documents. The outer spans are open, so that a stray document is in someone's.
+    pub(crate) fn write_own(&self, w: &mut Writer, collection: Collection) {
+        let part = self.part;
+        if part == Part::WHOLE {
+            return;
+        }
+        if collection.has_contents() {
+            w.document("_id", |w| {
+                if !part.is_first() {
+                    w.long("$gte", part.first_number() as i64);
+                }
+                if let Some(next) = part.next() {
+                    w.long("$lt", next.first_number() as i64);
+                }
+            });
+        } else {
+            let turn = |w: &mut Writer| _ = w.long(0usize, part.count.into()).long(1usize, part.index.into());
+            w.document("item", |w| _ = w.array("$mod", turn));
+        }
     }
 
     fn fingerprint(&self, id: DocumentId) -> u64 {
@@ -117,7 +149,10 @@ impl Schema {
         match id.collection {
             Collection::Stock => network::item_and_warehouse(id).1.into(),
             Collection::Pallets => id.number,
-            _ => self.fingerprint(id) % self.customers,
+            _ => {
+                let turn = self.fingerprint(id) % self.part.of(self.customers);
+                turn * u64::from(self.part.count) + u64::from(self.part.index)
+            }
         }
     }
 
@@ -144,19 +179,21 @@ impl Schema {
         self.write_key(w, id);
         w.long("revision", 0).long("proof", 0);
         let choice = scramble(self.fingerprint(id));
+        let booked_at = BOOKED_AT_UNIX_MS + id.number.saturating_sub(self.part.first_number());
         let depot = (choice % u64::from(network::WAREHOUSES)) as i32;
         match id.collection {
             Collection::Shipments => {
                 self.write_tracking(w, id);
-                w.str("status", STATUSES[0]).int("depot", depot).date("scannedAt", BOOKED_AT_UNIX_MS + id.number);
+                w.str("status", STATUSES[0]).int("depot", depot).date("scannedAt", booked_at);
             }
             Collection::Invoices => {
                 w.str("currency", "EUR").long("totalCents", self.base_cents(id)).long("paidCents", 0);
                 w.array("moves", |_| {});
             }
             Collection::Customs => {
-                w.long("shipment", (choice % self.loaded(Collection::Shipments)) as i64).int("office", depot);
-                w.str("procedure", "export").date("declaredAt", BOOKED_AT_UNIX_MS + id.number);
+                let Range { start, end } = self.loaded(Collection::Shipments);
+                w.long("shipment", (start + choice % (end - start)) as i64).int("office", depot);
+                w.str("procedure", "export").date("declaredAt", booked_at);
             }
             Collection::Stock => {
                 let item = network::item_and_warehouse(id).0;
@@ -207,7 +244,7 @@ mod tests {
 
     #[test]
     fn documents_vary_around_the_stated_size() {
-        let schema = Schema::new(Workload::Peak, 1, 1000, 1);
+        let schema = Schema::new(Workload::Peak, 1, 1000, 1, Part::WHOLE);
         let mut random = SmallRng::seed_from_u64(1);
         let mut sizes: Vec<_> = (0..50_000)
             .map(|number| {

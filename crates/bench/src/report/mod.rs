@@ -1,5 +1,6 @@
 //! What a run measured.
 
+mod findings;
 mod summarise;
 mod text;
 
@@ -8,7 +9,7 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 
-pub(crate) use self::summarise::Measurements;
+pub(crate) use self::findings::Findings;
 use crate::Workload;
 use crate::audit::Audit;
 use crate::failure::Violations;
@@ -25,6 +26,8 @@ pub struct Report {
     pub docs: u64,
     /// Writes a second offered; 0 is flat out.
     pub rate: u32,
+    /// How many generators this report covers. The first of a shared job covers them all, and the others only their part.
+    pub generators: u32,
     pub clients: usize,
     pub threads: usize,
     pub load_s: f64,
@@ -72,6 +75,7 @@ pub struct Report {
     /// The longest that any group went without acknowledging a write.
     pub longest_gap_ms: f64,
     pub groups: Vec<GroupReport>,
+    pub outages: Vec<OutageReport>,
     pub burst: Option<BurstReport>,
     pub timeline: Vec<SecondReport>,
 }
@@ -87,6 +91,17 @@ pub struct GroupReport {
     pub txn_avoiding_p99_ms: Option<f64>,
     /// The same, for moves due in the 30 s from the start of the longest gap: after a kill, from the kill.
     pub txn_avoiding_p99_after_gap_ms: Option<f64>,
+}
+
+/// Groups that each went 250 ms or more without acknowledging a write, at overlapping times: what one fault does.
+/// At a low rate, a gap may only mean that nothing was sent.
+#[derive(Debug, Serialize)]
+pub struct OutageReport {
+    pub began_unix_ms: u64,
+    pub groups: Vec<String>,
+    pub longest_gap_ms: f64,
+    /// Of moves that touch none of the groups, and were due in the 30 s from its start.
+    pub txn_avoiding_p99_ms: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -112,6 +127,10 @@ pub struct SecondReport {
     /// Latencies are of moves that were due in this second.
     pub txn_p50_ms: Option<f64>,
     pub txn_p99_ms: Option<f64>,
+    /// Unlike percentiles these add up, so any stretch of seconds can be held to a target.
+    pub txns_due: usize,
+    pub txns_over_25_ms: usize,
+    pub txns_over_50_ms: usize,
 }
 
 impl Report {

@@ -4,18 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{BurstReport, GroupReport, Report, SecondReport};
+use super::{BurstReport, Findings, GroupReport, OutageReport, Report, SecondReport};
 use crate::Args;
-use crate::audit::Audit;
-use crate::cpu::CpuMeter;
 use crate::record::{MoveSample, Record, Second, percentile_ms};
-use crate::worker::Stage;
-
-pub(crate) struct Measurements {
-    pub(crate) record: Record,
-    pub(crate) server_cpu: CpuMeter,
-    pub(crate) own_cpu: CpuMeter,
-}
+use crate::silence::{self, Silence};
 
 const FAILOVER_WINDOW: Duration = Duration::from_secs(30);
 const TARGET_P99_MS: f64 = 25.0;
@@ -23,31 +15,30 @@ const TARGET_P99_MS: f64 = 25.0;
 const RECOVERED_P99_MS_MAX: f64 = 100.0;
 
 impl Report {
-    pub(crate) fn new(args: &Args, stage: &Stage, load: Duration, measured: Measurements, audit: Audit) -> Self {
-        let Measurements { mut record, server_cpu, own_cpu } = measured;
-        let clock = stage.clock.wait();
-        let seconds = clock.end().as_secs_f64().max(f64::EPSILON);
-        record.moves.sort_unstable_by_key(|sample| sample.due_ms);
+    pub(crate) fn new(args: &Args, database: &str, mut findings: Findings) -> Self {
+        findings.record.moves.sort_unstable_by_key(|sample| sample.due_ms);
+        let (groups, outages) = (groups(&findings), outages(&findings));
+        let Findings { record, audit, server_cpu_s, generator_cpu_s, started_unix_ms, length, .. } = findings;
+        let seconds = length.as_secs_f64().max(f64::EPSILON);
         let mut total = Second::default();
         record.seconds.iter().for_each(|second| total.merge(second));
 
         let txn_ms = |fraction| percentile_ms(&record.moves, fraction).unwrap_or(0.0);
         let write_ms = |fraction| record.write_latency_us.value_at_quantile(fraction) as f64 / 1000.0;
         let read_ms = |fraction| record.read_latency_us.value_at_quantile(fraction) as f64 / 1000.0;
-        let server_cpu_s = (!args.pids.is_empty()).then(|| server_cpu.seconds());
-        let groups = groups(stage, &record.moves);
         Self {
             workload: args.workload,
-            database: stage.job.database.to_string(),
+            database: database.to_owned(),
             seed: args.seed,
             docs: args.docs,
             rate: args.rate,
-            clients: args.clients(),
-            threads: args.threads(),
-            load_s: load.as_secs_f64(),
-            started_unix_ms: clock.start_unix_ms,
+            generators: findings.generators,
+            clients: findings.clients,
+            threads: findings.threads,
+            load_s: findings.load.as_secs_f64(),
+            started_unix_ms,
             seconds,
-            interrupted: clock.end() < args.length(),
+            interrupted: length < args.length(),
             writes: total.writes,
             writes_per_s: total.writes as f64 / seconds,
             reads_per_s: total.reads as f64 / seconds,
@@ -58,7 +49,7 @@ impl Report {
             txn_max_ms: txn_ms(1.0),
             txn_retries: record.move_retries,
             txn_attempts_max: record.move_attempts_max,
-            txn_spread: stage.job.placement.is_known().then(|| spread(&record.moves)),
+            txn_spread: findings.is_placement_known.then(|| spread(&record.moves)),
             write_p50_ms: write_ms(0.5),
             write_p99_ms: write_ms(0.99),
             read_p50_ms: read_ms(0.5),
@@ -68,13 +59,14 @@ impl Report {
             audit,
             server_cpu_s,
             writes_per_server_cpu_s: server_cpu_s.map(|cpu_s| total.writes as f64 / cpu_s),
-            pids_exited: server_cpu.exited(),
-            generator_cpu_s: own_cpu.seconds(),
-            generator_cpu_us_per_write: own_cpu.seconds() * 1e6 / total.writes.max(1) as f64,
+            pids_exited: findings.pids_exited,
+            generator_cpu_s,
+            generator_cpu_us_per_write: generator_cpu_s * 1e6 / total.writes.max(1) as f64,
             longest_gap_ms: groups.iter().map(|group| group.longest_gap_ms).fold(0.0, f64::max),
             groups,
-            burst: args.burst_window().map(|window| burst(&record, window, clock.start_unix_ms)),
-            timeline: timeline(&record, clock.end(), clock.start_unix_ms),
+            outages,
+            burst: args.burst_window().map(|window| burst(&record, window, started_unix_ms)),
+            timeline: timeline(&record, length, started_unix_ms),
             errors: record.errors,
             violations: record.violations,
         }
@@ -104,26 +96,58 @@ fn spread(moves: &[MoveSample]) -> BTreeMap<usize, f64> {
     counts.into_iter().map(|(groups, count)| (groups, count / total)).collect()
 }
 
-fn groups(stage: &Stage, moves: &[MoveSample]) -> Vec<GroupReport> {
-    let (placement, clock) = (&stage.job.placement, stage.clock.wait());
-    let report = |group| {
-        let (writes, gap) = stage.silences.of(group, clock.end());
-        // A move that never started has no groups, and so counts against every group's figure.
-        let avoids =
-            |sample: &&MoveSample| placement.group_count() > 1 && !sample.groups.as_slice().contains(&(group as u16));
-        let avoiding_p99_ms = |moves: &[MoveSample]| percentile_ms(moves.iter().filter(avoids), 0.99);
+/// A move that never started has no groups, and so avoids them all.
+fn p99_avoiding(moves: &[MoveSample], groups: &[u16]) -> Option<f64> {
+    let avoids = |sample: &&MoveSample| !sample.groups.as_slice().iter().any(|group| groups.contains(group));
+    percentile_ms(moves.iter().filter(avoids), 0.99)
+}
+
+fn groups(findings: &Findings) -> Vec<GroupReport> {
+    let moves = if findings.groups.len() > 1 { &findings.record.moves[..] } else { &[] };
+    let report = |(group, (name, silence)): (u16, &(String, Silence))| {
+        let gap = &silence.longest;
         GroupReport {
-            name: placement.name(group).to_owned(),
-            writes,
-            longest_gap_ms: milliseconds(gap.end - gap.start),
-            gap_began_unix_ms: clock.start_unix_ms + gap.start.as_millis() as u64,
-            txn_avoiding_p99_ms: avoiding_p99_ms(moves),
-            txn_avoiding_p99_after_gap_ms: avoiding_p99_ms(due_in(moves, gap.start..gap.start + FAILOVER_WINDOW)),
+            name: name.clone(),
+            writes: silence.writes,
+            longest_gap_ms: milliseconds(silence::length(gap)),
+            gap_began_unix_ms: findings.started_unix_ms + gap.start.as_millis() as u64,
+            txn_avoiding_p99_ms: p99_avoiding(moves, &[group]),
+            txn_avoiding_p99_after_gap_ms: p99_avoiding(
+                due_in(moves, gap.start..gap.start + FAILOVER_WINDOW),
+                &[group],
+            ),
         }
     };
-    let mut groups: Vec<_> = (0..placement.group_count()).map(report).collect();
+    let mut groups: Vec<_> = (0..).zip(&findings.groups).map(report).collect();
     groups.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
     groups
+}
+
+fn outages(findings: &Findings) -> Vec<OutageReport> {
+    let each = (0u16..).zip(&findings.groups);
+    let mut gaps: Vec<_> = each.flat_map(|(group, (_, it))| it.outages.iter().map(move |gap| (gap, group))).collect();
+    gaps.sort_by_key(|(gap, _)| gap.start);
+    let mut outages: Vec<(Range<Duration>, Duration, Vec<u16>)> = Vec::new();
+    for (gap, group) in gaps {
+        if outages.last().is_none_or(|(span, ..)| span.end <= gap.start) {
+            outages.push((gap.clone(), Duration::ZERO, Vec::new()));
+        }
+        let (span, longest, groups) = outages.last_mut().expect("one was just pushed");
+        (span.end, *longest) = (span.end.max(gap.end), silence::length(gap).max(*longest));
+        if !groups.contains(&group) {
+            groups.push(group);
+        }
+    }
+    let report = |(span, longest, groups): (Range<Duration>, Duration, Vec<u16>)| OutageReport {
+        began_unix_ms: findings.started_unix_ms + span.start.as_millis() as u64,
+        groups: groups.iter().map(|&group| findings.groups[usize::from(group)].0.clone()).collect(),
+        longest_gap_ms: milliseconds(longest),
+        txn_avoiding_p99_ms: p99_avoiding(
+            due_in(&findings.record.moves, span.start..span.start + FAILOVER_WINDOW),
+            &groups,
+        ),
+    };
+    outages.into_iter().map(report).collect()
 }
 
 fn burst(record: &Record, window: Range<Duration>, start_unix_ms: u64) -> BurstReport {
@@ -146,6 +170,7 @@ fn timeline(record: &Record, run_end: Duration, start_unix_ms: u64) -> Vec<Secon
     let report = |index: u64| {
         let second = record.seconds.get(index as usize).copied().unwrap_or_default();
         let moves = due_in_second(&record.moves, index);
+        let over = |ms: u32| moves.iter().filter(|sample| sample.latency_us > 1000 * ms).count();
         SecondReport {
             unix_ms: start_unix_ms + 1000 * index,
             writes: second.writes,
@@ -154,6 +179,9 @@ fn timeline(record: &Record, run_end: Duration, start_unix_ms: u64) -> Vec<Secon
             failures: second.failures,
             txn_p50_ms: percentile_ms(moves, 0.5),
             txn_p99_ms: percentile_ms(moves, 0.99),
+            txns_due: moves.len(),
+            txns_over_25_ms: over(25),
+            txns_over_50_ms: over(50),
         }
     };
     (0..run_end.as_secs_f64().ceil() as u64).map(report).collect()
