@@ -17,6 +17,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A fresh read across groups in one round](fresh-reads.md)
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)
+- [Late copies of a retryable write](late-copies.md)
 
 **Storage**
 - [Versions as deltas, and index entries without versions](versions-and-indexes.md)

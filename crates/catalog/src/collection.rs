@@ -20,6 +20,9 @@ pub struct CollectionEntry {
     pub version: u64,
     /// Reads at earlier times cannot be answered: the data of that time has moved, or was dropped.
     pub placed_at: Timestamp,
+    /// A retryable write must come from a client that has seen this time. An older one may have run already, in a
+    /// group that has not passed its receipt on.
+    pub retries_after: Timestamp,
     pub layout: Layout,
     pub indexes: Vec<IndexEntry>,
     pub last_index: IndexId,
@@ -54,6 +57,7 @@ impl CollectionEntry {
             revision: dropped.map_or(1, |entry| entry.revision + 1),
             version: 1,
             placed_at: dropped.map_or(Timestamp::ZERO, |entry| entry.placed_at),
+            retries_after: dropped.map_or(Timestamp::ZERO, |entry| entry.retries_after),
             layout: Layout::unsharded(group),
             indexes: Vec::new(),
             last_index: IndexId::PRIMARY,
@@ -90,9 +94,10 @@ impl CollectionEntry {
         Self { stage: Stage::Dropping, ..self.redefined() }
     }
 
-    /// `time` is later than every write to the collection.
+    /// `time` is later than every write to the collection. The entry remembers where its receipts are.
     pub fn finish_drop(&self, time: Timestamp) -> Self {
-        let layout = Layout::unsharded(self.layout.ranges[0].group);
+        let receipt_groups = self.layout.receipt_holders();
+        let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         Self { stage: Stage::Dropped, placed_at: time, layout, indexes: Vec::new(), ..self.revised() }
     }
 
@@ -164,6 +169,7 @@ impl CollectionEntry {
             "revision": self.revision as i64,
             "version": self.version as i64,
             "placedAt": bson::Timestamp { time: self.placed_at.seconds(), increment: self.placed_at.increment() },
+            "retriesAfter": bson::Timestamp { time: self.retries_after.seconds(), increment: self.retries_after.increment() },
             "layout": self.layout.to_document(),
             "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
             "lastIndex": i64::from(self.last_index.0),
@@ -193,13 +199,14 @@ impl CollectionEntry {
             "dropped" => Stage::Dropped,
             _ => return Err(malformed("stage")),
         };
-        let placed_at = document.get_timestamp("placedAt")?;
+        let time = |name| document.get_timestamp(name).map(|time| Timestamp::new(time.time, time.increment));
         Ok(Self {
             namespace: document.get_str("_id")?.to_owned(),
             id: CollectionId(number(document, "id")?),
             revision: number(document, "revision")?,
             version: number(document, "version")?,
-            placed_at: Timestamp::new(placed_at.time, placed_at.increment),
+            placed_at: time("placedAt")?,
+            retries_after: time("retriesAfter")?,
             layout: Layout::from_document(document.get_document("layout")?)?,
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),

@@ -78,6 +78,12 @@ impl Layout {
         groups
     }
 
+    /// The groups that may have receipts for writes to the collection, in order.
+    pub fn receipt_holders(&self) -> Vec<GroupId> {
+        let holders = self.groups().into_iter().chain(self.receipt_groups.iter().copied());
+        holders.collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
     /// Where the range at `place` ends.
     pub fn max_of(&self, place: usize) -> Result<Document> {
         match (self.ranges.get(place + 1), self.pattern()?) {

@@ -79,6 +79,15 @@ impl Route {
         targets
     }
 
+    /// The one group that can hold a match, if the filter gives the whole shard key. Unlike a filter that merely has
+    /// one target today, such a filter has one target however the ranges are split and moved.
+    pub fn pinned_owner(&self, filter: &RawDocument) -> Result<Option<GroupId>> {
+        let Some(key) = &self.shard_key else { return Ok(Some(self.groups[0])) };
+        let filter = Filter::parse(filter)?;
+        let pinned = key.paths().all(|path| filter.equality(path).is_some());
+        Ok(if let (true, [group]) = (pinned, &self.targets_of(&filter)[..]) { Some(*group) } else { None })
+    }
+
     /// Where a session's retryable writes leave their receipts, when they could be in more than one group.
     pub fn receipt_group(&self, session: SessionId) -> GroupId {
         let groups = &self.entry.layout.receipt_groups;

@@ -11,6 +11,7 @@ mod ids;
 mod message;
 mod read;
 mod rule;
+mod session;
 mod write;
 
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
@@ -24,6 +25,7 @@ pub use ids::{
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
 pub use read::{Page, Pin, Query, Read, ReadTime, Yield};
 pub use rule::Rule;
+pub use session::{LiveSession, SessionPage};
 pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Write, WriteScope, Written};
 
 /// The bytes of one BSON document, validated where it entered the cluster.

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, MemberId, Page, Participation,
-    Placement, Read, RequestId, RouterId, Seal, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write,
-    Written,
+    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, LiveSession, MemberId, Page,
+    Participation, Placement, Read, RequestId, RouterId, Seal, SessionId, SessionPage, Stall, StatementResult, Term,
+    Timestamp, TransactionId, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,10 @@ pub enum Request {
     /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
     /// with an error if the ID is fenced or too old.
     Recall { id: TransactionId, statement: u32 },
+    /// The sessions that have written here lately, from this one on. Answered with `Sessions`.
+    ListSessions { from: SessionId },
+    /// Takes in what another group listed. Answered with `Done`.
+    AdoptSessions(Vec<LiveSession>),
     /// Answered with `Placement`.
     Install(Install),
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
@@ -104,6 +108,7 @@ pub enum Reply {
     Written(Written),
     Vote(Vote),
     Receipt(Option<StatementResult>),
+    Sessions(SessionPage),
     Placement(Placement),
     Done,
 }

@@ -110,9 +110,14 @@ pub struct Written {
 pub enum StatementResult {
     /// `matched` is also true for an insert, and false for an upsert that inserted.
     Done { matched: bool, modified: bool, upserted_id: Option<Document>, image: Option<Document> },
-    /// The statement had no effect. Outside a transaction no copy of it ever will, unless the disk was full.
+    /// The statement had no effect. Outside a transaction no copy of it ever will, unless the disk was full, which
+    /// routers report as an unknown outcome.
     Failed(Error),
     /// Finding the target would hold the group up. Nothing was done, and no later statement ran: the router must
     /// find the document with a `Read`, and name it in `Target::only`.
     SearchTooLong,
+}
+
+impl StatementResult {
+    pub const NO_MATCH: Self = Self::Done { matched: false, modified: false, upserted_id: None, image: None };
 }

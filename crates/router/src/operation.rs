@@ -23,6 +23,8 @@ pub struct Operation {
     pub(crate) statements: u32,
     /// Nothing that it has sent could have changed anything.
     pub(crate) read_only: bool,
+    /// For a write that may be repeated: a time from before any copy of it ran.
+    pub(crate) sent_after: Option<Timestamp>,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -32,6 +34,8 @@ pub struct Context {
     pub mode: Mode,
     /// `maxTimeMS`.
     pub time_limit: Option<Duration>,
+    /// The latest cluster time that the client had seen when it sent the command.
+    pub client_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,13 +99,23 @@ impl Worker {
         };
         let mut operation = self.operation(scope);
         (operation.session, operation.limit) = (context.session, limit);
+        operation.sent_after = operation.retryable_id().map(|_| context.client_time);
         Ok(operation)
     }
 
     /// With no session and no time limit, as the router's own reads and writes are.
     pub(crate) fn operation(&self, scope: Scope) -> Operation {
         let (worker, limit) = (self.clone(), self.time_limit(None));
-        Operation { worker, session: None, scope, limit, read_time: Timestamp::ZERO, statements: 0, read_only: true }
+        Operation {
+            worker,
+            session: None,
+            scope,
+            limit,
+            read_time: Timestamp::ZERO,
+            statements: 0,
+            read_only: true,
+            sent_after: None,
+        }
     }
 }
 
@@ -158,7 +172,7 @@ impl Operation {
         self.abort(&cause);
         let advice = match self.scope {
             Scope::Aborted => return in_transaction(cause),
-            Scope::Retryable(_) if is_outage(cause.code) => Advice::RepeatWrite,
+            Scope::Retryable(_) if is_outage(cause.code) || cause.code == Code::OutOfDiskSpace => Advice::RepeatWrite,
             _ if self.read_only && cause.code == Code::IngressRequestRateLimitExceeded => Advice::BackOff,
             _ => Advice::None,
         };

@@ -85,6 +85,10 @@ impl Shard {
             return Ok(Some("it shared a counter with other transactions, and a document that it read has changed"));
         }
         let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
+        let held = self.collections.known(receipt.collection).map(|held| &held.definition);
+        if held.is_some_and(|held| held.dropped || receipt.version.is_some_and(|version| version < held.version)) {
+            return Ok(Some("its collection has changed"));
+        }
         let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();
         let unused = matches!(self.look_up_receipt(store, receipt.id, receipt.statement)?, Ok(None));
         Ok((claimed || !unused).then_some("another copy of the same retryable write came first"))
@@ -200,9 +204,9 @@ impl Shard {
                 self.stage_edit(edit, time, secrecy);
             }
         }
-        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new())?;
-        if let Some(Receipt { id, statement, result }) = contents.receipt {
-            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)])?;
+        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), time)?;
+        if let Some(Receipt { id, statement, result, .. }) = contents.receipt {
+            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], time)?;
         }
         self.locks.release(contents.locks, contents.attempt);
         self.counters.transactions_committed += 1;

@@ -20,6 +20,8 @@ pub struct ShardConfig {
     pub share_increments: bool,
     pub transaction_bytes_max: usize,
     pub transaction_lifetime: Duration,
+    /// How long a driver may go on retrying a write. Its receipt is kept at least twice as long.
+    pub session_timeout: Duration,
     /// How long a transaction's statement waits for a lock.
     pub lock_wait_max: Duration,
     /// A router silent for this long is lost.
@@ -40,6 +42,7 @@ impl Default for ShardConfig {
             share_increments: true,
             transaction_bytes_max: 32 << 20,
             transaction_lifetime: Duration::from_secs(60),
+            session_timeout: Duration::from_secs(30 * 60),
             lock_wait_max: Duration::from_secs(2),
             router_silence_max: Duration::from_secs(2),
             decision_overdue: Duration::from_secs(1),

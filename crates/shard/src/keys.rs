@@ -12,6 +12,7 @@
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
+//!            x, session                               what is left of an `s` row once its session is idle
 //! ```
 
 use std::collections::btree_map::{BTreeMap, Range};
@@ -26,6 +27,7 @@ use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
+pub(crate) const SESSIONS_END: &[u8] = b"t";
 pub(crate) const SEALED_END: &[u8] = b"q";
 
 const COLLECTION_BYTES: usize = 4;
@@ -168,6 +170,14 @@ pub(crate) fn sealed(prepare_time: Timestamp) -> Vec<u8> {
 
 pub(crate) fn session(session: SessionId) -> Vec<u8> {
     [b"s".as_slice(), &session.0].concat()
+}
+
+pub(crate) fn session_of(key: &[u8]) -> Option<SessionId> {
+    key.get(1..)?.try_into().ok().map(SessionId)
+}
+
+pub(crate) fn idle_session(session: SessionId) -> Vec<u8> {
+    [b"x".as_slice(), &session.0].concat()
 }
 
 pub(crate) fn ledger(session: SessionId, block: u64) -> Vec<u8> {

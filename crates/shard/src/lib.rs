@@ -22,6 +22,7 @@ mod halt;
 mod increment;
 mod index_build;
 mod keys;
+mod live_sessions;
 mod locks;
 mod open;
 mod outbox;

@@ -149,6 +149,13 @@ impl SealedTransactions {
         self.receipts.range((id, 0)..=(id, u32::MAX)).next().map(|&(id, statement)| LockKey::Receipt(id, statement))
     }
 
+    /// The lock to wait on, if a transaction that was prepared by this time is carrying out any retryable write.
+    pub(crate) fn receipt_prepared_by(&self, time: Timestamp) -> Option<LockKey> {
+        let carriers = self.by_attempt.values().filter(|sealed| sealed.prepared_at <= time);
+        let receipt = carriers.filter_map(|sealed| sealed.receipt.as_ref()).next()?;
+        Some(LockKey::Receipt(receipt.id, receipt.statement))
+    }
+
     fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed, now: Instant, doubt_at: Instant) {
         let Unsealed { edits, shares, receipt, locks, .. } = contents;
         self.edits.extend(edits.into_iter().map(|edit| (edit.stored.key.clone(), (edit, prepared_at))));

@@ -6,9 +6,11 @@
 //! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
 //! nothing of a transaction that is prepared, so callers look for one of those first.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{SessionId, StatementResult, TransactionId};
+use waybill_protocol::{LiveSession, SessionId, StatementResult, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
 use crate::cache::Cache;
@@ -45,6 +47,9 @@ struct Head {
     block: Block,
     receipts: Receipts,
     earlier_receipt_rows: u32,
+    /// `highest` had receipts, and they went when the session fell idle.
+    receipts_expired: bool,
+    used_at: Timestamp,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,7 +91,10 @@ impl Sessions {
         if let Some(session) = self.cache.take(&id) {
             return Ok(session);
         }
-        let head: Head = view.record(&keys::session(id))?.unwrap_or_default();
+        let head: Head = match view.record(&keys::session(id))? {
+            Some(head) => head,
+            None => view.record(&keys::idle_session(id))?.unwrap_or_default(),
+        };
         let mut session = Session { id, head, earlier_receipts: FxHashMap::default(), earlier_bytes: 0 };
         for row in 0..session.head.earlier_receipt_rows {
             session
@@ -96,7 +104,7 @@ impl Sessions {
     }
 
     pub(crate) fn put_back(&mut self, session: Session) {
-        let bytes = size_of::<Session>() + session.earlier_bytes + receipts_bytes(&session.head.receipts);
+        let bytes = session.bytes();
         self.cache.insert(session.id, session, bytes);
     }
 
@@ -113,9 +121,10 @@ impl Sessions {
         overlay: &mut Overlay,
         id: TransactionId,
         receipts: Receipts,
+        time: Timestamp,
     ) -> Result<(), StoreError> {
         let mut session = self.take(overlay.view(store), id.session)?;
-        session.commit(store, overlay, id.number, receipts)?;
+        session.commit(store, overlay, id.number, receipts, time)?;
         self.put_back(session);
         Ok(())
     }
@@ -155,9 +164,17 @@ impl Session {
         })
     }
 
-    /// Whether a later number has been used here, and with that replaced this one's receipts.
+    /// Whether this number's receipts have been replaced by a later one's, or have expired.
     pub(crate) fn has_passed(&self, number: u64) -> bool {
-        number < self.head.highest
+        number < self.head.highest || number == self.head.highest && self.head.receipts_expired
+    }
+
+    pub(crate) fn used_at(&self) -> Timestamp {
+        self.head.used_at
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Session>() + self.earlier_bytes + receipts_bytes(&self.head.receipts)
     }
 
     pub(crate) fn receipt(&self, number: u64, statement: u32) -> Option<&StatementResult> {
@@ -175,13 +192,73 @@ impl Session {
         overlay: &mut Overlay,
         number: u64,
         receipts: Receipts,
+        time: Timestamp,
     ) -> Result<(), StoreError> {
-        let all_failed =
-            !receipts.is_empty() && receipts.iter().all(|(_, it)| matches!(it, StatementResult::Failed(_)));
+        let committed = receipts.is_empty() || any_applied(&receipts);
+        self.record(store, overlay, number, receipts, time)?;
+        self.change_block(store, overlay, number, |block| {
+            if committed {
+                block.committed.insert(number);
+            }
+        })
+    }
+
+    /// What another group needs in order to take over this session's writes.
+    pub(crate) fn summary(&self) -> LiveSession {
+        // A later receipt for the same statement replaces an earlier one.
+        let earlier = self.earlier_receipts.iter().map(|(&statement, result)| (statement, result.clone()));
+        let receipts: BTreeMap<_, _> = earlier.chain(self.head.receipts.iter().cloned()).collect();
+        let Head { highest, used_at, .. } = self.head;
+        LiveSession { id: self.id, highest, used_at, receipts: receipts.into_iter().collect() }
+    }
+
+    pub(crate) fn adopt(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        other: &LiveSession,
+    ) -> Result<(), StoreError> {
+        let number = other.highest;
+        // Every group may hold a "no match" for a missing collection, and the one that ran the statement knows better.
+        let is_news = |(statement, result): &&(u32, StatementResult)| match self.receipt(number, *statement) {
+            Some(own) => *own == StatementResult::NO_MATCH && *result != StatementResult::NO_MATCH,
+            None => true,
+        };
+        let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
+        if self.has_passed(number) || number == self.head.highest && news.is_empty() {
+            return Ok(());
+        }
+        let committed = any_applied(&news) && self.fate(overlay.view(store), number)? == Fate::Undecided;
+        self.record(store, overlay, number, news, other.used_at)?;
+        self.change_block(store, overlay, number, |block| {
+            if committed {
+                block.committed.insert(number);
+            }
+        })
+    }
+
+    /// Lets the receipts go, and takes the session off the list of live ones. Every number keeps its fate.
+    pub(crate) fn retire(mut self, overlay: &mut Overlay) {
+        self.head.receipts_expired |= !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
+        self.drop_receipts(overlay);
+        overlay.put_record(keys::idle_session(self.id), &self.head);
+        overlay.delete_record(keys::session(self.id));
+    }
+
+    /// The caller saves the head.
+    fn record(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        number: u64,
+        receipts: Receipts,
+        time: Timestamp,
+    ) -> Result<(), StoreError> {
         if number > self.head.highest {
             self.move_to(store, overlay, number)?;
         }
         if number == self.head.highest {
+            self.head.used_at = self.head.used_at.max(time);
             let earlier = std::mem::replace(&mut self.head.receipts, receipts);
             if !earlier.is_empty() {
                 // Rewriting a large batch's receipts with each part of it would take quadratic time.
@@ -190,11 +267,7 @@ impl Session {
                 self.keep_earlier(earlier);
             }
         }
-        self.change_block(store, overlay, number, |block| {
-            if !all_failed {
-                block.committed.insert(number);
-            }
-        })
+        Ok(())
     }
 
     fn move_to(&mut self, store: &dyn Store, overlay: &mut Overlay, number: u64) -> Result<(), StoreError> {
@@ -205,13 +278,17 @@ impl Session {
                 overlay.put_record(keys::ledger(self.id, self.head.highest / BLOCK_NUMBERS), &last);
             }
         }
+        self.drop_receipts(overlay);
+        (self.head.highest, self.head.receipts_expired) = (number, false);
+        Ok(())
+    }
+
+    fn drop_receipts(&mut self, overlay: &mut Overlay) {
         for row in 0..std::mem::take(&mut self.head.earlier_receipt_rows) {
             overlay.delete_record(keys::receipts(self.id, row));
         }
         (self.earlier_receipts, self.earlier_bytes) = Default::default();
         self.head.receipts.clear();
-        self.head.highest = number;
-        Ok(())
     }
 
     fn change_block(
@@ -244,6 +321,10 @@ impl Session {
         self.earlier_bytes += receipts_bytes(&receipts);
         self.earlier_receipts.extend(receipts);
     }
+}
+
+fn any_applied(receipts: &Receipts) -> bool {
+    receipts.iter().any(|(_, result)| !matches!(result, StatementResult::Failed(_)))
 }
 
 fn receipts_bytes(receipts: &Receipts) -> usize {

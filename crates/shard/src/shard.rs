@@ -18,6 +18,7 @@ use crate::documents::Documents;
 use crate::escrow::Escrow;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
+use crate::live_sessions::Retirement;
 use crate::locks::Locks;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
@@ -49,6 +50,7 @@ pub struct Shard {
     pub(crate) collections: Collections,
     pub(crate) documents: Documents,
     pub(crate) sessions: Sessions,
+    pub(crate) retirement: Retirement,
     pub(crate) open: OpenTransactions,
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
@@ -158,6 +160,7 @@ impl Shard {
             collections,
             documents: Documents::new(config.cache_bytes / 8 * 7),
             sessions: Sessions::new(config.cache_bytes / 8),
+            retirement: Retirement::default(),
             open: OpenTransactions::default(),
             sealed: SealedTransactions::default(),
             locks: Locks::default(),
@@ -367,6 +370,14 @@ impl Shard {
             }
             Request::Recall { id, statement } => {
                 (Reply::Receipt(self.recall(store, *id, *statement)?), self.gate_on_all())
+            }
+            Request::ListSessions { from } => {
+                let page = self.list_sessions(store, *from, progress)?;
+                (Reply::Sessions(page), self.confirmed_if(true, self.gate_on_all()))
+            }
+            Request::AdoptSessions(sessions) => {
+                self.adopt_sessions(store, sessions)?;
+                (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
             Request::AwaitIndex { collection, index } => {

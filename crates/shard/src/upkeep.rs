@@ -27,6 +27,8 @@ const BALLOTS_PER_MESSAGE: usize = 1000;
 pub(crate) struct Marks {
     pub(crate) sealed_from: Timestamp,
     deletions_from: Timestamp,
+    /// See `SessionPage::complete_from`.
+    pub(crate) sessions_complete_from: Timestamp,
 }
 
 impl Marks {
@@ -50,6 +52,7 @@ impl Shard {
             self.read_then_written.forget_calm(now);
             self.shared_in_vain.forget_calm(now);
         }
+        self.retire_idle_sessions(store)?;
         self.remove_deleted(store)
     }
 

@@ -51,7 +51,7 @@ impl Shard {
         let ran = self.run_alone(store, write, id, &session, &mut receipts, progress);
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
-            session.commit(store, &mut self.overlay, id.number, receipts)?;
+            session.commit(store, &mut self.overlay, id.number, receipts, self.timeline.clock())?;
         }
         self.sessions.put_back(session);
         ran.map(|()| Written {

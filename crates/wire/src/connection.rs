@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
+use waybill_protocol::Timestamp;
 
 use crate::dispatch::{self, Answer};
 use crate::frame::{self, Malformed};
@@ -27,6 +28,8 @@ pub(crate) struct Connection {
     pub(crate) serial: u64,
     /// From the handshake. Fail points can single an application out.
     pub(crate) application: RefCell<Option<String>>,
+    /// The cluster time in the last reply.
+    pub(crate) time_shown: Cell<Timestamp>,
     inbox: RefCell<Inbox>,
     owes_reply: Cell<bool>,
     last_reply_id: Cell<i32>,
@@ -43,8 +46,8 @@ struct Inbox {
 
 impl Connection {
     pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
-        let (application, inbox, owes_reply, last_reply_id) = Default::default();
-        Self { host, id, serial, application, inbox, owes_reply, last_reply_id }
+        let (application, time_shown, inbox, owes_reply, last_reply_id) = Default::default();
+        Self { host, id, serial, application, time_shown, inbox, owes_reply, last_reply_id }
     }
 
     /// Whether there is room for more.

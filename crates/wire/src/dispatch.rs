@@ -52,7 +52,8 @@ pub(crate) async fn answer(
         }
         reply::failure(reply, &error.cause, reply::labels(error));
     }
-    reply::times(reply, connection.host.worker.cluster_time());
+    connection.time_shown.set(connection.host.worker.cluster_time());
+    reply::times(reply, connection.time_shown.get());
     outcome.unwrap_or(Answer::Complete)
 }
 
@@ -68,7 +69,7 @@ async fn abort_refused(worker: &Worker, body: &Bytes) {
         let session = command.get_document("lsid").ok()?.get_binary("id").ok()?.bytes.try_into().ok()?;
         let number = u64::convert(command.get("txnNumber").ok()??, body)?;
         let mode = Mode::Transaction { number, start: false, at: None };
-        Some(Context { session: Some(SessionId(session)), mode, time_limit: None })
+        Some(Context { session: Some(SessionId(session)), mode, ..Context::default() })
     };
     if let Some(context) = context() {
         drop(worker.begin(context).await);
@@ -144,7 +145,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         // A commit needs no time, and may be the repeat of one that succeeded: refusing it would read as a failure.
         worker.observe(time).or_else(|error| if command.kind == Kind::EndTransaction { Ok(()) } else { Err(error) })?;
     }
-    let context = call.options.context()?;
+    let context = call.options.context(call.connection.time_shown.get())?;
     match command.handler {
         Handler::Direct(handler) => handler(call).await,
         Handler::Operation(handler) => {

@@ -88,7 +88,8 @@ impl<'a> Options<'a> {
         self.cluster_time.max(after).max(at)
     }
 
-    pub(crate) fn context(&self) -> Result<Context> {
+    /// `time_shown` stands in for the cluster time of a client that sends none.
+    pub(crate) fn context(&self, time_shown: Timestamp) -> Result<Context> {
         let at = self.read_concern.and_then(|concern| concern.at);
         let mode = match self.transaction_number {
             _ if self.starts_transaction && !self.in_transaction => {
@@ -101,7 +102,8 @@ impl<'a> Options<'a> {
             Some(number) if self.in_transaction => Mode::Transaction { number, start: self.starts_transaction, at },
             Some(number) => Mode::Retryable { number },
         };
-        Ok(Context { session: self.session, mode, time_limit: self.time_limit })
+        let client_time = self.cluster_time.unwrap_or(time_shown);
+        Ok(Context { session: self.session, mode, time_limit: self.time_limit, client_time })
     }
 
     /// Refuses a command that cannot run as these options ask.

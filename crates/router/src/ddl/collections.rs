@@ -45,8 +45,15 @@ impl Worker {
             };
             let groups = self.active_groups().await?;
             let id = self.new_collection_id().await?;
-            let group = groups[id.0 as usize % groups.len()];
-            let entry = CollectionEntry::new(namespace, id, group, dropped.as_deref().map(Route::entry));
+            let dropped = dropped.as_deref().map(Route::entry);
+            // A late copy of a write to the dropped collection would come to this one.
+            let holders = dropped.map_or_else(Vec::new, |entry| entry.layout.receipt_holders());
+            let group = match holders[..] {
+                [holder] if groups.contains(&holder) => holder,
+                _ => groups[id.0 as usize % groups.len()],
+            };
+            let mut entry = CollectionEntry::new(namespace, id, group, dropped);
+            entry.retries_after = entry.retries_after.max(self.pass_on_receipts(&holders, &[group]).await?);
             created = self.store_entry(&entry).await?;
         }
     }
@@ -79,15 +86,20 @@ impl Worker {
             let next = match &entry.stage {
                 Stage::Ready | Stage::Dropped => return Ok(Some(route)),
                 Stage::Dropping => {
-                    self.install_everywhere(entry).await?;
+                    self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(entry.install()))
+                        .all()
+                        .await?;
                     entry.finish_drop(self.tick())
                 }
                 Stage::Relocating(relocation) => {
                     let offer = Request::Install(entry.offer(relocation));
-                    match self.call(relocation.donor, offer, None).await.reply()? {
-                        Reply::Placement(chosen) => entry.finish_relocation(relocation, &chosen.collection),
-                        _ => return Err(unexpected_reply()),
-                    }
+                    let Reply::Placement(chosen) = self.call(relocation.donor, offer, None).await.reply()? else {
+                        return Err(unexpected_reply());
+                    };
+                    let mut next = entry.finish_relocation(relocation, &chosen.collection);
+                    let passed = self.pass_on_receipts(&[relocation.donor], &next.layout.receipt_holders()).await?;
+                    next.retries_after = next.retries_after.max(passed);
+                    next
                 }
             };
             self.store_entry(&next).await?;

@@ -72,6 +72,10 @@ impl Worker {
             }
         }
         self.pass_on_fences(id).await?;
+        // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
+        if let Some(elder) = self.load_groups().await?.iter().find(|group| !group.joining) {
+            self.pass_on_receipts(&[elder.id], &[id]).await?;
+        }
         entry.joining = false;
         self.replace_in_catalog(groups, rawdoc! { "_id": i64::from(id.0) }, entry.to_document()).await.map(drop)
     }

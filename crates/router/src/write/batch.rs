@@ -72,10 +72,14 @@ impl Operation {
         // One id for every round, since a statement that is planned again may have run under its first plan.
         let lent = matches!(self.scope, Scope::Plain).then(|| self.worker.lend_id());
         let id = self.retryable_id().or(lent.as_ref().map(|lent| lent.id));
+        if lent.is_some() {
+            self.sent_after = Some(self.worker.cluster_time());
+        }
         let mut routed_by = None;
         while let Some((index, _)) = batch.peek() {
             match self.route(namespace, create).await? {
                 Some(route) => {
+                    self.check_receipts_reach(&route)?;
                     self.step(&mut batch, &route, id).await?;
                     routed_by = Some(route);
                 }
@@ -135,7 +139,7 @@ impl Operation {
         let mut round = Round::default();
         while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
-            let path = if search { Ok(Path::Search) } else { write.path(route, || self.new_id(number)) };
+            let path = if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) };
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
                     let change = write.change(None, write.is_upsert().then(|| self.worker.object_id()));
@@ -198,7 +202,7 @@ impl Operation {
         Ok(())
     }
 
-    pub(super) fn retryable_id(&self) -> Option<TransactionId> {
+    pub(crate) fn retryable_id(&self) -> Option<TransactionId> {
         match self.scope {
             Scope::Retryable(id) => Some(id),
             _ => None,
@@ -229,10 +233,12 @@ impl Batch {
         }
     }
 
-    /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`.
+    /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
+    /// applications take one there to be final. A full disk leaves no receipt to make it so.
     fn record(&mut self, index: usize, result: Result<Applied, Cause>) -> Result<(), Cause> {
+        let unsettled = |code| is_transient(code) || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace);
         match result {
-            Err(cause) if is_transient(cause.code) || cause.code == Code::TransactionTooOld => return Err(cause),
+            Err(cause) if unsettled(cause.code) => return Err(cause),
             Err(_) => self.stopped = self.strict,
             Ok(_) => {}
         }

@@ -10,7 +10,6 @@ use bson::rawdoc;
 use waybill_catalog::SystemCollection;
 use waybill_protocol::{Change, Query, Statement, StatementResult, Target};
 
-use super::search::NO_MATCH;
 use super::send::Round;
 use crate::Operation;
 use crate::error::{Cause, unexpected_reply};
@@ -25,10 +24,12 @@ impl Operation {
             numbers.clone().for_each(|number| round.push(group.id, Statement { number, change: change.clone() }, 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
-        let mut results = vec![NO_MATCH; numbers.len()];
+        let mut results = vec![StatementResult::NO_MATCH; numbers.len()];
         for run in self.send_round(&nothing, round, self.retryable_id(), false).await? {
             for (result, answered) in results.iter_mut().zip(run.results.ok_or_else(unexpected_reply)?) {
-                if answered != NO_MATCH && !matches!(result, StatementResult::Done { .. } if *result != NO_MATCH) {
+                if answered != StatementResult::NO_MATCH
+                    && !matches!(result, StatementResult::Done { .. } if *result != StatementResult::NO_MATCH)
+                {
                     *result = answered;
                 }
             }

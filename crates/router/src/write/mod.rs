@@ -7,6 +7,7 @@ mod batch;
 mod many;
 mod missing;
 mod op;
+mod receipts;
 mod search;
 mod send;
 

@@ -93,26 +93,31 @@ impl WriteOp {
     }
 
     /// Also makes an insert's document fit to store.
-    pub(super) fn path(&mut self, route: &Route, new_id: impl FnOnce() -> [u8; 12]) -> Result<Path, Cause> {
-        let targets = match self {
+    pub(super) fn path(
+        &mut self,
+        route: &Route,
+        leaves_receipt: bool,
+        new_id: impl FnOnce() -> [u8; 12],
+    ) -> Result<Path, Cause> {
+        // An upsert's new document may belong to a group other than those that could hold a match. And a receipt must
+        // be where a repeat will look, even if the filter has more targets by then.
+        let needs_whole_key = leaves_receipt || self.is_upsert();
+        let group = match self {
             WriteOp::Insert(document) => {
                 if let Cow::Owned(fit) = storable(trusted(document), || ObjectId::from_bytes(new_id()))? {
                     *document = fit.into_bytes().into();
                 }
-                return Ok(Path::Direct(route.owner(trusted(document))?));
+                Some(route.owner(trusted(document))?)
             }
             WriteOp::Update { multi: true, .. } | WriteOp::Delete { multi: true, .. } => return Ok(Path::Many),
-            WriteOp::Update { query, upsert: true, .. } if route.shard_key().is_some() => {
-                let filter = Filter::parse(trusted(&query.filter))?;
-                // Otherwise the new document may belong to a group other than those that could hold a match.
-                if route.shard_key().is_some_and(|key| key.paths().any(|path| filter.equality(path).is_none())) {
-                    return Ok(Path::Search);
-                }
-                route.targets_of(&filter)
+            WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } if needs_whole_key => {
+                route.pinned_owner(trusted(&query.filter))?
             }
-            WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => route.targets(trusted(&query.filter))?,
+            WriteOp::Update { query, .. } | WriteOp::Delete { query, .. } => {
+                if let [group] = route.targets(trusted(&query.filter))?[..] { Some(group) } else { None }
+            }
         };
-        Ok(if let [group] = targets[..] { Path::Direct(group) } else { Path::Search })
+        Ok(group.map_or(Path::Search, Path::Direct))
     }
 
     /// If this is an upsert, the document that it makes when nothing matches, and the result to give for that.

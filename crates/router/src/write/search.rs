@@ -11,10 +11,12 @@ use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Change, Document, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId, Yield,
+    Change, CollectionId, Document, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp,
+    TransactionId, Yield,
 };
 
 use super::op::id_of;
+use super::send::LentId;
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
@@ -24,15 +26,15 @@ use crate::{Applied, Operation, WriteOp};
 /// Each try that fails lost to a write that succeeded, so this many mean a document under siege.
 const TRIES_MAX: u32 = 100;
 
-pub(super) const NO_MATCH: StatementResult =
-    StatementResult::Done { matched: false, modified: false, upserted_id: None, image: None };
-
 /// Where a retryable statement's receipt belongs.
 #[derive(Clone, Copy)]
 struct Home {
     group: GroupId,
     id: TransactionId,
     statement: u32,
+    collection: CollectionId,
+    /// Present if the group is the home only while it owns the statement's key.
+    version: Option<u64>,
 }
 
 impl Operation {
@@ -74,12 +76,15 @@ impl Operation {
         id: Option<TransactionId>,
         number: u32,
     ) -> Result<StatementResult, Fault> {
-        let targets = route.targets(trusted(&write.query().ok_or_else(unexpected_reply)?.filter))?;
+        let owner = route.pinned_owner(trusted(&write.query().ok_or_else(unexpected_reply)?.filter))?;
         // Even a write that its client will not retry has a rival, if a late copy of its direct request can still run.
-        let home = id.filter(|_| self.retryable_id().is_some() || targets.len() == 1).map(|id| {
-            // A write that has one target may also be sent there directly, and then leaves its receipt there.
-            let group = if let [group] = targets[..] { group } else { route.receipt_group(id.session) };
-            Home { group, id, statement: number }
+        let home = id.filter(|_| self.retryable_id().is_some() || owner.is_some()).map(|id| Home {
+            // A write that has an owner may also be sent there directly, and then leaves its receipt there.
+            group: owner.unwrap_or_else(|| route.receipt_group(id.session)),
+            id,
+            statement: number,
+            collection: route.entry().id,
+            version: owner.map(|_| route.entry().version),
         });
         let age = self.worker.tick();
         for tries in 0..TRIES_MAX {
@@ -98,10 +103,21 @@ impl Operation {
                 Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
                     if unreachable || !is_transient(cause.code) =>
                 {
-                    return Err(cause.into());
+                    let home = home.filter(|_| !unreachable && cause.code != Code::OutOfDiskSpace);
+                    if home.is_none() || self.fail_for_good(home, &cause, age).await? {
+                        return Err(cause.into());
+                    }
                 }
                 Err(Fault::Moved) => return Err(Fault::Moved),
                 _ => self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await,
+            }
+            // The home refuses a receipt that was planned by an old route.
+            if !self
+                .route(&route.entry().namespace, false)
+                .await?
+                .is_some_and(|now| now.reference() == route.reference())
+            {
+                return Err(Fault::Moved);
             }
         }
         Err(besieged().into())
@@ -127,19 +143,38 @@ impl Operation {
             Some(done @ StatementResult::Done { .. }) => done,
             other => return Ok(other),
         };
-
-        let receipt = |home: Home| Receipt { id: home.id, statement: home.statement, result: result.clone() };
         let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
+        Ok(self.commit_with_receipt(transaction, lent, home, &result).await?.then_some(result))
+    }
+
+    /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
+    async fn fail_for_good(&self, home: Option<Home>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
+        let lent = self.worker.lend_id();
+        let transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
+        self.commit_with_receipt(transaction, lent, home, &StatementResult::Failed(cause.clone())).await
+    }
+
+    /// Whether it committed.
+    async fn commit_with_receipt(
+        &self,
+        transaction: Box<Transaction>,
+        lent: LentId,
+        home: Option<Home>,
+        result: &StatementResult,
+    ) -> Result<bool, Cause> {
+        let receipt = home.map(|Home { group, id, statement, collection, version }| {
+            (group, Receipt { id, statement, result: result.clone(), collection, version })
+        });
         let (sender, receiver) = oneshot::channel();
-        self.worker.commit(transaction, home.map(|home| (home.group, receipt(home))), move |outcome| {
+        self.worker.commit(transaction, receipt, move |outcome| {
             drop((lent, sender.send(outcome)));
         });
         match receiver.await.map_err(|_| unexpected_reply())? {
-            Outcome::Committed => Ok(Some(result)),
-            Outcome::Aborted(_) => Ok(None),
+            Outcome::Committed => Ok(true),
+            Outcome::Aborted(_) => Ok(false),
             Outcome::Unknown(_, cause) => {
                 let message = format!("the write may or may not have been applied: {}", cause.message);
-                Err(Cause::new(Code::HostUnreachable, message).into())
+                Err(Cause::new(Code::HostUnreachable, message))
             }
         }
     }
@@ -164,10 +199,12 @@ impl Operation {
         if let Some((group, only)) = found {
             let change = write.change(Some(only), None);
             let result = self.write_one(route, group, Statement { number: 0, change }).await?;
-            return Ok((result != NO_MATCH).then_some(result));
+            return Ok((result != StatementResult::NO_MATCH).then_some(result));
         }
         write.check()?;
-        let Some((document, upserted)) = write.upsert(&self.worker)? else { return Ok(Some(NO_MATCH)) };
+        let Some((document, upserted)) = write.upsert(&self.worker)? else {
+            return Ok(Some(StatementResult::NO_MATCH));
+        };
         let group = route.owner(trusted(&document))?;
         match self.write_one(route, group, Statement { number: 0, change: Change::Insert(document) }).await? {
             StatementResult::Done { .. } => Ok(Some(upserted)),

@@ -107,11 +107,11 @@ impl Cluster {
 
 impl Client {
     pub(crate) fn new(worker: Worker) -> Self {
-        Self { worker, context: Context::default() }
+        Self { context: Context { client_time: worker.cluster_time(), ..Context::default() }, worker }
     }
 
     pub(crate) fn in_mode(&self, session: SessionId, mode: Mode) -> Self {
-        Self { worker: self.worker.clone(), context: Context { session: Some(session), mode, time_limit: None } }
+        Self { worker: self.worker.clone(), context: Context { session: Some(session), mode, ..self.context } }
     }
 
     pub(crate) fn in_transaction(&self, id: TransactionId) -> Self {

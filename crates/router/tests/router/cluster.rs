@@ -13,6 +13,7 @@ use waybill_storage::MemoryStore;
 use crate::client::Client;
 
 const MEMBER: MemberId = MemberId(1);
+pub(crate) const SESSION_TIMEOUT: Duration = Duration::from_secs(40);
 const STEP: Duration = Duration::from_millis(1);
 
 type Loss = Box<dyn FnMut(GroupId, &Request) -> Lose>;
@@ -96,7 +97,7 @@ impl Cluster {
         let group = self.groups.get_mut(&id).unwrap();
         group.term.0 += 1;
         // Small turns, so that a few dozen documents take several pages.
-        let config = ShardConfig { rows_per_turn: 40, ..ShardConfig::default() };
+        let config = ShardConfig { rows_per_turn: 40, session_timeout: SESSION_TIMEOUT, ..ShardConfig::default() };
         group.shard = Some(Shard::open(&group.store, config, id, group.term, group.local(self.now)).unwrap());
         for worker in self.workers.iter().flatten() {
             worker.handle_message(self.now, node(id), group.leadership());
@@ -105,6 +106,10 @@ impl Cluster {
 
     pub(crate) fn set_clock_ahead(&mut self, id: GroupId, lead: Duration) {
         self.groups.get_mut(&id).unwrap().lead = lead;
+    }
+
+    pub(crate) fn set_disk_full(&mut self, id: GroupId, full: bool) {
+        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_disk_full(full);
     }
 
     pub(crate) fn kill_router(&mut self, router: usize) {

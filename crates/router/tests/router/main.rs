@@ -5,5 +5,6 @@ mod client;
 mod cluster;
 mod outages;
 mod reads;
+mod receipts;
 mod transactions;
 mod writes;

@@ -1,0 +1,45 @@
+//! Passing receipts on, when a write that one group ran would now be routed to another.
+//!
+//! Invariant: before a group serves keys that another served, it knows the other's live sessions. So it answers a repeat
+//! of their latest writes, and refuses late copies of earlier ones. Copies from idle sessions are stopped by their age.
+
+use waybill_catalog::Route;
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Reply, Request, SessionId, Timestamp};
+
+use crate::error::{Cause, unexpected_reply};
+use crate::{Operation, Worker};
+
+impl Worker {
+    /// Call it once `from` have stopped taking the writes in question, and before `to` start. It may be repeated. The
+    /// result is the least that `CollectionEntry::retries_after` may then be.
+    pub(crate) async fn pass_on_receipts(&self, from: &[GroupId], to: &[GroupId]) -> Result<Timestamp, Cause> {
+        let mut retries_after = Timestamp::ZERO;
+        for &donor in from {
+            let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
+            let mut next = Some(SessionId([0; 16])).filter(|_| !recipients.is_empty());
+            while let Some(from) = next {
+                let Reply::Sessions(page) = self.call(donor, Request::ListSessions { from }, None).await.reply()?
+                else {
+                    return Err(unexpected_reply());
+                };
+                if !page.sessions.is_empty() {
+                    self.call_each(&recipients, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
+                }
+                (next, retries_after) = (page.next, retries_after.max(page.complete_from));
+            }
+        }
+        Ok(retries_after)
+    }
+}
+
+impl Operation {
+    /// A client that has merely been idle learns the time from this error, and its driver sends the write again.
+    pub(super) fn check_receipts_reach(&self, route: &Route) -> Result<(), Cause> {
+        if self.sent_after.is_some_and(|time| time < route.entry().retries_after) {
+            let message = "this write carries a cluster time from long before its collection last moved: send it again";
+            return Err(Cause::new(Code::HostUnreachable, message));
+        }
+        Ok(())
+    }
+}

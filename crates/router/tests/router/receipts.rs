@@ -1,0 +1,158 @@
+//! Late copies of retryable writes, as a paused router or a slow network would deliver them.
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{Timestamp, TransactionId};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, SESSION_TIMEOUT};
+
+/// A retryable write as it left its driver, which can be delivered any number of times.
+struct Sent {
+    id: TransactionId,
+    write: WriteOp,
+    client_time: Timestamp,
+}
+
+impl Sent {
+    fn new(cluster: &Cluster, id: TransactionId, write: WriteOp) -> Self {
+        Self { id, write, client_time: cluster.worker(0).cluster_time() }
+    }
+
+    fn deliver(&self, cluster: &mut Cluster) -> Result<Applied> {
+        self.deliver_to(cluster, 0)
+    }
+
+    /// Through a router that has never heard of the session.
+    fn deliver_late(&self, cluster: &mut Cluster) -> Result<Applied> {
+        self.deliver_to(cluster, 1)
+    }
+
+    fn deliver_to(&self, cluster: &mut Cluster, router: usize) -> Result<Applied> {
+        let (id, write, client_time) = (self.id, self.write.clone(), self.client_time);
+        cluster.run(router, async move |client| {
+            let mut client = client.retryable(id);
+            client.context.client_time = client_time;
+            client.write(write).await
+        })
+    }
+}
+
+fn stock_site(site: i32) -> WriteOp {
+    insert(rawdoc! { "_id": site, "site": site, "count": 1 })
+}
+
+fn empty_and_move(cluster: &mut Cluster, site: i32, to: &'static str) {
+    cluster.run(0, async move |client| {
+        client.write(WriteOp::Delete { query: query(rawdoc! {}), multi: true, image: false }).await.unwrap();
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+        client.begin().await.unwrap().move_range(STOCK, range, to).await.unwrap();
+    });
+}
+
+fn timeouts(cluster: &mut Cluster, count: u32) {
+    cluster.pass((SESSION_TIMEOUT * count).as_millis() as u64);
+}
+
+#[test]
+fn a_late_copy_does_not_apply_to_the_successor_of_a_dropped_collection() {
+    for site in 0..3 {
+        let mut cluster = Cluster::with_sites();
+        let sent = Sent::new(&cluster, id(1), stock_site(site));
+        let answer = sent.deliver(&mut cluster).unwrap();
+        cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
+        assert!(cluster.counts().is_empty());
+    }
+}
+
+#[test]
+fn late_copies_do_not_apply_in_the_group_that_their_range_has_moved_to() {
+    let mut cluster = Cluster::with_sites();
+    // More sessions than fit in a page.
+    let latest: Vec<_> =
+        (1..250).map(|n| Sent::new(&cluster, id(n), insert(rawdoc! { "site": 1, "count": 1 }))).collect();
+    let earlier = Sent::new(&cluster, id(999), stock_site(1));
+    earlier.deliver(&mut cluster).unwrap();
+    Sent::new(&cluster, TransactionId { number: 2, ..id(999) }, add(1, 1)).deliver(&mut cluster).unwrap();
+    latest.iter().for_each(|sent| drop(sent.deliver(&mut cluster).unwrap()));
+    empty_and_move(&mut cluster, 1, "g2");
+    latest.iter().for_each(|sent| assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, 1));
+    assert_eq!(earlier.deliver_late(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);
+    assert!(cluster.counts().is_empty());
+}
+
+#[test]
+fn a_write_whose_filter_gains_a_target_finds_its_receipt() {
+    for session in 1..4 {
+        let mut cluster = Cluster::with_sites();
+        let change = update(rawdoc! { "site": { "$gte": 2 } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+        let sent = Sent::new(
+            &cluster,
+            TransactionId { session: waybill_protocol::SessionId([session; 16]), number: 1 },
+            change,
+        );
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
+        cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 5 })).await).unwrap();
+        empty_and_move(&mut cluster, 5, "g0");
+        cluster.run(0, async |client| client.write(stock_site(2)).await).unwrap();
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, 0);
+        assert_eq!(cluster.counts(), [1]);
+    }
+}
+
+#[test]
+fn an_idle_session_loses_its_receipts_but_none_of_its_writes_runs_again() {
+    let mut cluster = Cluster::with_stock();
+    let sent = Sent::new(&cluster, id(1), add(1, 1));
+    sent.deliver(&mut cluster).unwrap();
+    timeouts(&mut cluster, 2);
+    assert_eq!(sent.deliver_late(&mut cluster).unwrap().modified, 1);
+    timeouts(&mut cluster, 2);
+    assert_eq!(sent.deliver_late(&mut cluster).unwrap_err().cause.code, Code::TransactionTooOld);
+    cluster.elect(G1);
+    assert_eq!(cluster.status(2, id(1)), Status::Committed);
+    Sent::new(&cluster, TransactionId { number: 2, ..id(1) }, add(1, 1)).deliver(&mut cluster).unwrap();
+    assert_eq!(cluster.counts(), [0, 2, 0]);
+}
+
+#[test]
+fn a_copy_older_than_any_receipt_that_moved_is_sent_back_for_a_newer_time() {
+    let mut cluster = Cluster::with_sites();
+    let sent = Sent::new(&cluster, id(1), stock_site(1));
+    let from_an_idle_client = Sent::new(&cluster, id(2), stock_site(1));
+    sent.deliver(&mut cluster).unwrap();
+    timeouts(&mut cluster, 4);
+    empty_and_move(&mut cluster, 1, "g2");
+    assert_eq!(sent.deliver_late(&mut cluster).unwrap_err().advice, Advice::RepeatWrite);
+    assert_eq!(from_an_idle_client.deliver(&mut cluster).unwrap_err().advice, Advice::RepeatWrite);
+    assert!(cluster.counts().is_empty());
+    Sent::new(&cluster, id(2), stock_site(1)).deliver(&mut cluster).unwrap();
+    assert_eq!(cluster.counts(), [1]);
+}
+
+#[test]
+fn an_error_from_a_searched_write_is_final() {
+    let mut cluster = Cluster::with_sites();
+    cluster.run(0, async |client| client.write(insert(rawdoc! { "_id": 1, "site": 1, "count": "one" })).await).unwrap();
+    let sent =
+        Sent::new(&cluster, id(1), update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": 1 } }, false, false));
+    assert_eq!(sent.deliver(&mut cluster).unwrap_err().cause.code, Code::TypeMismatch);
+    let mend = update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 1 } }, false, false);
+    cluster.run(0, async |client| client.write(mend).await).unwrap();
+    assert_eq!(sent.deliver_late(&mut cluster).unwrap_err().cause.code, Code::TypeMismatch);
+    assert_eq!(cluster.counts(), [1]);
+}
+
+#[test]
+fn a_full_disk_is_reported_as_an_unknown_outcome() {
+    let mut cluster = Cluster::with_stock();
+    let sent = Sent::new(&cluster, id(1), add(1, 1));
+    cluster.set_disk_full(G1, true);
+    let error = sent.deliver(&mut cluster).unwrap_err();
+    assert_eq!((error.cause.code, error.advice), (Code::OutOfDiskSpace, Advice::RepeatWrite));
+    cluster.set_disk_full(G1, false);
+    (0..2).for_each(|_| assert_eq!(sent.deliver_late(&mut cluster).unwrap().modified, 1));
+    assert_eq!(cluster.counts(), [0, 1, 0]);
+}

@@ -1,0 +1,111 @@
+//! The sessions that have written lately: passing them on to another group, and retiring those that fall idle.
+//!
+//! Invariant: a session is either listed, or every copy of its writes carries a cluster time below
+//! `Marks::sessions_complete_from`. That rests on a driver retrying within `ShardConfig::session_timeout`. Idleness is
+//! judged by this primary's own stopwatch, so a clock that jumps retires nobody early.
+
+use std::collections::VecDeque;
+
+use waybill_protocol::{Instant, LiveSession, SessionId, SessionPage, Timestamp};
+use waybill_storage::{Scan, Store, StoreError, Table};
+
+use crate::halt::{Result, damaged};
+use crate::keys;
+use crate::shard::{Progress, Shard};
+use crate::waiting::Wait;
+
+const FIRST_SESSION: SessionId = SessionId([0; 16]);
+/// Each costs a read and a write or two, so this many make a short turn.
+const SESSIONS_PER_TURN: usize = 200;
+const PAGE_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Retirement {
+    /// The group's clock, noted once in each `session_timeout`, oldest first.
+    marks: VecDeque<Timestamp>,
+    mark_due: Instant,
+    /// While a sweep runs: the next session to look at, and the time that it must have been used since.
+    sweep: Option<(SessionId, Timestamp)>,
+}
+
+impl Shard {
+    pub(crate) fn list_sessions(
+        &mut self,
+        store: &dyn Store,
+        from: SessionId,
+        progress: &mut Progress,
+    ) -> Result<SessionPage> {
+        let arrived = *progress.arrival_time.get_or_insert(self.timeline.clock());
+        if let Some(lock) = self.sealed.receipt_prepared_by(arrived) {
+            return Err(Wait::ToRead(lock).into());
+        }
+        let (ids, mut next) = self.live_session_ids(store, from)?;
+        let (mut sessions, mut bytes) = (Vec::new(), 0);
+        for id in ids {
+            if bytes >= PAGE_BYTES {
+                next = Some(id);
+                break;
+            }
+            let session = self.sessions.take(self.overlay.view(store), id)?;
+            bytes += session.bytes();
+            sessions.push(session.summary());
+            self.sessions.put_back(session);
+        }
+        Ok(SessionPage { sessions, next, complete_from: self.marks.sessions_complete_from })
+    }
+
+    pub(crate) fn adopt_sessions(&mut self, store: &dyn Store, others: &[LiveSession]) -> Result<(), StoreError> {
+        for other in others {
+            let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
+            session.adopt(store, &mut self.overlay, other)?;
+            self.sessions.put_back(session);
+        }
+        Ok(())
+    }
+
+    /// A session goes after two timeouts: one in which its driver may retry, and one for idle clients to catch up.
+    pub(crate) fn retire_idle_sessions(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        if self.now.instant >= self.retirement.mark_due && self.retirement.sweep.is_none() {
+            self.retirement.mark_due = self.now.instant + self.config.session_timeout;
+            self.retirement.marks.push_back(self.cluster_time());
+            if let [idle_since, retried_by, _] = *self.retirement.marks.make_contiguous() {
+                self.retirement.marks.pop_front();
+                self.retirement.sweep = Some((FIRST_SESSION, idle_since));
+                self.marks.sessions_complete_from = self.marks.sessions_complete_from.max(retried_by);
+                self.overlay.log_record(keys::MARKS, &self.marks);
+            }
+        }
+        let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !self.disk_full) else { return Ok(()) };
+        let (ids, next) = self.live_session_ids(store, from)?;
+        for id in ids {
+            let session = self.sessions.take(self.overlay.view(store), id)?;
+            if session.used_at() < idle_since {
+                session.retire(&mut self.overlay);
+            } else {
+                self.sessions.put_back(session);
+            }
+        }
+        self.retirement.sweep = next.map(|next| (next, idle_since));
+        Ok(())
+    }
+
+    /// A turn's worth, and the one after.
+    fn live_session_ids(
+        &self,
+        store: &dyn Store,
+        from: SessionId,
+    ) -> Result<(Vec<SessionId>, Option<SessionId>), StoreError> {
+        let start = keys::session(from);
+        let scan =
+            Scan { table: Table::Records, start: &start, end: keys::SESSIONS_END, reverse: false, one_document: false };
+        let (mut rows, mut ids) = (self.overlay.view(store).scan(scan), Vec::new());
+        while rows.advance()? {
+            let id = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
+            if ids.len() == SESSIONS_PER_TURN {
+                return Ok((ids, Some(id)));
+            }
+            ids.push(id);
+        }
+        Ok((ids, None))
+    }
+}
