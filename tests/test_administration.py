@@ -60,7 +60,6 @@ UNSUPPORTED = {
     "tailable": lambda db: db.things.find_one(cursor_type=CursorType.TAILABLE),
     "let": lambda db: db.things.update_one({}, {"$set": {"a": 1}}, let={"x": 1}),
     "capped": lambda db: db.create_collection("log", capped=True),
-    "validator": lambda db: db.create_collection("strict", validator={"a": 1}),
     "timeseries": lambda db: db.create_collection("readings", timeseries={"timeField": "at"}),
     "text": lambda db: db.things.create_index([("notes", "text")]),
     "$where": lambda db: db.things.find_one({"$where": "true"}),

@@ -5,10 +5,10 @@
 
 use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, field};
-use waybill_protocol::{Collection, CollectionId, GroupId, Index, IndexId, Install, Timestamp};
+use waybill_protocol::{Collection, CollectionId, Document, GroupId, Index, IndexId, Install, Timestamp};
 
-use crate::fields::{array_of, list, malformed, number};
-use crate::{IndexEntry, Layout, RangeChoice};
+use crate::fields::{array_of, list, malformed, number, owned, shared};
+use crate::{Arrival, Departure, IndexEntry, Layout, RangeChoice};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionEntry {
@@ -26,6 +26,8 @@ pub struct CollectionEntry {
     pub layout: Layout,
     pub indexes: Vec<IndexEntry>,
     pub last_index: IndexId,
+    /// As `listCollections` shows them.
+    pub options: Document,
     pub stage: Stage,
 }
 
@@ -34,6 +36,10 @@ pub enum Stage {
     Ready,
     /// The entry's own layout holds until the donor has agreed to give ranges up.
     Relocating(Relocation),
+    /// Being renamed, unless the target changes first; see `rename`.
+    Leaving(Departure),
+    /// Renamed to this, but some groups may still serve either name as it was.
+    Arriving(Arrival),
     /// Some groups may still serve it.
     Dropping,
     /// The entry stays, so that a read of an earlier time fails rather than finds nothing.
@@ -61,6 +67,7 @@ impl CollectionEntry {
             layout: Layout::unsharded(group),
             indexes: Vec::new(),
             last_index: IndexId::PRIMARY,
+            options: shared(&RawDocumentBuf::new()),
             stage: Stage::Ready,
         }
     }
@@ -73,6 +80,7 @@ impl CollectionEntry {
             namespace: self.namespace.clone(),
             shard_key: self.layout.shard_key.clone(),
             indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
+            options: self.options.clone(),
             placed_at: self.placed_at,
             dropped: matches!(self.stage, Stage::Dropping | Stage::Dropped),
         }
@@ -98,7 +106,8 @@ impl CollectionEntry {
     pub fn finish_drop(&self, time: Timestamp) -> Self {
         let receipt_groups = self.layout.receipt_holders();
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
-        Self { stage: Stage::Dropped, placed_at: time, layout, indexes: Vec::new(), ..self.revised() }
+        let options = shared(&RawDocumentBuf::new());
+        Self { stage: Stage::Dropped, placed_at: time, layout, indexes: Vec::new(), options, ..self.revised() }
     }
 
     /// `None` if it is sharded in this way already.
@@ -160,6 +169,8 @@ impl CollectionEntry {
         let stage = match self.stage {
             Stage::Ready => "ready",
             Stage::Relocating(_) => "relocating",
+            Stage::Leaving(_) => "leaving",
+            Stage::Arriving(_) => "arriving",
             Stage::Dropping => "dropping",
             Stage::Dropped => "dropped",
         };
@@ -173,8 +184,14 @@ impl CollectionEntry {
             "layout": self.layout.to_document(),
             "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
             "lastIndex": i64::from(self.last_index.0),
+            "options": owned(&self.options),
             "stage": stage,
         };
+        match &self.stage {
+            Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
+            Stage::Arriving(arrival) => document.append(cstr!("rename"), arrival.to_document()),
+            _ => {}
+        }
         if let Stage::Relocating(relocation) = &self.stage {
             document.append(cstr!("donor"), i64::from(relocation.donor.0));
             document.append(cstr!("nextLayout"), relocation.layout.to_document());
@@ -195,6 +212,8 @@ impl CollectionEntry {
                     .map(|index| IndexEntry::from_value(index).ok_or_else(|| malformed("nextIndex")))
                     .transpose()?,
             }),
+            "leaving" => Stage::Leaving(Departure::from_document(document.get_document("rename")?)?),
+            "arriving" => Stage::Arriving(Arrival::from_document(document.get_document("rename")?)?),
             "dropping" => Stage::Dropping,
             "dropped" => Stage::Dropped,
             _ => return Err(malformed("stage")),
@@ -210,6 +229,7 @@ impl CollectionEntry {
             layout: Layout::from_document(document.get_document("layout")?)?,
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
+            options: shared(document.get_document("options")?),
             stage,
         })
     }

@@ -102,8 +102,16 @@ impl CollectionEntry {
 
     /// Those that `dropIndexes` means.
     pub fn choose_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
+        let ids = self.find_indexes(choice)?;
+        if ids.contains(&IndexId::PRIMARY) {
+            return Err(Error::new(Code::InvalidOptions, "cannot drop _id index"));
+        }
+        Ok(ids)
+    }
+
+    pub(crate) fn find_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
         let specs = self.specs()?;
-        let ids = match choice {
+        Ok(match choice {
             IndexChoice::All => {
                 let key = self.layout.pattern()?;
                 let kept = key.and_then(|key| specs.iter().find(|(_, spec)| supports(spec, &key))).map(|(id, _)| *id);
@@ -123,14 +131,10 @@ impl CollectionEntry {
                 match ids.len() {
                     0 => return Err(Error::new(Code::IndexNotFound, "can't find an index with that key")),
                     1 => ids,
-                    _ => return Err(Error::new(Code(181), "several indexes have that key: drop one by its name")),
+                    _ => return Err(Error::new(Code(181), "several indexes have that key: give one by its name")),
                 }
             }
-        };
-        if ids.contains(&IndexId::PRIMARY) {
-            return Err(Error::new(Code::InvalidOptions, "cannot drop _id index"));
-        }
-        Ok(ids)
+        })
     }
 
     /// The index that must be made in order to shard by `key`, if one must.
@@ -175,7 +179,11 @@ fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)]) -> Result
     for (id, other) in present {
         let same = same_pattern(spec.pattern(), other.pattern()) && same_options(&document, &other.to_document());
         match (same, spec.name() == other.name()) {
-            (true, true) => return Ok(Some(*id)),
+            (true, true) if spec.lifetime() == other.lifetime() => return Ok(Some(*id)),
+            (true, true) => {
+                let message = format!("The index {} already exists with a different expireAfterSeconds", other.name());
+                return Err(Error::new(Code::IndexOptionsConflict, message));
+            }
             (true, false) => {
                 let message = format!("Index already exists with a different name: {}", other.name());
                 return Err(Error::new(Code::IndexOptionsConflict, message));

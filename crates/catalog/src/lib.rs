@@ -9,6 +9,8 @@ mod fields;
 mod group;
 mod indexes;
 mod layout;
+mod options;
+mod rename;
 mod route;
 mod system;
 
@@ -16,5 +18,7 @@ pub use collection::{CollectionEntry, Relocation, Stage};
 pub use group::GroupEntry;
 pub use indexes::{IndexChoice, IndexEntry};
 pub use layout::{Layout, Range, RangeChoice};
+pub use options::Modification;
+pub use rename::{Arrival, Departure, Replaced};
 pub use route::{Groups, Route};
 pub use system::SystemCollection;

@@ -55,7 +55,7 @@ fn an_update_of_many_fields_finds_each() {
 
 #[test]
 fn an_index_has_a_normal_form_and_names_its_duplicates() {
-    let index = IndexSpec::parse(&rawdoc! { "unique": 1, "background": true, "key": { "a.b": 1.0, "c": -1 } }).unwrap();
+    let index = IndexSpec::parse(&rawdoc! { "unique": 1, "sparse": false, "key": { "a.b": 1.0, "c": -1 } }).unwrap();
     let normal = rawdoc! { "v": 2, "key": { "a.b": 1.0, "c": -1 }, "name": "a.b_1_c_-1", "unique": true };
     assert_eq!(index.to_document(), normal);
     assert_eq!(IndexSpec::parse(&normal).unwrap(), index);
@@ -135,7 +135,7 @@ fn what_is_missing_is_refused_by_name() {
         ("$$NOW", Filter::parse(&rawdoc! { "$expr": "$$NOW" }).and_then(|filter| filter.matches(&rawdoc! {})).err()),
         ("$meta", Sort::parse(&rawdoc! { "a": { "$meta": "textScore" } }).err()),
         ("text", IndexSpec::parse(&rawdoc! { "key": { "a": "text" } }).err()),
-        ("expireAfterSeconds", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "expireAfterSeconds": 1 }).err()),
+        ("weights", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "weights": {} }).err()),
         ("collation", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "collation": { "locale": "nb" } }).err()),
         ("$lookup", pipeline(rawdoc! { "pipeline": [{ "$lookup": {} }] }).err()),
     ];

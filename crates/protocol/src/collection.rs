@@ -14,7 +14,7 @@ pub struct CollectionRef {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Collection {
     pub id: CollectionId,
-    /// Rises with every change to the collection's indexes or ranges.
+    /// Rises with every change to the collection's name, options, indexes or ranges.
     pub version: u64,
     /// `database.collection`, for messages.
     pub namespace: String,
@@ -22,6 +22,8 @@ pub struct Collection {
     pub shard_key: Option<Document>,
     /// All but the index on `_id`.
     pub indexes: Vec<Index>,
+    /// As `listCollections` shows them. A group enforces the validator.
+    pub options: Document,
     /// When ranges last changed groups. Reads at earlier times fail, since their versions stayed behind. A group
     /// that installs the definition raises its clock to this, so as not to write beneath the last owner's reads.
     pub placed_at: Timestamp,

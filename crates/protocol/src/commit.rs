@@ -35,6 +35,8 @@ pub struct Receipt {
     pub result: StatementResult,
     /// The group also refuses if this has been dropped, since its receipts may have been passed on without this one.
     pub collection: CollectionId,
+    /// Likewise if it has been renamed from this.
+    pub namespace: String,
     /// Likewise if it holds a later version than this, when it was chosen as the owner of the statement's range.
     pub version: Option<u64>,
 }

@@ -61,6 +61,8 @@ pub enum Request {
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
     /// stopped it.
     AwaitIndex { collection: CollectionId, index: IndexId },
+    /// Answered with `WallClock`.
+    WallClock,
 }
 
 impl Request {
@@ -111,6 +113,7 @@ pub enum Reply {
     Sessions(SessionPage),
     Placement(Placement),
     Done,
+    WallClock(Timestamp),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

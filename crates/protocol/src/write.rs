@@ -13,6 +13,8 @@ pub struct Write {
     pub statements: Vec<Statement>,
     /// Stop at the first statement that fails. Inside a transaction it always does.
     pub ordered: bool,
+    /// `bypassDocumentValidation`.
+    pub unvalidated: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 
 mod ddl;
 mod error;
+mod expiry;
 mod operation;
 mod read;
 mod router;
@@ -24,6 +25,6 @@ pub use read::{Batch, Batching, CursorId, Find, GroupPlan};
 pub use router::{Config, Router, Stats};
 pub use runtime::{Effect, NodeId, TaskId};
 pub use transaction::{HoldPoint, RecoveryToken, Status};
-pub use waybill_catalog::{IndexChoice, RangeChoice};
+pub use waybill_catalog::{IndexChoice, Modification, RangeChoice};
 pub use worker::Worker;
 pub use write::{Applied, WriteOp, WriteOutcome};

@@ -25,6 +25,8 @@ pub struct Operation {
     pub(crate) read_only: bool,
     /// For a write that may be repeated: a time from before any copy of it ran.
     pub(crate) sent_after: Option<Timestamp>,
+    /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
+    pub unvalidated: bool,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -115,6 +117,7 @@ impl Worker {
             statements: 0,
             read_only: true,
             sent_after: None,
+            unvalidated: false,
         }
     }
 }

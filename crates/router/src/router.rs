@@ -61,6 +61,7 @@ pub(crate) struct Process {
     pub(crate) settled: Counter,
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
+    pub(crate) expiry_due: Mutex<Instant>,
     attempts: Counter,
     seeds: Mutex<SmallRng>,
 }
@@ -101,6 +102,7 @@ impl Router {
             advanced: Counter::default(),
             settled: Counter::default(),
             housekeeping_due: Mutex::default(),
+            expiry_due: Mutex::default(),
             attempts: Counter::default(),
             seeds: Mutex::new(seeds),
         }))

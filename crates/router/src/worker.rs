@@ -15,6 +15,7 @@ use waybill_protocol::{
 };
 
 use crate::error::Cause;
+use crate::expiry::EXPIRY_INTERVAL;
 use crate::router::Process;
 use crate::routing::Loads;
 use crate::runtime::{Executor, Links, Timers, lock};
@@ -52,6 +53,8 @@ pub(crate) enum Chore {
     LoadGroups,
     Settle(Attempt),
     BuildIndexes(CollectionId),
+    StartExpiry,
+    Expire(CollectionId),
 }
 
 impl Worker {
@@ -237,6 +240,11 @@ impl Worker {
         }
         self.expire_sessions();
         process.cursors.expire(now, &process.config);
+        let mut expiry_due = lock(&process.expiry_due);
+        if now >= *expiry_due {
+            *expiry_due = now + EXPIRY_INTERVAL;
+            self.start_chore(Chore::StartExpiry, async |worker| worker.start_expiry().await);
+        }
         // A group asks any router to settle its transactions, so every router must come to know every group.
         self.start_chore(Chore::LoadGroups, async |worker| worker.load_groups().await.map(drop));
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Error, IndexSpec, KeyPattern, trusted};
+use waybill_document::{Error, IndexSpec, KeyPattern, Validator, trusted};
 use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
@@ -23,6 +23,7 @@ pub(crate) struct CollectionState {
     pub(crate) definition: Collection,
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
+    pub(crate) validator: Option<Arc<Validator>>,
     pub(crate) written_in: EntryNumber,
 }
 
@@ -59,7 +60,8 @@ impl CollectionState {
             Ok(Index { id: index.id, spec: IndexSpec::parse(trusted(&index.spec))?.into(), state })
         };
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
-        Ok(Self { definition, shard_key: shard_key.map(Arc::new), indexes, written_in: EntryNumber::NONE })
+        let validator = Validator::parse(trusted(&definition.options))?.map(Arc::new);
+        Ok(Self { definition, shard_key: shard_key.map(Arc::new), indexes, validator, written_in: EntryNumber::NONE })
     }
 
     pub(crate) fn id(&self) -> CollectionId {

@@ -86,7 +86,8 @@ impl Shard {
         }
         let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
         let held = self.collections.known(receipt.collection).map(|held| &held.definition);
-        if held.is_some_and(|held| held.dropped || receipt.version.is_some_and(|version| version < held.version)) {
+        let has_moved = |version| receipt.version.is_some_and(|planned| planned < version);
+        if held.is_some_and(|held| held.dropped || held.namespace != receipt.namespace || has_moved(held.version)) {
             return Ok(Some("its collection has changed"));
         }
         let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();

@@ -48,10 +48,14 @@ impl Shard {
         let states = states.cloned().collect();
         let state = CollectionState::new(definition, states)?;
 
-        if state.definition.dropped || gains_index {
-            // Their edits were planned against the old indexes.
+        let is_altered = held.as_ref().is_some_and(|held| {
+            held.definition.namespace != state.definition.namespace
+                || held.definition.options != state.definition.options
+        });
+        if state.definition.dropped || gains_index || is_altered {
+            // Their edits were planned against the old name, validator and indexes.
             for attempt in self.open.writing_to(id) {
-                self.abort_open(attempt, "a collection that it wrote to was dropped or gained an index");
+                self.abort_open(attempt, "a collection that it wrote to was dropped, renamed, modified or indexed");
             }
         }
         if state.definition.dropped {

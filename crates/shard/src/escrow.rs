@@ -160,7 +160,12 @@ impl Shard {
         let Some(terms) = increment.terms(&mut roles) else { return Ok(false) };
         let pending = pool.into_iter().flat_map(|pool| &pool.shares).map(|share| &share.terms).chain([&terms]);
         let guards_hold = roles.all_hold(&body, pending) || !Rule::EscrowGuards.holds();
-        if !guards_hold || changes_a_key(context.collection, &roles) || increment.apply(&body).is_err() {
+        // Nor could a validator be asked about a result that is not known.
+        if !guards_hold
+            || context.validator.is_some()
+            || changes_a_key(context.collection, &roles)
+            || increment.apply(&body).is_err()
+        {
             return Ok(false);
         }
 

@@ -104,7 +104,9 @@ impl Search {
                 .filter_map(|&(id, multikey)| Some((collection.index(id)?, multikey)))
                 .collect(),
             None => {
-                let ready = |index: &&Index| matches!(index.state.build, Build::Ready(at) if at <= time);
+                let ready = |index: &&Index| {
+                    matches!(index.state.build, Build::Ready(at) if at <= time) && !index.spec.is_hidden()
+                };
                 collection.indexes.iter().filter(ready).map(|index| (index, index.state.multikey)).collect()
             }
         };

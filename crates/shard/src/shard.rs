@@ -380,6 +380,7 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),
             Request::AwaitIndex { collection, index } => {
                 self.await_index(*collection, *index)?;
                 (Reply::Done, self.gate_on_all())

@@ -5,7 +5,7 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bson::oid::ObjectId;
-use waybill_document::{Code, Error, Filter, Update, UpdateContext, WorkMeter, field, trusted};
+use waybill_document::{Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, field, trusted};
 use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
@@ -27,6 +27,8 @@ use crate::waiting::Wait;
 pub(crate) struct Context<'a> {
     pub(crate) store: &'a dyn Store,
     pub(crate) collection: &'a Arc<CollectionState>,
+    /// The collection's, unless the client bypasses it.
+    pub(crate) validator: Option<&'a Validator>,
     pub(crate) attempt: Option<Attempt>,
     /// What it sees. A document that has changed since is a write conflict.
     pub(crate) snapshot: Timestamp,
@@ -39,6 +41,16 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub(crate) fn at(self, snapshot: Timestamp) -> Self {
         Self { snapshot, prepared_by: snapshot, ..self }
+    }
+
+    fn validate(&self, old: Option<&Document>, new: &Document) -> Result<(), Error> {
+        let old = old.map(|old| trusted(old));
+        let Some(validator) = self.validator.filter(|it| !it.allows(old, trusted(new))) else { return Ok(()) };
+        if !validator.only_warns() {
+            return Err(validator.refusal(trusted(new)));
+        }
+        tracing::warn!(namespace = self.collection.definition.namespace, "a document would fail validation");
+        Ok(())
     }
 
     pub(crate) fn has_read(&self, key: &DocumentKey) -> bool {
@@ -105,6 +117,7 @@ impl Shard {
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
                 let edit = if modified {
                     check_same_shard_key(context.collection, &old, &new)?;
+                    context.validate(Some(&old), &new)?;
                     Some(self.checked_edit(context, key, before, Some(new))?)
                 } else {
                     unchanged = Some(key);
@@ -213,6 +226,7 @@ impl Shard {
 
     fn insert(&mut self, context: Context<'_>, document: Document) -> Result<Edit> {
         let key = key_of(context.collection, &document)?;
+        context.validate(None, &document)?;
         let before = self.claim(context, &key)?;
         let own = self.own_writes(context.attempt).and_then(|own| own.edits.get(&key));
         if own.map_or(&before.body, |edit| &edit.after).is_some() {

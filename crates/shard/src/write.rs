@@ -85,6 +85,7 @@ impl Shard {
         let context = Context {
             store,
             collection: &collection,
+            validator: collection.validator.as_deref().filter(|_| !write.unvalidated),
             attempt: None,
             snapshot: Timestamp::MAX,
             prepared_by,
@@ -168,6 +169,7 @@ impl Shard {
         let context = Context {
             store,
             collection: &collection,
+            validator: collection.validator.as_deref().filter(|_| !write.unvalidated),
             attempt: Some(attempt),
             snapshot,
             prepared_by: snapshot,

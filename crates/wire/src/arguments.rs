@@ -37,9 +37,6 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "storageEngine",
     "tailable",
     "timeseries",
-    "validationAction",
-    "validationLevel",
-    "validator",
     "viewOn",
 ];
 

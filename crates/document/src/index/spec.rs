@@ -1,6 +1,6 @@
 //! What an index is, and which keys a document has in it.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::Duration};
 
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use smallvec::SmallVec;
@@ -19,6 +19,10 @@ pub struct IndexSpec {
     pattern: KeyPattern,
     unique: bool,
     sparse: bool,
+    hidden: bool,
+    /// It changes nothing, since every index is built in the background, but tools compare what they asked for.
+    background: bool,
+    expire_after_seconds: Option<i32>,
     partial: Option<(RawDocumentBuf, Filter)>,
 }
 
@@ -41,7 +45,9 @@ impl IndexSpec {
         ensure!(!key.is_missing(), FailedToParse, "The 'key' field is a required property of an index specification");
         let key = key.document().ok_or_else(|| error!(TypeMismatch, "The field 'key' must be an object"))?;
         let pattern = KeyPattern::parse(key)?;
-        let mut index = Self { name: default_name(key), pattern, unique: false, sparse: false, partial: None };
+        let (unique, sparse, hidden, background, expire_after_seconds, partial) = Default::default();
+        let name = default_name(key);
+        let mut index = Self { name, pattern, unique, sparse, hidden, background, expire_after_seconds, partial };
         for (option, value) in spec.fields() {
             index.set(option, value)?;
         }
@@ -54,6 +60,16 @@ impl IndexSpec {
             !(index.sparse && index.partial.is_some()),
             CannotCreateIndex,
             "cannot mix \"partialFilterExpression\" and \"sparse\" options"
+        );
+        ensure!(
+            index.lifetime().is_none() || index.pattern.fields.len() == 1 && !index.pattern.is_hashed(),
+            CannotCreateIndex,
+            "TTL indexes are single-field indexes, compound and hashed indexes do not support TTL"
+        );
+        ensure!(
+            !(index.pattern.paths().eq(["_id"]) && index.lifetime().is_some()),
+            InvalidIndexSpecificationOption,
+            "The field 'expireAfterSeconds' is not valid for an _id index specification"
         );
         Ok(index)
     }
@@ -77,7 +93,15 @@ impl IndexSpec {
             }
             "unique" => self.unique = flag()?,
             "sparse" => self.sparse = flag()?,
-            "background" | "dropDups" => drop(flag()?),
+            "hidden" => self.hidden = flag()?,
+            "background" => self.background = flag()?,
+            "dropDups" => drop(flag()?),
+            "expireAfterSeconds" => {
+                let seconds = value.number().filter(|number| !number.is_nan() && !number.is_negative());
+                let seconds = seconds.and_then(|seconds| i32::try_from(seconds.saturated()).ok());
+                ensure!(seconds.is_some(), CannotCreateIndex, "'{option}' must be from 0 to {}, not {value}", i32::MAX);
+                self.expire_after_seconds = seconds;
+            }
             "v" => ensure!(matches!(value.integer(), Some(1 | 2)), CannotCreateIndex, "Invalid index version: {value}"),
             "partialFilterExpression" => {
                 let document =
@@ -90,11 +114,8 @@ impl IndexSpec {
                 );
                 self.partial = Some((document.to_owned(), filter));
             }
-            "hidden" if !flag()? => {}
             "collation" if value.len() == 1 && value.get("locale").str() == Some("simple") => {}
-            "hidden"
-            | "collation"
-            | "expireAfterSeconds"
+            "collation"
             | "storageEngine"
             | "weights"
             | "default_language"
@@ -136,14 +157,37 @@ impl IndexSpec {
         self.unique
     }
 
+    /// A hidden index is kept and enforced, but serves no query.
+    pub fn is_hidden(&self) -> bool {
+        self.hidden
+    }
+
+    /// How long after the date that it holds a document expires, if this is a TTL index.
+    pub fn lifetime(&self) -> Option<Duration> {
+        self.expire_after_seconds.map(|seconds| Duration::from_secs(seconds.unsigned_abs().into()))
+    }
+
+    pub fn partial_filter(&self) -> Option<&RawDocument> {
+        self.partial.as_ref().map(|(document, _)| &**document)
+    }
+
     /// The form that `listIndexes` shows, which `parse` reads back.
     pub fn to_document(&self) -> RawDocumentBuf {
         let mut spec = Writer::new();
         spec.field("v", ValueBuf::from(2).view());
         spec.field("key", self.pattern.as_document().into());
         spec.field("name", ValueBuf::from(self.name()).view());
-        for (option, _) in [("unique", self.unique), ("sparse", self.sparse)].into_iter().filter(|(_, set)| *set) {
+        let flags = [
+            ("background", self.background),
+            ("unique", self.unique),
+            ("sparse", self.sparse),
+            ("hidden", self.hidden),
+        ];
+        for (option, _) in flags.into_iter().filter(|(_, set)| *set) {
             spec.field(option, ValueBuf::from(true).view());
+        }
+        if let Some(seconds) = self.expire_after_seconds {
+            spec.field("expireAfterSeconds", ValueBuf::from(seconds).view());
         }
         if let Some((document, _)) = &self.partial {
             spec.field("partialFilterExpression", document.into());

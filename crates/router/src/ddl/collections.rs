@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use waybill_catalog::{CollectionEntry, Route, Stage};
-use waybill_document::Code;
-use waybill_protocol::{Reply, Request};
+use bson::{RawDocument, RawDocumentBuf};
+use waybill_catalog::{CollectionEntry, Modification, Route, Stage};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, Reply, Request};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::{CollectionInfo, Operation, Result, Worker};
@@ -15,6 +16,31 @@ impl Operation {
     /// Whether it was created, rather than there already. Allowed in a transaction, but not undone if that aborts.
     pub async fn create_collection(&mut self, namespace: &str) -> Result<bool> {
         self.change(namespace, async |worker, namespace| Ok(worker.create_collection(namespace).await?.1)).await
+    }
+
+    /// As `create_collection`, but one that is there already must have these options.
+    pub async fn create_with_options(&mut self, namespace: &str, options: Document) -> Result<()> {
+        self.change(namespace, async move |worker, namespace| {
+            if worker.create_with_options(namespace, trusted(&options)).await?.0.entry().has_options(trusted(&options))
+            {
+                return Ok(());
+            }
+            Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists with different options")))
+        })
+        .await
+    }
+
+    /// `collMod`. Gives the specification that the index had before, if one was named.
+    pub async fn modify_collection(&mut self, namespace: &str, change: Modification) -> Result<Option<Document>> {
+        self.change(namespace, async move |worker, namespace| {
+            loop {
+                let (next, index_before) = worker.load_existing(namespace).await?.entry().modify(&change)?;
+                if worker.store_entry(&next).await? {
+                    return worker.install_everywhere(&next).await.map(|()| index_before);
+                }
+            }
+        })
+        .await
     }
 
     /// What was dropped, if anything.
@@ -36,6 +62,10 @@ impl Operation {
 impl Worker {
     /// The collection's route, fresh from the catalog, and whether this call created it.
     pub(crate) async fn create_collection(&self, namespace: &str) -> Result<(Arc<Route>, bool), Cause> {
+        self.create_with_options(namespace, &RawDocumentBuf::new()).await
+    }
+
+    async fn create_with_options(&self, namespace: &str, options: &RawDocument) -> Result<(Arc<Route>, bool), Cause> {
         check_namespace(namespace)?;
         let mut created = false;
         loop {
@@ -52,7 +82,7 @@ impl Worker {
                 [holder] if groups.contains(&holder) => holder,
                 _ => groups[id.0 as usize % groups.len()],
             };
-            let mut entry = CollectionEntry::new(namespace, id, group, dropped);
+            let mut entry = CollectionEntry::new(namespace, id, group, dropped).with_options(options)?;
             entry.retries_after = entry.retries_after.max(self.pass_on_receipts(&holders, &[group]).await?);
             created = self.store_entry(&entry).await?;
         }
@@ -85,6 +115,14 @@ impl Worker {
             let entry = route.entry();
             let next = match &entry.stage {
                 Stage::Ready | Stage::Dropped => return Ok(Some(route)),
+                Stage::Leaving(departure) => {
+                    self.continue_departure(entry, departure).await?;
+                    continue;
+                }
+                Stage::Arriving(arrival) => {
+                    self.finish_arrival(entry, arrival).await?;
+                    continue;
+                }
                 Stage::Dropping => {
                     self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(entry.install()))
                         .all()
@@ -111,7 +149,7 @@ impl Worker {
     }
 }
 
-fn check_namespace(namespace: &str) -> Result<(), Cause> {
+pub(super) fn check_namespace(namespace: &str) -> Result<(), Cause> {
     let valid = namespace.split_once('.').is_some_and(|(database, collection)| {
         !database.is_empty()
             && !database.contains(['/', '\\', ' ', '"'])

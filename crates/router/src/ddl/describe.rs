@@ -14,6 +14,8 @@ pub struct CollectionInfo {
     pub namespace: String,
     pub id: CollectionId,
     pub shard_key: Option<Document>,
+    /// As `listCollections` shows them.
+    pub options: Document,
     /// As `listIndexes` shows them, `_id_` first.
     pub indexes: Vec<Document>,
     /// One range with empty bounds, if it is not sharded.
@@ -38,6 +40,7 @@ impl CollectionInfo {
             namespace: entry.namespace.clone(),
             id: entry.id,
             shard_key: entry.layout.shard_key.clone(),
+            options: entry.options.clone(),
             indexes: entry.spec_of(IndexId::PRIMARY).into_iter().chain(built).collect(),
             ranges: ranges.collect::<Result<_, Cause>>()?,
         })
@@ -79,15 +82,18 @@ impl Worker {
         if let (Some(after), Some(before)) = (after, before) {
             filter.append(bson::cstr!("_id"), rawdoc! { "$gt": after, "$lt": before });
         }
-        let mut entries = Vec::new();
-        for document in self.read_catalog(SystemCollection::Collections, filter).await? {
-            let entry = CollectionEntry::from_document(trusted(&document))?;
-            match entry.stage {
-                Stage::Dropping => entries.extend(self.load_ready(&entry.namespace).await?.map(|r| r.entry().clone())),
-                _ => entries.push(entry),
-            }
+        loop {
+            let documents = self.read_catalog(SystemCollection::Collections, filter.clone()).await?;
+            let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
+            let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+            // Finishing a rename changes two entries, so the whole list is read again.
+            let is_unsettled =
+                |stage: &Stage| matches!(stage, Stage::Dropping | Stage::Leaving(_) | Stage::Arriving(_));
+            let Some(unsettled) = entries.iter().find(|entry| is_unsettled(&entry.stage)) else {
+                entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
+                return Ok(entries);
+            };
+            self.load_finished(&unsettled.namespace).await?;
         }
-        entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
-        Ok(entries)
     }
 }

@@ -75,7 +75,7 @@ impl Worker {
     }
 
     /// Marks them all built, or removes them all. An outage leaves them for later.
-    async fn build_indexes(&self, entry: &CollectionEntry, indexes: &[IndexId]) -> Result<(), Cause> {
+    pub(super) async fn build_indexes(&self, entry: &CollectionEntry, indexes: &[IndexId]) -> Result<(), Cause> {
         self.install_everywhere(entry).await?;
         let mut built = Ok(());
         for &index in indexes {

@@ -8,6 +8,7 @@ mod describe;
 mod groups;
 mod indexes;
 mod ranges;
+mod rename;
 
 pub use describe::{CollectionInfo, RangeInfo};
 pub use groups::GroupInfo;

@@ -76,7 +76,7 @@ impl Operation {
         if reachable {
             return Ok(());
         }
-        let message = format!("{namespace} was dropped, sharded or moved after this snapshot was taken");
+        let message = format!("{namespace} was dropped, renamed, sharded or moved after this snapshot was taken");
         Err(Cause::new(Code::SnapshotUnavailable, message))
     }
 }

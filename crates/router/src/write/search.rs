@@ -28,11 +28,12 @@ const TRIES_MAX: u32 = 100;
 
 /// Where a retryable statement's receipt belongs.
 #[derive(Clone, Copy)]
-struct Home {
+struct Home<'a> {
     group: GroupId,
     id: TransactionId,
     statement: u32,
     collection: CollectionId,
+    namespace: &'a str,
     /// Present if the group is the home only while it owns the statement's key.
     version: Option<u64>,
 }
@@ -84,6 +85,7 @@ impl Operation {
             id,
             statement: number,
             collection: route.entry().id,
+            namespace: &route.entry().namespace,
             version: owner.map(|_| route.entry().version),
         });
         let age = self.worker.tick();
@@ -128,7 +130,7 @@ impl Operation {
         &mut self,
         route: &Arc<Route>,
         write: &WriteOp,
-        home: Option<Home>,
+        home: Option<Home<'_>>,
         age: Timestamp,
     ) -> Result<Option<StatementResult>, Fault> {
         let found = self.search(route, write).await?;
@@ -139,6 +141,7 @@ impl Operation {
             transaction.note_uncheckable_read();
         }
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
+        inner.unvalidated = self.unvalidated;
         let result = match inner.write_found(route, write, found).await? {
             Some(done @ StatementResult::Done { .. }) => done,
             other => return Ok(other),
@@ -148,7 +151,7 @@ impl Operation {
     }
 
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
-    async fn fail_for_good(&self, home: Option<Home>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
+    async fn fail_for_good(&self, home: Option<Home<'_>>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
         let lent = self.worker.lend_id();
         let transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
         self.commit_with_receipt(transaction, lent, home, &StatementResult::Failed(cause.clone())).await
@@ -159,11 +162,12 @@ impl Operation {
         &self,
         transaction: Box<Transaction>,
         lent: LentId,
-        home: Option<Home>,
+        home: Option<Home<'_>>,
         result: &StatementResult,
     ) -> Result<bool, Cause> {
-        let receipt = home.map(|Home { group, id, statement, collection, version }| {
-            (group, Receipt { id, statement, result: result.clone(), collection, version })
+        let receipt = home.map(|Home { group, id, statement, collection, namespace, version }| {
+            let namespace = namespace.to_owned();
+            (group, Receipt { id, statement, result: result.clone(), collection, namespace, version })
         });
         let (sender, receiver) = oneshot::channel();
         self.worker.commit(transaction, receipt, move |outcome| {
@@ -212,7 +216,7 @@ impl Operation {
         }
     }
 
-    async fn recall(&self, home: Home) -> Result<Option<StatementResult>, Cause> {
+    async fn recall(&self, home: Home<'_>) -> Result<Option<StatementResult>, Cause> {
         let request = Request::Recall { id: home.id, statement: home.statement };
         match self.worker.call(home.group, request, None).await.reply()? {
             Reply::Receipt(result) => Ok(result),

@@ -104,7 +104,8 @@ impl Operation {
                 (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
-            let write = Write { collection: route.reference(), scope, statements, ordered };
+            let write =
+                Write { collection: route.reference(), scope, statements, ordered, unvalidated: this.unvalidated };
             Ok::<_, Cause>((group, numbers, Fault::unless_moved(this.ask_write(route, group, write).await)?))
         });
         let answers: SmallVec<[_; 1]> = match requests.len() {

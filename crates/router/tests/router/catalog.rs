@@ -180,3 +180,97 @@ fn a_group_is_listed_only_if_it_answers_and_keeps_its_members() {
     assert_eq!(add("g02", "g2"), Err(Code::ShardNotFound));
     assert_eq!(cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap().len(), 2);
 }
+
+/// How many documents a collection has, by a router that may have a stale route to it.
+fn size_of(cluster: &mut Cluster, router: usize, namespace: &'static str) -> u64 {
+    let count = async move |client: Client| client.begin().await?.count(namespace, query(rawdoc! {}), 0, None).await;
+    cluster.run(router, count).unwrap()
+}
+
+fn with_stock_and_archive() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    let write = async |client: Client| client.begin().await?.write(ARCHIVE, vec![insert(rawdoc! {})], true).await;
+    cluster.run(1, write).unwrap();
+    assert_eq!(size_of(&mut cluster, 2, ARCHIVE), 1);
+    cluster
+}
+
+const ARCHIVE: &str = "freight.archive";
+
+#[test]
+fn a_rename_replaces_its_target_at_one_moment_wherever_its_router_dies() {
+    let change = async |client: Client| client.begin().await?.rename_collection(STOCK, ARCHIVE, true).await;
+    for names in [[STOCK, ARCHIVE], [ARCHIVE, STOCK]] {
+        let renamed = Cell::new(false);
+        kill_at_every_step(with_stock_and_archive, change, |cluster| {
+            let mut has_changed = Vec::new();
+            for (router, name) in [(1, names[0]), (2, names[1]), (2, names[0]), (1, names[1])] {
+                let (before, after) = if name == STOCK { (3, 0) } else { (1, 3) };
+                let size = size_of(cluster, router, name);
+                assert!(size == before || size == after, "{name} has {size} documents");
+                has_changed.push(size == after);
+            }
+            assert!(has_changed.is_sorted(), "a rename was seen, and then not: {has_changed:?}");
+            let listed = cluster.run(1, async |client| client.begin().await?.list_collections(None).await).unwrap();
+            renamed.set(listed.len() == 1);
+            let sizes = [STOCK, ARCHIVE].map(|name| size_of(cluster, 2, name));
+            assert_eq!(sizes, if renamed.get() { [0, 3] } else { [3, 1] });
+        });
+        assert!(renamed.get());
+    }
+}
+
+#[test]
+fn renames_that_want_each_others_names_take_turns() {
+    for head_start in 0..12 {
+        let mut cluster = with_stock_and_archive();
+        let rename =
+            |from, to| async move |client: Client| client.begin().await?.rename_collection(from, to, true).await;
+        let first = cluster.start(0, rename(STOCK, ARCHIVE));
+        cluster.pass(head_start);
+        let second = cluster.start(1, rename(ARCHIVE, STOCK));
+        assert_eq!((cluster.finish(first), cluster.finish(second)), (Ok(()), Ok(())));
+        let sizes = [STOCK, ARCHIVE].map(|name| size_of(&mut cluster, 2, name));
+        assert!(sizes == [3, 0] || sizes == [0, 1], "{sizes:?}");
+    }
+}
+
+#[test]
+fn a_rename_aborts_the_transactions_that_wrote_under_the_old_name() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(1, id(1), vec![add(1, 5)]).unwrap();
+    cluster.run(0, async |client| client.begin().await?.rename_collection(STOCK, ARCHIVE, false).await).unwrap();
+    assert_eq!(cluster.commit(1, id(1), None).unwrap_err().advice, Advice::RerunTransaction);
+    cluster.run(0, async |client| client.begin().await?.rename_collection(ARCHIVE, STOCK, false).await).unwrap();
+    assert_eq!(cluster.counts(), [0, 0, 0]);
+}
+
+#[test]
+fn expiry_spares_what_a_transaction_renews_and_is_not_hurried_by_a_fast_clock() {
+    let mut cluster = Cluster::with_sites();
+    let date = |seconds: i64| bson::DateTime::from_millis((1_000_000 + seconds) * 1000);
+    let spec = bytes(rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 10 });
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    let document =
+        |n: i32| insert(rawdoc! { "_id": n, "site": n % 3, "count": n, "at": date(if n == 1 { 60 } else { 0 }) });
+    let documents = (0..500).map(document).collect();
+    cluster.run(0, async |client| client.write_all(documents, false).await).unwrap();
+    let renew = update(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "$set": { "at": date(60) } }, false, false);
+    cluster.write_in(0, id(1), vec![renew]).unwrap();
+    for group in [waybill_protocol::GroupId::CATALOG, G1] {
+        cluster.set_clock_ahead(group, std::time::Duration::from_secs(100));
+    }
+
+    cluster.pass(7000);
+    assert_eq!(cluster.counts().len(), 500);
+    cluster.lose_primary(G2);
+    cluster.pass(4000);
+    cluster.elect(G2);
+    cluster.pass(15_000);
+    assert_eq!(cluster.counts(), [0, 1]);
+    cluster.commit(0, id(1), None).unwrap();
+    cluster.pass(10_000);
+    assert_eq!(cluster.counts(), [0, 1]);
+    cluster.pass(45_000);
+    assert!(cluster.counts().is_empty());
+}

@@ -156,3 +156,19 @@ fn a_full_disk_is_reported_as_an_unknown_outcome() {
     (0..2).for_each(|_| assert_eq!(sent.deliver_late(&mut cluster).unwrap().modified, 1));
     assert_eq!(cluster.counts(), [0, 1, 0]);
 }
+
+#[test]
+fn a_late_copy_applies_neither_after_its_collection_is_renamed_nor_after_another_takes_its_name() {
+    const OTHER: &str = "freight.other";
+    for (site, (from, to)) in (0..3).flat_map(|site| [(site, (STOCK, OTHER)), (site, (OTHER, STOCK))]) {
+        let mut cluster = Cluster::with_sites();
+        let sent = Sent::new(&cluster, id(1), stock_site(site));
+        let answer = sent.deliver(&mut cluster).unwrap();
+        cluster.run(0, async move |client| {
+            client.begin().await.unwrap().create_collection(OTHER).await.unwrap();
+            client.begin().await.unwrap().rename_collection(from, to, true).await.unwrap();
+        });
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
+        assert!(cluster.counts().is_empty());
+    }
+}

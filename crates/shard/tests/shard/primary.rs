@@ -55,6 +55,7 @@ impl Primary {
         let (store, term) = (MemoryStore::default(), Term(1));
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1000, 0) };
         let collection = Collection {
+            options: bson::RawDocumentBuf::new().into_bytes().into(),
             id: CollectionId(7),
             version: 1,
             namespace: "freight.pallets".into(),
@@ -155,7 +156,13 @@ impl Primary {
 
     pub(crate) fn write_request(&self, scope: WriteScope, change: Change) -> Request {
         let statements = vec![Statement { number: 0, change }];
-        Request::Write(Write { collection: self.collection.reference(), scope, statements, ordered: true })
+        Request::Write(Write {
+            collection: self.collection.reference(),
+            scope,
+            statements,
+            ordered: true,
+            unvalidated: false,
+        })
     }
 
     pub(crate) fn alone(&mut self, change: Change) -> Request {

@@ -1,12 +1,14 @@
 //! Making, dropping and listing collections and databases. A database exists for as long as it has a collection.
 
-use bson::{Binary, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_document::{Error, Filter, trusted};
+use bson::raw::{CStr, CString};
+use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use waybill_document::{Code, Error, Filter, Validator, field, trusted};
 use waybill_protocol::Document;
-use waybill_router::{CollectionInfo, Operation, Result};
+use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result};
 
 use super::reads::listing_cursor_option;
-use crate::call::{Call, check_database};
+use crate::arguments::Arguments;
+use crate::call::{Call, check_database, writable};
 use crate::reply;
 use crate::writer::Writer;
 
@@ -14,8 +16,68 @@ use crate::writer::Writer;
 /// transaction too: one that aborts leaves its new collection behind, and must still be able to run again.
 pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
+    let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     call.finish_arguments()?;
-    operation.create_collection(&namespace).await.map(|_| ())
+    operation.create_with_options(&namespace, options).await
+}
+
+pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (from, to) = (writable(call.subject()?)?, writable(call.arguments.required("to")?)?);
+    let drop_target = call.arguments.flag("dropTarget")?;
+    call.arguments.ignore(&["stayTemp"]);
+    call.finish_arguments()?;
+    operation.rename_collection(from, to, drop_target).await
+}
+
+/// `collMod`.
+pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.writable_namespace()?;
+    let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
+    let index = call.arguments.optional::<&RawDocument>("index")?;
+    let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
+    call.finish_arguments()?;
+    let changes = index.as_ref().map(|(_, changes)| changes.clone());
+    let before = operation.modify_collection(&namespace, Modification { options, index }).await?;
+    let Some((before, changes)) = before.zip(changes) else { return Ok(()) };
+    let mut report = RawDocumentBuf::new();
+    for (name, new) in trusted(&changes).iter().flatten() {
+        let old = field(trusted(&before), name.as_str()).or(new.as_bool().map(|_| RawBsonRef::Boolean(false)));
+        for (age, value) in [("old", old), ("new", Some(new))] {
+            if let (Ok(name), Some(value)) = (CString::try_from(format!("{name}_{age}")), value) {
+                report.append(name, value);
+            }
+        }
+    }
+    call.reply.fields(&report);
+    Ok(())
+}
+
+fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), Error> {
+    let choice = match (fields.optional::<&str>("name")?, fields.optional("keyPattern")?) {
+        (Some(name), None) => IndexChoice::Names(vec![name.to_owned()]),
+        (None, Some(key)) => IndexChoice::Key(key),
+        _ => return Err(Error::new(Code::InvalidOptions, "Must specify either index name or key pattern.")),
+    };
+    if fields.flag("unique")? || fields.flag("prepareUnique")? {
+        return Err(Error::unsupported("making an index unique with collMod; create a unique index in its place"));
+    }
+    let changes = take_all(&mut fields, &["expireAfterSeconds", "hidden"])?;
+    fields.finish()?;
+    if trusted(&changes).is_empty() {
+        return Err(Error::new(Code::InvalidOptions, "no expireAfterSeconds or hidden field"));
+    }
+    Ok((choice, changes))
+}
+
+/// Those of these arguments that were given, as a document.
+fn take_all(arguments: &mut Arguments, names: &[&str]) -> Result<Document, Error> {
+    let mut taken = RawDocumentBuf::new();
+    for &name in names {
+        if let Some(value) = arguments.optional::<RawBsonRef>(name)? {
+            taken.append(<&CStr>::try_from(name)?, value);
+        }
+    }
+    Ok(taken.into_bytes().into())
 }
 
 pub(super) async fn drop(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -54,7 +116,7 @@ fn describe(collection: &CollectionInfo, name_only: bool) -> RawDocumentBuf {
     let name = collection.namespace.split_once('.').map_or("", |(_, name)| name);
     let mut entry = rawdoc! { "name": name, "type": "collection" };
     if !name_only {
-        entry.append(cstr!("options"), rawdoc! {});
+        entry.append(cstr!("options"), trusted(&collection.options));
         entry.append(cstr!("info"), rawdoc! { "readOnly": false, "uuid": uuid(collection) });
         if let Some(primary) = collection.indexes.first() {
             entry.append(cstr!("idIndex"), trusted(primary));

@@ -103,6 +103,8 @@ commands! {
     "create": Create, any, operation(collections::create);
     "drop": Other, any, operation(collections::drop);
     "dropDatabase": Other, any, operation(collections::drop_database);
+    "renameCollection": Other, admin, operation(collections::rename_collection);
+    "collMod": Other, any, operation(collections::modify);
     "listCollections": Other, any, operation(collections::list_collections);
     "listDatabases": Other, admin, operation(collections::list_databases);
 

@@ -61,7 +61,8 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
         return Err(Error::new(Code::FailedToParse, "The 'cursor' option is required, except with explain").into());
     }
     let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
-    call.arguments.ignore(&["allowDiskUse", "bypassDocumentValidation"]);
+    call.arguments.ignore(&["allowDiskUse"]);
+    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
     call.finish_arguments()?;
     let batch = if call.database == CONFIG_DATABASE {
         let documents = config::aggregate(operation, &namespace, &stages, call.wall_clock()).await?;

@@ -97,8 +97,7 @@ async fn write_batch(
     writes.iter_mut().try_for_each(|write| variables::bind_write(&variables, write))?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
-    // No collection has a validator to bypass.
-    call.arguments.ignore(&["bypassDocumentValidation"]);
+    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
     call.finish_arguments()?;
     let outcomes = operation.write(&namespace, writes, ordered).await?;
     call.reply.count("n", applied(&outcomes).map(|(_, applied)| affected(applied)).sum());
@@ -135,6 +134,7 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     let namespace = call.writable_namespace()?;
     let variables = variables::take(call)?;
     let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
+    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
     call.finish_arguments()?;
     let is_update = matches!(write, WriteOp::Update { .. });
     let outcome = operation.write(&namespace, vec![write], true).await?.pop();
@@ -176,7 +176,6 @@ pub(super) fn read_find_and_modify(
     };
     let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
     let (remove, upsert, new) = (arguments.flag("remove")?, arguments.flag("upsert")?, arguments.flag("new")?);
-    arguments.ignore(&["bypassDocumentValidation"]);
     let mut write = match arguments.optional("update")? {
         Some(update) if !remove => {
             let image = Some(if new { Image::After } else { Image::Before });

@@ -1,0 +1,59 @@
+//! A collection's options, as `create` and `collMod` give them and `listCollections` shows them.
+
+use bson::{RawDocument, RawDocumentBuf};
+use waybill_document::{Code, Error, IndexSpec, Result, Validator, compare, field, trusted};
+use waybill_protocol::{Document, IndexId};
+
+use crate::fields::shared;
+use crate::{CollectionEntry, IndexChoice};
+
+/// What `collMod` asks for. Each document holds the fields to set.
+#[derive(Clone, Debug)]
+pub struct Modification {
+    pub options: Document,
+    pub index: Option<(IndexChoice, Document)>,
+}
+
+impl CollectionEntry {
+    /// For an entry that has not been stored yet.
+    pub fn with_options(self, options: &RawDocument) -> Result<Self> {
+        Validator::parse(options)?;
+        Ok(Self { options: shared(options), ..self })
+    }
+
+    /// Whether `create` with these options would have made this collection.
+    pub fn has_options(&self, options: &RawDocument) -> bool {
+        let effective = |options| overlaid(&defaults(), options);
+        compare((&effective(options)).into(), (&effective(trusted(&self.options))).into()).is_eq()
+    }
+
+    /// The next entry, and the specification that the chosen index had before.
+    pub fn modify(&self, modification: &Modification) -> Result<(Self, Option<Document>)> {
+        let mut options = overlaid(trusted(&self.options), trusted(&modification.options));
+        if field(trusted(&modification.options), "validator").is_some() {
+            options = overlaid(&defaults(), &options);
+        }
+        let is_blank = |name: &str| name == "validator" && options.get_document(name).is_ok_and(RawDocument::is_empty);
+        let options: RawDocumentBuf = options.iter().flatten().filter(|(name, _)| !is_blank(name.as_str())).collect();
+        let mut next = self.redefined().with_options(&options)?;
+
+        let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
+        let id = self.find_indexes(choice)?.first().copied().unwrap_or(IndexId::PRIMARY);
+        let Some(index) = next.indexes.iter_mut().find(|index| index.id == id) else {
+            return Err(Error::new(Code::BadValue, "the _id index cannot be hidden, and cannot expire documents"));
+        };
+        let spec = IndexSpec::parse(&overlaid(trusted(&index.spec), trusted(changes)))?;
+        let before = std::mem::replace(&mut index.spec, shared(&spec.to_document()));
+        Ok((next, Some(before)))
+    }
+}
+
+fn defaults() -> RawDocumentBuf {
+    bson::rawdoc! { "validator": {}, "validationLevel": "strict", "validationAction": "error" }
+}
+
+/// `base`, with the fields of `changes` in place of its own or after them.
+fn overlaid(base: &RawDocument, changes: &RawDocument) -> RawDocumentBuf {
+    let kept = base.iter().flatten().map(|(name, value)| (name, field(changes, name.as_str()).unwrap_or(value)));
+    kept.chain(changes.iter().flatten().filter(|(name, _)| field(base, name.as_str()).is_none())).collect()
+}

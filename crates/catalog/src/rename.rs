@@ -1,0 +1,113 @@
+//! Renaming, which changes two entries although each is stored by itself.
+//!
+//! Invariant: nobody is served under the new name until nobody can be under the old one, nor by the collection that it
+//! replaces. Neither entry is served while it shows a rename, and whoever meets one finishes it:
+//!
+//! 1. The source's entry says that it is `Leaving`, and names the revision of the target that it may replace.
+//! 2. That revision is replaced by one that is `Arriving`. This is the decision. If some other change gets there
+//!    first, the rename can never happen, and the source is made ready again.
+//! 3. Groups are told, and so turn away the routers that have either name cached. The target's receipts are
+//!    passed on, as the source's are when its name is next used.
+//! 4. The source's entry is marked dropped, and only then is the target's marked ready.
+
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::Result;
+use waybill_protocol::{CollectionId, GroupId, Install, Timestamp};
+
+use crate::fields::{group_id, list, number};
+use crate::{CollectionEntry, Stage};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Departure {
+    pub to: String,
+    /// Zero if the target has no entry.
+    pub replaces_revision: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    pub from: String,
+    pub replaced: Option<Replaced>,
+    /// The groups that may have receipts for earlier writes under this name, and so all that hold `replaced`.
+    pub holders: Vec<GroupId>,
+}
+
+/// The collection that had the name, and must be dropped.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Replaced {
+    id: CollectionId,
+    version: u64,
+}
+
+impl CollectionEntry {
+    pub fn begin_rename(&self, to: &str, target: Option<&CollectionEntry>) -> Self {
+        let departure = Departure { to: to.to_owned(), replaces_revision: target.map_or(0, |target| target.revision) };
+        Self { stage: Stage::Leaving(departure), ..self.revised() }
+    }
+
+    /// The target's next entry, given the one that the departure names.
+    pub fn arrive(&self, departure: &Departure, target: Option<&CollectionEntry>) -> Self {
+        let replaced = target
+            .filter(|target| target.stage != Stage::Dropped)
+            .map(|target| Replaced { id: target.id, version: target.version + 1 });
+        let holders = target.map_or_else(Vec::new, |target| target.layout.receipt_holders());
+        Self {
+            namespace: departure.to.clone(),
+            revision: departure.replaces_revision + 1,
+            placed_at: self.placed_at.max(target.map_or(Timestamp::ZERO, |target| target.placed_at)),
+            retries_after: self.retries_after.max(target.map_or(Timestamp::ZERO, |target| target.retries_after)),
+            stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders }),
+            ..self.redefined()
+        }
+    }
+
+    pub fn cancel_rename(&self) -> Self {
+        Self { stage: Stage::Ready, ..self.revised() }
+    }
+
+    /// What the groups of the collection that this one replaces are told.
+    pub fn evict(&self, replaced: &Replaced) -> Install {
+        let blank = Self::new(&self.namespace, replaced.id, GroupId::CATALOG, None);
+        Self { version: replaced.version, stage: Stage::Dropping, ..blank }.install()
+    }
+
+    /// The collection lives on, so the entry that it leaves behind must not have its id.
+    pub fn finish_departure(&self, time: Timestamp) -> Self {
+        Self { id: CollectionId(0), ..self.finish_drop(time) }
+    }
+
+    /// `time` is later than every request under either name.
+    pub fn finish_arrival(&self, time: Timestamp) -> Self {
+        Self { stage: Stage::Ready, placed_at: time.max(self.placed_at), ..self.revised() }
+    }
+}
+
+impl Departure {
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        rawdoc! { "to": self.to.as_str(), "replaces": self.replaces_revision as i64 }
+    }
+
+    pub(crate) fn from_document(document: &RawDocument) -> Result<Self> {
+        Ok(Self { to: document.get_str("to")?.to_owned(), replaces_revision: number(document, "replaces")? })
+    }
+}
+
+impl Arrival {
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        let holders: RawArrayBuf = self.holders.iter().map(|group| i64::from(group.0)).collect();
+        let mut document = rawdoc! { "from": self.from.as_str(), "holders": holders };
+        if let Some(Replaced { id, version }) = &self.replaced {
+            let replaced = rawdoc! { "id": i64::from(id.0), "version": *version as i64 };
+            document.append(cstr!("replaced"), replaced);
+        }
+        document
+    }
+
+    pub(crate) fn from_document(document: &RawDocument) -> Result<Self> {
+        let replaced = |replaced| -> Result<_> {
+            Ok(Replaced { id: CollectionId(number(replaced, "id")?), version: number(replaced, "version")? })
+        };
+        let replaced = document.get_document("replaced").ok().map(replaced).transpose()?;
+        Ok(Self { from: document.get_str("from")?.to_owned(), replaced, holders: list(document, "holders", group_id)? })
+    }
+}

@@ -1,0 +1,158 @@
+//! A collection's rule for its documents, and the account of why one breaks it.
+
+use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+
+use crate::{Error, Filter, Result, field, value::Value};
+
+#[derive(Clone, Debug)]
+pub struct Validator {
+    rule: RawDocumentBuf,
+    filter: Filter,
+    /// `validationLevel: "moderate"`: a document that breaks the rule already may go on doing so.
+    moderate: bool,
+    /// `validationAction: "warn"`.
+    only_warns: bool,
+}
+
+impl Validator {
+    /// The names of the options that `parse` reads.
+    pub const OPTIONS: [&str; 3] = ["validator", "validationLevel", "validationAction"];
+
+    /// From a collection's options. There is none if they check nothing.
+    pub fn parse(options: &RawDocument) -> Result<Option<Self>> {
+        let options = Value::from(options);
+        let choice = |name: &str, legal: &[&'static str]| {
+            let Some(value) = options.get(name).present() else { return Ok(legal[0]) };
+            let given = value.str().ok_or_else(|| error!(TypeMismatch, "'{name}' must be a string"))?;
+            let found = legal.iter().copied().find(|legal| *legal == given);
+            found
+                .ok_or_else(|| error!(BadValue, "Enumeration value '{given}' for field '{name}' is not a valid value."))
+        };
+        let level = choice("validationLevel", &["strict", "moderate", "off"])?;
+        let only_warns = choice("validationAction", &["error", "warn"])? == "warn";
+        let Some(rule) = options.get("validator").present() else { return Ok(None) };
+        let rule = rule.document().ok_or_else(|| error!(TypeMismatch, "'validator' must be an object"))?;
+        let (filter, moderate) = (Filter::parse(rule)?, level == "moderate");
+        Ok((level != "off" && !rule.is_empty()).then(|| Self { rule: rule.to_owned(), filter, moderate, only_warns }))
+    }
+
+    pub fn only_warns(&self) -> bool {
+        self.only_warns
+    }
+
+    /// As in MongoDB, a rule that cannot be evaluated is broken.
+    pub fn accepts(&self, document: &RawDocument) -> bool {
+        self.filter.matches(document) == Ok(true)
+    }
+
+    /// Whether a write that puts `new` in place of `old` is within the rule.
+    pub fn allows(&self, old: Option<&RawDocument>, new: &RawDocument) -> bool {
+        self.accepts(new) || self.moderate && old.is_some_and(|old| !self.accepts(old))
+    }
+
+    /// The error for a document that it does not accept, with an `errInfo` that names the broken parts of the rule.
+    pub fn refusal(&self, document: &RawDocument) -> Error {
+        let mut broken = clauses(&self.rule).enumerate().filter(|(_, clause)| !holds(clause, document));
+        let details = if Value::from(&self.rule).len() == 1 {
+            broken.next().map_or_else(RawDocumentBuf::new, |(_, clause)| explain(&clause, document))
+        } else {
+            let broken = broken.map(|(index, clause)| {
+                rawdoc! { "index": index as i32, "details": explain(&clause, document) }
+            });
+            rawdoc! { "operatorName": "$and", "clausesNotSatisfied": broken.collect::<RawArrayBuf>() }
+        };
+        let mut info = RawDocumentBuf::new();
+        info.append(cstr!("failingDocumentId"), field(document, "_id").unwrap_or(RawBsonRef::Null));
+        let fits = details.as_bytes().len() <= DETAILS_BYTES_MAX;
+        info.append(
+            cstr!("details"),
+            if fits {
+                details
+            } else {
+                rawdoc! { "truncated": true }
+            },
+        );
+        error!(DocumentValidationFailure, "Document failed validation").with_details(rawdoc! { "errInfo": info })
+    }
+}
+
+/// An error is stored as its statement's receipt, and a batch may have thousands.
+const DETAILS_BYTES_MAX: usize = 16 << 10;
+
+/// Each field as a document of its own.
+fn clauses(document: &RawDocument) -> impl Iterator<Item = RawDocumentBuf> {
+    document.iter().flatten().map(|field| RawDocumentBuf::from_iter([field]))
+}
+
+fn holds(filter: &RawDocument, document: &RawDocument) -> bool {
+    Filter::parse(filter).and_then(|filter| filter.matches(document)) == Ok(true)
+}
+
+fn explain(clause: &RawDocument, document: &RawDocument) -> RawDocumentBuf {
+    let view = Value::from(clause);
+    let name = view.first_key().unwrap_or_default();
+    if let Some(schema) = view.get("$jsonSchema").document() {
+        return rawdoc! { "operatorName": name, "schemaRulesNotSatisfied": explain_schema(schema, document.into()) };
+    }
+    let operator = [Some(name), view.item(0).document().and_then(|test| Value::from(test).first_key())];
+    let operator = operator.into_iter().flatten().find(|name| name.starts_with('$')).unwrap_or("$eq");
+    let mut details = rawdoc! { "operatorName": operator, "specifiedAs": clause.to_owned() };
+    if let Some(value) = field(document, name) {
+        details.append(cstr!("consideredValue"), value);
+    }
+    details
+}
+
+/// The keywords of a schema that a value breaks.
+fn explain_schema(schema: &RawDocument, value: RawBsonRef) -> RawArrayBuf {
+    let wrapped = RawDocumentBuf::from_iter([(cstr!("value"), value)]);
+    let passes =
+        |schema: RawDocumentBuf| holds(&rawdoc! { "$jsonSchema": { "properties": { "value": schema } } }, &wrapped);
+    let all_but = |left_out: &str| schema.iter().flatten().filter(|(name, _)| name.as_str() != left_out).collect();
+    let mut broken = RawArrayBuf::new();
+    for (keyword, operand) in schema.iter().flatten() {
+        let alone = RawDocumentBuf::from_iter([(keyword, operand)]);
+        let is_kept = match keyword.as_str() {
+            // These mean nothing without their neighbours.
+            "additionalProperties" | "additionalItems" | "exclusiveMinimum" | "exclusiveMaximum" => {
+                passes(schema.to_owned()) || !passes(all_but(keyword.as_str()))
+            }
+            _ => passes(alone.clone()),
+        };
+        if is_kept {
+            continue;
+        }
+        let mut rule = rawdoc! { "operatorName": keyword.as_str() };
+        match (keyword.as_str(), operand, value) {
+            ("properties", RawBsonRef::Document(properties), RawBsonRef::Document(object)) => {
+                rule.append(cstr!("propertiesNotSatisfied"), explain_properties(properties, object));
+            }
+            ("required", RawBsonRef::Array(names), RawBsonRef::Document(object)) => {
+                let names = names.into_iter().flatten().filter_map(|name| name.as_str());
+                let missing: RawArrayBuf = names.filter(|name| field(object, name).is_none()).collect();
+                rule.append(cstr!("specifiedAs"), alone);
+                rule.append(cstr!("missingProperties"), missing);
+            }
+            _ => {
+                rule.append(cstr!("specifiedAs"), alone);
+                rule.append(cstr!("consideredValue"), value);
+            }
+        }
+        broken.push(rule);
+    }
+    broken
+}
+
+fn explain_properties(properties: &RawDocument, object: &RawDocument) -> RawArrayBuf {
+    let explained = properties.iter().flatten().filter_map(|(name, schema)| {
+        let schema = schema.as_document()?;
+        let details = Some(explain_schema(schema, field(object, name.as_str())?)).filter(|it| !it.is_empty())?;
+        let mut property = rawdoc! { "propertyName": name.as_str() };
+        if let Some(description) = field(schema, "description") {
+            property.append(cstr!("description"), description);
+        }
+        property.append(cstr!("details"), details);
+        Some(property)
+    });
+    explained.collect()
+}

@@ -1,0 +1,93 @@
+//! `renameCollection`. No documents move: the collection keeps its id and its ranges. The catalog crate's `rename`
+//! explains the steps.
+
+use std::time::Duration;
+
+use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage};
+use waybill_document::Code;
+use waybill_protocol::Request;
+
+use super::collections::check_namespace;
+use crate::error::{Cause, is_outage};
+use crate::{Operation, Result, Worker};
+
+/// Two renames that want each other's names cancel each other, so they try again at different times.
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
+
+impl Operation {
+    /// Atomic: every request finds the collection under one name or the other, and never finds the target missing.
+    pub async fn rename_collection(&mut self, from: &str, to: &str, drop_target: bool) -> Result<()> {
+        let to = to.to_owned();
+        self.change(from, async move |worker, from| worker.rename_collection(from, &to, drop_target).await).await
+    }
+}
+
+impl Worker {
+    pub(crate) async fn rename_collection(&self, from: &str, to: &str, drop_target: bool) -> Result<(), Cause> {
+        check_namespace(to)?;
+        loop {
+            let source = self.load_existing(from).await?;
+            let source = source.entry();
+            if from == to {
+                return Err(Cause::new(Code::IllegalOperation, "Can't rename a collection to itself"));
+            }
+            let target = self.load_finished(to).await?;
+            let target = target.as_deref().map(Route::entry);
+            if !drop_target && target.is_some_and(|target| target.stage != Stage::Dropped) {
+                return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
+            }
+            // Whoever is building an index knows the collection by its name.
+            if let Some(&index) = source.building().first() {
+                match self.build_indexes(source, &[index]).await {
+                    Err(cause) if is_outage(cause.code) => return Err(cause),
+                    _ => continue,
+                }
+            }
+            if self.store_entry(&source.begin_rename(to, target)).await? {
+                let left = self.load_finished(from).await?;
+                self.load_finished(to).await?;
+                if left.is_none_or(|left| left.entry().id != source.id) {
+                    return Ok(());
+                }
+            }
+            self.sleep(RETRY_PAUSE_MAX * (self.random() % 100) as u32 / 100).await;
+        }
+    }
+
+    /// Takes the rename at least one step further, unless someone else has.
+    pub(super) async fn continue_departure(
+        &self,
+        source: &CollectionEntry,
+        departure: &Departure,
+    ) -> Result<(), Cause> {
+        let target = self.load_route(&departure.to).await?;
+        let target = target.as_deref().map(Route::entry);
+        match target {
+            Some(target @ CollectionEntry { stage: Stage::Arriving(arrival), .. }) if target.id == source.id => {
+                self.finish_arrival(target, arrival).await
+            }
+            _ if target.map_or(0, |target| target.revision) == departure.replaces_revision => {
+                self.store_entry(&source.arrive(departure, target)).await.map(drop)
+            }
+            _ => self.store_entry(&source.cancel_rename()).await.map(drop),
+        }
+    }
+
+    pub(super) async fn finish_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
+        let holders = target.layout.receipt_holders();
+        self.call_each(&holders, |_| Request::Install(target.install())).all().await?;
+        self.find_groups(&arrival.holders).await?;
+        if let Some(replaced) = &arrival.replaced {
+            self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).all().await?;
+        }
+        let retries_after = target.retries_after.max(self.pass_on_receipts(&arrival.holders, &holders).await?);
+        let time = self.tick();
+        // A source at any other version is part of some later rename.
+        if let Some(source) = self.load_route(&arrival.from).await?.as_deref().map(Route::entry)
+            && (source.id, source.version + 1) == (target.id, target.version)
+        {
+            self.store_entry(&source.finish_departure(time)).await?;
+        }
+        self.store_entry(&CollectionEntry { retries_after, ..target.finish_arrival(time) }).await.map(drop)
+    }
+}

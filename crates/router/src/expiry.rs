@@ -1,0 +1,135 @@
+//! TTL indexes: deleting the documents whose time is up.
+//!
+//! A router does it, with the requests that any client's delete would send. So expiry is replicated, follows ranges,
+//! and needs nothing of a new primary; and it waits for a transaction's lock, then tests the date again.
+//!
+//! Every router takes part and none is in charge. One that finds its documents already gone leaves the rest to
+//! whichever is ahead of it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bson::raw::CStr;
+use bson::{RawDocumentBuf, rawdoc};
+use futures::future::join_all;
+use waybill_catalog::{CollectionEntry, Route, SystemCollection};
+use waybill_document::{IndexSpec, trusted};
+use waybill_protocol::{
+    Change, Document, GroupId, Query, Reply, Request, Statement, StatementResult, Target, Timestamp, Yield,
+};
+
+use crate::Worker;
+use crate::error::{Cause, Fault, unexpected_reply};
+use crate::operation::Scope;
+use crate::read::{Scan, ScanPlan};
+use crate::worker::Chore;
+
+pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Each is a request of its own, so that a locked document holds up no other.
+const DELETES_AT_ONCE: usize = 64;
+/// A document that stays locked for this long is left to the next pass.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+/// The pause after each round of deletes is as long as the round took, within these bounds. So expiry gives way when
+/// groups are busy.
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// A pass reads one snapshot, which keeps old versions, and goes by the lifetime that the index had at its start.
+const PASS_MAX: Duration = Duration::from_secs(30);
+
+impl Worker {
+    /// Starts a pass over each collection that has a TTL index.
+    pub(crate) async fn start_expiry(&self) -> Result<(), Cause> {
+        let with_lifetime = rawdoc! { "indexes.spec.expireAfterSeconds": { "$exists": true } };
+        let entries = self.read_catalog(SystemCollection::Collections, with_lifetime).await?;
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let now = self.agreed_time().await?;
+        for entry in entries {
+            let entry = CollectionEntry::from_document(trusted(&entry))?;
+            self.start_chore(Chore::Expire(entry.id), async move |worker| worker.expire(&entry, now).await);
+        }
+        Ok(())
+    }
+
+    /// The earlier of two machines' wall clocks, so that one which runs fast deletes nothing early. The cluster's
+    /// logical time would not do: it follows the fastest clock of all.
+    async fn agreed_time(&self) -> Result<Timestamp, Cause> {
+        match self.call(GroupId::CATALOG, Request::WallClock, None).await.reply()? {
+            Reply::WallClock(theirs) => Ok(theirs.min(self.now().wall)),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    async fn expire(&self, entry: &CollectionEntry, now: Timestamp) -> Result<(), Cause> {
+        let route = self.operation(Scope::Plain).route(&entry.namespace, false).await?;
+        // A cached route may be to the collection that had the name before.
+        let route = match route {
+            Some(route) if route.entry().revision >= entry.revision => Some(route),
+            _ => self.load_finished(&entry.namespace).await?,
+        };
+        let Some(route) = route else { return Ok(()) };
+        for index in route.entry().indexes.iter().filter(|index| !index.building) {
+            if let Some(filter) = expired(&IndexSpec::parse(trusted(&index.spec))?, now)? {
+                let query = Query { filter: filter.into_bytes().into(), sort: None, hint: None };
+                Fault::unless_moved(self.delete_gently(&route, query).await)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn delete_gently(&self, route: &Arc<Route>, query: Query) -> Result<(), Fault> {
+        let mut operation = self.operation(Scope::Plain);
+        let mut scan = Scan::open(&mut operation, route.clone(), ScanPlan::whole(query.clone(), Yield::Ids)).await?;
+        let deadline = self.now().instant + PASS_MAX;
+        while self.now().instant < deadline {
+            let mut deletes = Vec::new();
+            while deletes.len() < DELETES_AT_ONCE
+                && let Some((group, id)) = scan.next(&operation).await?
+            {
+                deletes.push(self.delete_if_due(route, group, &query, id));
+            }
+            let began = self.now().instant;
+            let found = join_all(deletes).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let gone = found.iter().filter(|found| !**found).count();
+            if found.len() < DELETES_AT_ONCE || gone > found.len() / 2 {
+                break;
+            }
+            self.sleep((self.now().instant - began).clamp(PAUSE_MIN, PAUSE_MAX)).await;
+        }
+        Ok(())
+    }
+
+    /// False if the document was gone already, or had been given a later date.
+    async fn delete_if_due(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        query: &Query,
+        id: Document,
+    ) -> Result<bool, Fault> {
+        let change = Change::Delete { target: Target { query: query.clone(), only: Some(id) }, image: false };
+        let mut operation = self.operation(Scope::Plain);
+        let delete = pin!(operation.write_one(route, group, Statement { number: 0, change }));
+        match self.until(self.now().instant + LOCK_PATIENCE, delete).await.transpose()? {
+            Some(StatementResult::Done { matched, .. }) => Ok(matched),
+            Some(StatementResult::Failed(cause)) => Err(cause.into()),
+            _ => Ok(true),
+        }
+    }
+}
+
+/// The filter for the documents that this index has expired, if it is a TTL index. Only dates compare with a date,
+/// and any one in an array will do.
+fn expired(index: &IndexSpec, now: Timestamp) -> Result<Option<RawDocumentBuf>, Cause> {
+    let Some((lifetime, path)) = index.lifetime().zip(index.pattern().paths().next()) else { return Ok(None) };
+    let cutoff = bson::DateTime::from_millis(now.to_unix().as_millis() as i64 - lifetime.as_millis() as i64);
+    let mut filter = RawDocumentBuf::new();
+    filter.append(<&CStr>::try_from(path)?, rawdoc! { "$lt": cutoff });
+    Ok(Some(match index.partial_filter() {
+        Some(partial) => rawdoc! { "$and": [filter, partial.to_owned()] },
+        None => filter,
+    }))
+}
