@@ -31,13 +31,14 @@ class Cluster:
 
     @classmethod
     @contextlib.contextmanager
-    def running(cls, groups, test_commands=True):
+    def running(cls, groups, test_commands=True, settings=None):
         with tempfile.TemporaryDirectory(prefix="waybill-test-") as directory, free_ports() as port:
             cluster = cls(Path(directory), port)
-            settings = ["--set", "cache_mib=64", "--set", f"test_commands={str(test_commands).lower()}"]
+            chosen = {"cache_mib": 64, "test_commands": str(test_commands).lower(), **(settings or {})}
+            flags = [f"--set={key}={value}" for key, value in chosen.items()]
             try:
                 cluster.run(
-                    "up", "--detach", "--groups", groups, "--routers", ROUTERS, "--port", cluster.ports[0], *settings
+                    "up", "--detach", "--groups", groups, "--routers", ROUTERS, "--port", cluster.ports[0], *flags
                 )
                 yield cluster
                 dead = [process["name"] for process in cluster.processes() if process["pid"] is None]
@@ -79,6 +80,11 @@ class Cluster:
             eventually(lambda: self.process(name)["pid"] is None, f"{name} is gone")
             self.run("start", name)
             eventually(lambda: self.process(name)["state"] in ("primary", "backup", "up"), f"{name} is back")
+
+    def restart(self, name):
+        """Kills a process and starts it again, without waiting for it to catch up."""
+        os.kill(self.process(name)["pid"], signal.SIGKILL)
+        self.run("start", name)
 
     def process(self, name):
         return next(process for process in self.processes() if process["name"] == name)

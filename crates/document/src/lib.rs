@@ -33,6 +33,6 @@ pub use sort::Sort;
 pub use update::{Update, UpdateContext};
 pub use validate::{DOCUMENT_BYTES_MAX, storable, trusted, validate};
 pub use validator::Validator;
-pub use value::{compare, field};
+pub use value::{compare, field, show};
 pub use variables::Variables;
 pub use work::WorkMeter;

@@ -16,9 +16,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, Instant, LinkId, MemberId, NodeMessage, Now, RouterMessage, Term};
 use waybill_replica::Replica;
-pub use waybill_replica::{Counters, Fatal, PeerMessage, ReplicaConfig, ReplicaStatus, State};
+pub use waybill_replica::{Counters, Event, Fatal, PeerMessage, ReplicaConfig, ReplicaStatus, ResyncProgress, State};
+pub use waybill_shard::{HotDocument, ShardConfig, ShardStatus};
 use waybill_shard::{Shard, count_prepared};
-pub use waybill_shard::{ShardConfig, ShardStatus};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
 use crate::primary::Primary;
@@ -194,6 +194,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             None => (0, 0),
         };
         NodeStatus { replica: self.replica.status(), prepared, open, shard }
+    }
+
+    /// Empty unless primary. It looks at every waiting request, so it is not for the hot path.
+    pub fn hot_documents(&mut self, now: Now) -> Vec<HotDocument> {
+        let store = self.replica.store();
+        self.primary.as_mut().map(|primary| primary.shard.hot_documents(store, now.instant)).unwrap_or_default()
     }
 
     pub fn store(&self) -> &S {

@@ -29,6 +29,8 @@ pub enum RouterMessage {
     Abandon { id: TransactionId },
     /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
     Forget { attempt: Attempt },
+    /// Asks any member to describe itself, for an operator. Answered with `Report` by the process around the node.
+    Inspect { id: RequestId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +104,11 @@ pub enum NodeMessage {
     /// This router's transactions that have been open here for a while. It releases those that it has ended: a
     /// `Release` may have been lost, or overtaken by the statement that opened one.
     StillOpen(Vec<(TransactionId, Attempt)>),
+    /// Routers pass it on unread, so it may gain fields without a new format.
+    Report {
+        id: RequestId,
+        report: crate::Document,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ mod confirm;
 mod consensus;
 mod donor;
 mod election;
+mod events;
 mod gate;
 mod handover;
 mod message;
@@ -25,6 +26,7 @@ mod status;
 mod sync;
 
 pub use config::ReplicaConfig;
+pub use events::{Event, EventKind};
 pub use message::PeerMessage;
 pub use replica::{Fatal, Replica};
-pub use status::{Counters, ReplicaStatus, State};
+pub use status::{Counters, ReplicaStatus, ResyncProgress, State};

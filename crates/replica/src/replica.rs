@@ -50,6 +50,7 @@ pub struct Replica<S, F: LogFiles, M> {
 
     next_tick: Instant,
     pub(crate) counters: Counters,
+    pub(crate) events: crate::events::Events,
     fatal: Option<Fatal>,
 }
 
@@ -96,6 +97,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             donation: None,
             next_tick: now,
             counters: Counters::default(),
+            events: Default::default(),
             fatal: None,
             random,
             config,

@@ -106,6 +106,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn begin_leading(&mut self) {
         tracing::info!(term = self.term().0, "elected");
         self.counters.elections += 1;
+        self.record(crate::EventKind::Elected);
         self.following = Following { caught_up: true, ..Following::default() };
         self.leading = Some(Leading {
             backups: self.peers.iter().map(|peer| Backup::new(peer.member)).collect(),
@@ -120,6 +121,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn end_leading(&mut self) {
         tracing::info!(term = self.term().0, "stepped down");
         self.counters.step_downs += 1;
+        self.record(crate::EventKind::SteppedDown);
         self.leading = None;
         self.confirmations.resend_at = None;
         self.heard_from_primary();
@@ -229,6 +231,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             tracing::info!(first = first.0, last = last.0, operations, "rolled back");
             self.counters.rollbacks += 1;
             self.counters.rolled_back_ops += operations;
+            self.record(crate::EventKind::RolledBack { operations });
         }
     }
 

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use waybill_protocol::{Instant, LogIndex, MemberId, Term};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
-use crate::Replica;
 use crate::message::{Body, ChunkId, Offer};
+use crate::{Replica, ResyncProgress};
 
 #[derive(Default)]
 pub(crate) struct Resync {
@@ -78,13 +78,18 @@ impl Resync {
         self.failed = self.source.take().map(|source| source.donor);
     }
 
+    pub(crate) fn copying(&self) -> Option<ResyncProgress> {
+        let Source { donor, copy: Some(copy), .. } = self.source.as_ref()? else { return None };
+        let total_bytes = copy.offer.files.iter().map(|file| file.size_bytes).sum();
+        Some(ResyncProgress { donor: *donor, done_bytes: copy.done_bytes, total_bytes })
+    }
+
     pub(crate) fn progress(&self) -> String {
-        match &self.source {
-            Some(Source { donor, copy: Some(copy), .. }) => {
-                let total: u64 = copy.offer.files.iter().map(|file| file.size_bytes).sum();
-                format!("a resync from member {donor} ({} of {} MiB copied)", copy.done_bytes >> 20, total >> 20)
+        match self.copying() {
+            Some(ResyncProgress { donor, done_bytes, total_bytes }) => {
+                format!("a resync from member {donor} ({} of {} MiB copied)", done_bytes >> 20, total_bytes >> 20)
             }
-            _ => "another member to offer a checkpoint to resync from".to_owned(),
+            None => "another member to offer a checkpoint to resync from".to_owned(),
         }
     }
 }
@@ -248,6 +253,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         tracing::info!(applied = applied.index.0, "installed a checkpoint");
         self.counters.resyncs += 1;
+        self.record(crate::EventKind::Resynced);
         (self.resync.source, self.resync.failed, self.applier.damage) = (None, None, None);
         if !self.log_holds(applied) {
             let differs = |index: &LogIndex| match index.cmp(&offer.applied) {

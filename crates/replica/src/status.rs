@@ -24,6 +24,16 @@ pub struct ReplicaStatus {
     pub log_bytes: u64,
     pub disk_full: bool,
     pub counters: Counters,
+    pub resync: Option<ResyncProgress>,
+    /// Oldest first.
+    pub events: Vec<crate::Event>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResyncProgress {
+    pub donor: MemberId,
+    pub done_bytes: u64,
+    pub total_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +117,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             log_bytes: self.log().bytes(),
             disk_full: self.is_disk_full(),
             counters: Counters { log_reads: self.log().file_reads(), ..self.counters },
+            resync: self.resync.copying(),
+            events: self.events.iter().copied().collect(),
         }
     }
 

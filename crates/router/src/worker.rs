@@ -38,6 +38,7 @@ pub(crate) struct Core {
     pub(crate) timers: RefCell<Timers>,
     pub(crate) links: RefCell<Links>,
     pub(crate) loads: RefCell<Loads>,
+    pub(crate) inspections: RefCell<crate::survey::Inspections>,
     /// The router's own sessions that no write is using, each with the last number that it used.
     pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
     chores: RefCell<FxHashSet<Chore>>,
@@ -68,6 +69,7 @@ impl Worker {
             timers: RefCell::default(),
             links: RefCell::new(links),
             loads: RefCell::default(),
+            inspections: RefCell::default(),
             spare_ids: RefCell::default(),
             chores: RefCell::default(),
             object_ids: Cell::new(random.next_u64()),
@@ -90,6 +92,7 @@ impl Worker {
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
+            NodeMessage::Report { id, report } => self.0.inspections.borrow_mut().handle_report(from, id, report),
         }
     }
 

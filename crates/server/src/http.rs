@@ -11,6 +11,10 @@ const REQUEST_BYTES_MAX: usize = 8 << 10;
 const CONNECTIONS_MAX: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// A browser may run and load only what this process serves, and may not be handed markup by a script.
+const GUARDS: &str = "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nContent-Security-Policy: \
+    default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
 /// A request that changes anything must name the cluster in this header. That stops a slip of the address, and a web
 /// page that would have an operator's browser post to loopback.
 pub const CLUSTER_HEADER: &str = "Waybill-Cluster";
@@ -19,6 +23,13 @@ pub(crate) struct Request<'a> {
     pub method: &'a str,
     pub path: &'a str,
     pub cluster: Option<&'a [u8]>,
+    headers: &'a [httparse::Header<'a>],
+}
+
+impl Request<'_> {
+    pub(crate) fn header(&self, name: &str) -> Option<&str> {
+        str::from_utf8(self.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name))?.value).ok()
+    }
 }
 
 pub(crate) struct Response {
@@ -38,7 +49,7 @@ impl Response {
     }
 
     pub(crate) fn not_found() -> Self {
-        Self::text("404 Not Found", "Try GET /status or GET /metrics.")
+        Self::text("404 Not Found", "Try GET /status, /metrics, /health or /ready. A router has a console at /.")
     }
 }
 
@@ -81,6 +92,7 @@ fn exchange(mut connection: TcpStream, respond: &impl Fn(Request<'_>) -> Respons
                     method: request.method.unwrap_or_default(),
                     path: request.path.and_then(|target| target.split('?').next()).unwrap_or_default(),
                     cluster: cluster.map(|header| header.value),
+                    headers: request.headers,
                 });
             }
             Ok(httparse::Status::Partial) if count > 0 => {}
@@ -88,6 +100,6 @@ fn exchange(mut connection: TcpStream, respond: &impl Fn(Request<'_>) -> Respons
         }
     };
     let length = body.len();
-    let head = format!("Content-Type: {content_type}\r\nContent-Length: {length}\r\nConnection: close");
+    let head = format!("Content-Type: {content_type}\r\nContent-Length: {length}\r\nConnection: close\r\n{GUARDS}");
     connection.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").as_bytes())
 }

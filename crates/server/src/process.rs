@@ -22,14 +22,17 @@ pub(crate) fn prepare(log_format: LogFormat) -> anyhow::Result<()> {
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let lines = match log_format {
         LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
-        LogFormat::Json => lines.json().boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
     };
     tracing_subscriber::registry().with(lines).with(levels).try_init()?;
 
     // A node that has lost a thread could look alive and never sync again. Its peers cope better with a dead one.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        match log_format {
+            LogFormat::Text => report(panic),
+            LogFormat::Json => tracing::error!("{panic}"),
+        }
         std::process::abort();
     }));
 
@@ -106,6 +109,10 @@ impl Clocks {
         let instant = Instant::now();
         let wall = Timestamp::from_unix(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         (instant, Now { instant: waybill_protocol::Instant(instant - self.started), wall })
+    }
+
+    pub(crate) fn elapsed(self) -> waybill_protocol::Instant {
+        waybill_protocol::Instant(self.started.elapsed())
     }
 
     /// `None` for a deadline so far off that it never comes.

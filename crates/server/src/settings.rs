@@ -16,6 +16,7 @@ pub struct Settings {
     pub router_threads: usize,
     pub connections_max: usize,
     pub log_format: LogFormat,
+    pub slow_command_ms: u64,
     pub test_commands: bool,
     /// Known only so that asking for it is refused by name.
     auth: bool,
@@ -41,6 +42,7 @@ impl Default for Settings {
             router_threads: (cores / 8).clamp(1, 4),
             connections_max: 65_536,
             log_format: LogFormat::Text,
+            slow_command_ms: 100,
             test_commands: false,
             auth: false,
         }
@@ -59,6 +61,7 @@ election_timeout_ms  silence after which a backup stands for election [1000]
 router_threads       the most threads that serve a router's clients [one for each 8 cores, from 1 to 4]
 connections_max      clients of one router [65536]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
+slow_command_ms      a router logs commands that take this long, without their values [100]
 test_commands        allow fail points; never in production [false]";
 
     /// A primary's cache of latest documents has three quarters. The store's blocks, which hold keys and deltas but

@@ -170,6 +170,9 @@ impl Shard {
         }
 
         let pool = self.escrow.pools.entry(key.clone()).or_default();
+        if !pool.shares.is_empty() {
+            self.hotspots.note(&key, |heat| &mut heat.shares);
+        }
         (pool.roles, pool.body) = (roles, body);
         pool.shares.push(Share { attempt, increment, terms, prepared_at: None, commits_at: None });
         self.locks.acquire(lock.clone(), Mode::Increment, attempt);

@@ -19,6 +19,7 @@ mod effort;
 mod entries;
 mod escrow;
 mod halt;
+mod hot;
 mod increment;
 mod index_build;
 mod keys;
@@ -42,6 +43,7 @@ mod waiting;
 mod write;
 
 pub use config::ShardConfig;
+pub use hot::HotDocument;
 pub use outbox::Round;
 pub use overlay::EntryNumber;
 pub use sealed::count_prepared;

@@ -59,6 +59,7 @@ pub struct Shard {
     pub(crate) read_then_written: Contention,
     /// Documents that transactions shared, and then needed to themselves.
     pub(crate) shared_in_vain: Contention,
+    pub(crate) hotspots: crate::hot::Hotspots,
     pub(crate) waiting: Waiting,
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
@@ -167,6 +168,7 @@ impl Shard {
             escrow: Escrow::default(),
             read_then_written: Contention::default(),
             shared_in_vain: Contention::default(),
+            hotspots: Default::default(),
             waiting: Waiting::default(),
             turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
@@ -216,6 +218,7 @@ impl Shard {
             RouterMessage::Stalled { attempt, stall } => self.note_stall(attempt, stall),
             RouterMessage::Abandon { id } => self.abandon_open(id),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
+            RouterMessage::Inspect { .. } => {}
         }
         self.run_woken(store)
     }

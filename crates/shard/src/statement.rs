@@ -218,6 +218,7 @@ impl Shard {
         // Neither waiting nor a later snapshot can help with a document that was read before it changed.
         if context.has_read(key) && latest.time > context.reads.1 {
             self.read_then_written.note(key, self.now.instant);
+            self.hotspots.note(key, |heat| &mut heat.conflicts);
             return Err(conflict());
         }
         self.locks.check_free(LockKey::Document(key.clone()), context.attempt)?;

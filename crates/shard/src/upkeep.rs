@@ -51,6 +51,7 @@ impl Shard {
             self.advance_horizon();
             self.read_then_written.forget_calm(now);
             self.shared_in_vain.forget_calm(now);
+            self.hotspots.cool();
         }
         self.retire_idle_sessions(store)?;
         self.remove_deleted(store)

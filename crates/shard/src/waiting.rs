@@ -69,6 +69,13 @@ impl Waiting {
         self.parked.contains_key(&ticket)
     }
 
+    pub(crate) fn for_documents(&self) -> impl Iterator<Item = (&crate::keys::DocumentKey, &Task)> {
+        self.parked.values().filter_map(|parked| match &parked.wait {
+            Wait::ToRead(LockKey::Document(key)) | Wait::ToWrite(LockKey::Document(key)) => Some((key, &parked.task)),
+            _ => None,
+        })
+    }
+
     pub(crate) fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
     }
@@ -147,6 +154,9 @@ impl Shard {
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {
                 assert!(!self.locks.holders(key).is_empty(), "a request would wait for ever on {key:?}, which is free");
                 self.counters.lock_waits += 1;
+                if let LockKey::Document(document) = key {
+                    self.hotspots.note(document, |heat| &mut heat.waits);
+                }
                 let open = writer(&task.request).and_then(|(attempt, _)| self.open.get_mut(attempt));
                 // Only a transaction holds locks, so nothing else can be in a deadlock.
                 self.now.instant

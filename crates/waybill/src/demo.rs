@@ -36,7 +36,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (groups, port) = (Some(GROUPS), Some(args.port));
     let plan = up::Args { dir: dir.path().into(), groups, routers: None, port, detach: true, settings: Vec::new() };
     let (layout, _children) = up::bring_up(&plan, &*up::watch_for_interruption()?)?;
-    eprintln!("{}", ClusterStatus::gather(&layout).table());
+    let status = ClusterStatus::gather(&layout);
+    eprintln!("{}", status.table());
+    say(&format!("Watch it live in the console: {}", status.console().context("no router is up")?));
 
     let shown = show(&layout, args);
     launch::stop(&layout, &layout.processes())?;

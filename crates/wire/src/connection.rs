@@ -10,6 +10,7 @@ use bytes::Bytes;
 use waybill_protocol::Timestamp;
 
 use crate::dispatch::{self, Answer};
+use crate::finished::{Outcome, Running};
 use crate::frame::{self, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
 use crate::writer::Writer;
@@ -30,6 +31,8 @@ pub(crate) struct Connection {
     pub(crate) application: RefCell<Option<String>>,
     /// The cluster time in the last reply.
     pub(crate) time_shown: Cell<Timestamp>,
+    /// Of its latest command.
+    pub(crate) outcome: Cell<Outcome>,
     inbox: RefCell<Inbox>,
     owes_reply: Cell<bool>,
     last_reply_id: Cell<i32>,
@@ -47,7 +50,8 @@ struct Inbox {
 impl Connection {
     pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
         let (application, time_shown, inbox, owes_reply, last_reply_id) = Default::default();
-        Self { host, id, serial, application, time_shown, inbox, owes_reply, last_reply_id }
+        let outcome = Cell::new(Outcome::Succeeded);
+        Self { host, id, serial, application, outcome, time_shown, inbox, owes_reply, last_reply_id }
     }
 
     /// Whether there is room for more.
@@ -106,12 +110,13 @@ impl Connection {
             return Ok(());
         }
         self.owes_reply.set(envelope.wants_reply);
+        let running = Running::start(self, message);
         let mut is_repeat = false;
         loop {
             let mut reply = Vec::with_capacity(REPLY_BYTES_USUAL);
             envelope.start_reply(&mut reply);
             let mut reply = Writer::open(reply);
-            let answer = dispatch::answer(self, &message, envelope.legacy, is_repeat, &mut reply).await;
+            let answer = dispatch::answer(self, running.message(), envelope.legacy, is_repeat, &mut reply).await;
             if answer == Answer::HangUp {
                 return Err(None);
             }

@@ -14,6 +14,7 @@ use crate::arguments::{Argument, Arguments};
 use crate::call::Call;
 use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
+use crate::finished::Outcome;
 use crate::frame::{Invalid, Message};
 use crate::options::Options;
 use crate::reply;
@@ -54,6 +55,7 @@ pub(crate) async fn answer(
     }
     connection.time_shown.set(connection.host.worker.cluster_time());
     reply::times(reply, connection.time_shown.get());
+    connection.outcome.set(outcome.as_ref().map_or_else(|it| Outcome::Failed(it.cause.code), |_| Outcome::Succeeded));
     outcome.unwrap_or(Answer::Complete)
 }
 

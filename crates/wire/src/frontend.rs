@@ -11,13 +11,14 @@ use waybill_router::{TaskId, Worker};
 
 use crate::connection::Connection;
 use crate::fail_point::FailPoints;
+use crate::finished::Finished;
 use crate::frame::Malformed;
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
 ///
 /// Its driver loops: pass in what has arrived (`handle_*`), call `Worker::run`, then call `drain_effects`.
 pub struct Frontend {
-    host: Rc<Host>,
+    pub(crate) host: Rc<Host>,
     connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
 }
 
@@ -52,11 +53,14 @@ pub(crate) struct Host {
     pub(crate) worker: Worker,
     pub(crate) shared: Arc<Shared>,
     pub(crate) effects: RefCell<Vec<Effect>>,
+    /// Absent unless the driver collects them.
+    pub(crate) finished: RefCell<Option<Vec<Finished>>>,
 }
 
 impl Frontend {
     pub fn new(service: &Service, worker: Worker) -> Self {
-        let host = Host { worker, shared: service.0.clone(), effects: RefCell::default() };
+        let host =
+            Host { worker, shared: service.0.clone(), effects: RefCell::default(), finished: RefCell::default() };
         Self { host: Rc::new(host), connections: FxHashMap::default() }
     }
 
@@ -88,6 +92,12 @@ impl Frontend {
         } else {
             connection.close();
         }
+    }
+
+    /// Swaps `finished`, which must be empty, for the commands that have ended since the last call. None are kept
+    /// before the first.
+    pub fn collect_finished(&mut self, finished: &mut Vec<Finished>) {
+        std::mem::swap(self.host.finished.borrow_mut().get_or_insert_default(), finished);
     }
 
     /// `apply` may call this frontend.

@@ -11,11 +11,14 @@ mod compression;
 mod connection;
 mod dispatch;
 mod fail_point;
+mod finished;
 mod frame;
 mod frontend;
+mod local;
 mod options;
 mod reply;
 mod writer;
 
+pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Service};

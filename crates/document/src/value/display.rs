@@ -9,6 +9,11 @@ use super::{Kind, Number, Value, ValueBuf};
 const ELEMENTS_SHOWN_MAX: usize = 16;
 const CHARACTERS_SHOWN_MAX: usize = 256;
 
+/// Long strings and containers are cut short.
+pub fn show(value: bson::RawBsonRef<'_>) -> String {
+    ValueBuf::from(value).to_string()
+}
+
 impl fmt::Display for Value<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(number) = self.number() {

@@ -22,6 +22,7 @@ pub(crate) use self::{
     writer::{ArrayWriter, IndexName, Writer},
 };
 pub use self::{elements::field, order::compare};
+pub use display::show;
 
 /// A borrowed value: its type, and the bytes that follow its name in a document. `==` means identical bytes; MongoDB's
 /// looser equality is `equals`.

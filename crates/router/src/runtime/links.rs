@@ -98,6 +98,7 @@ enum Outgoing {
     Request(RequestId),
     ToPrimary(GroupId, RouterMessage),
     Ping(NodeId),
+    ToMember(NodeId, RouterMessage),
 }
 
 impl Links {
@@ -136,6 +137,25 @@ impl Links {
 
     pub(crate) fn any_troubled(&self) -> bool {
         self.groups.values().any(|group| group.troubled_since.is_some())
+    }
+
+    pub(crate) fn reach(&self) -> crate::Reach {
+        let troubled = self.groups.values().filter(|group| group.troubled_since.is_some());
+        crate::Reach { groups: self.groups.len(), groups_without_primary: troubled.count() }
+    }
+
+    /// With their addresses, in order.
+    pub(crate) fn members(&self) -> BTreeMap<NodeId, String> {
+        let members = self.groups.iter().flat_map(|(&group, known)| {
+            (1..).map(move |member| NodeId { group, member: MemberId(member) }).zip(known.addresses.iter().cloned())
+        });
+        members.collect()
+    }
+
+    /// Whether there is a link to ask on.
+    pub(crate) fn inspect(&mut self, node: NodeId, id: RequestId) -> bool {
+        self.outbox.push(Outgoing::ToMember(node, RouterMessage::Inspect { id }));
+        self.groups.get(&node.group).is_some_and(|group| group.is_up(node.member))
     }
 
     pub(crate) fn tell(&mut self, group: GroupId, message: RouterMessage) {
@@ -311,6 +331,7 @@ impl Links {
                 },
                 Outgoing::ToPrimary(group, message) => (*group, None, message),
                 Outgoing::Ping(node) => (node.group, Some(node.member), &ping),
+                Outgoing::ToMember(node, message) => (node.group, Some(node.member), message),
             };
             if let Some(group) = self.groups.get(&id)
                 && let Some(member) = member.or(group.primary).filter(|&member| group.is_up(member))

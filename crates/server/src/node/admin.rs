@@ -1,4 +1,4 @@
-//! A node's HTTP endpoint: `GET /status`, `GET /metrics` and `POST /vouch`.
+//! A node's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, and `POST /vouch`.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use waybill_node::State;
 use waybill_protocol::Now;
 
+use super::vitals::Vitals;
 use super::{Core, Mail};
 use crate::CLUSTER_HEADER;
 use crate::http::{Request, Response};
@@ -18,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// A node's `/status`. The default is what is said of one that does not answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct NodeStatus {
     pub state: NodeState,
     pub term: u64,
@@ -58,12 +60,13 @@ pub(super) struct Admin {
     cluster: String,
     mailbox: Mailbox<Mail>,
     links: LinkMetrics,
+    vitals: Vitals,
     opened: Arc<AtomicBool>,
 }
 
 impl Admin {
-    pub(super) fn new(cluster: &str, mailbox: Mailbox<Mail>, links: LinkMetrics) -> Self {
-        Self { cluster: cluster.into(), mailbox, links, opened: Arc::default() }
+    pub(super) fn new(cluster: &str, mailbox: Mailbox<Mail>, links: LinkMetrics, vitals: Vitals) -> Self {
+        Self { cluster: cluster.into(), mailbox, links, vitals, opened: Arc::default() }
     }
 
     /// To be set once the core is there to be asked.
@@ -78,11 +81,17 @@ impl Admin {
                 let waiting_for = Some("its disk: it is opening the store and reading the log".into());
                 Response::json(&NodeStatus { state: NodeState::Recovering, waiting_for, ..NodeStatus::default() })
             }
+            // Reading a long log is no reason to be restarted.
+            ("GET", "/health" | "/healthz") if !is_open => Response::text("200 OK", "starting"),
             _ if !is_open => Response::text("503 Service Unavailable", "The node is starting."),
-            ("GET", "/status") => self.visit(|core, _| Response::json(&status(core))),
+            ("GET", "/status") => self.visit(|core, _| Response::json(&summary(core.status()))),
+            ("GET", "/health" | "/healthz") => self.visit(|_, _| Response::text("200 OK", "alive")),
+            ("GET", "/ready" | "/readyz") => self.visit(readiness),
             ("GET", "/metrics") => {
-                let page = Page::new(&self.links);
-                self.visit(move |core, _| metrics(core, page))
+                let mut page = Page::new(&self.links);
+                self.vitals.write(&mut page);
+                // The page is encoded here, and not on the core's thread.
+                self.ask(move |core, _| metrics(core, page)).map_or_else(busy, Page::into_response)
             }
             ("POST", "/vouch") if request.cluster == Some(self.cluster.as_bytes()) => self.visit(vouch),
             ("POST", "/vouch") => {
@@ -95,11 +104,18 @@ impl Admin {
     }
 
     fn visit(&self, ask: impl FnOnce(&mut Core, Now) -> Response + Send + 'static) -> Response {
+        self.ask(ask).unwrap_or_else(busy)
+    }
+
+    fn ask<T: Send + 'static>(&self, ask: impl FnOnce(&mut Core, Now) -> T + Send + 'static) -> Option<T> {
         let (reply, answer) = mpsc::channel();
         self.mailbox.post(Mail::Visit(Box::new(move |core, now| drop(reply.send(ask(core, now))))));
-        let busy = |_| Response::text("503 Service Unavailable", "The node is busy, and will act on this later.");
-        answer.recv_timeout(PATIENCE).unwrap_or_else(busy)
+        answer.recv_timeout(PATIENCE).ok()
     }
+}
+
+fn busy() -> Response {
+    Response::text("503 Service Unavailable", "The node is busy, and will act on this later.")
 }
 
 fn vouch(core: &mut Core, now: Now) -> Response {
@@ -110,8 +126,17 @@ fn vouch(core: &mut Core, now: Now) -> Response {
     Response::text("200 OK", "The node now trusts its disk.")
 }
 
-fn status(core: &Core) -> NodeStatus {
-    let waybill_node::NodeStatus { replica, prepared, .. } = core.status();
+/// Ready is what a rolling restart waits for: the member votes, and has caught up.
+fn readiness(core: &mut Core, _: Now) -> Response {
+    let status = summary(core.status());
+    match status.waiting_for.filter(|_| status.state == NodeState::Recovering) {
+        None => Response::text("200 OK", status.state.name()),
+        Some(need) => Response::text("503 Service Unavailable", &format!("waiting for {need}")),
+    }
+}
+
+pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
+    let waybill_node::NodeStatus { replica, prepared, .. } = status;
     NodeStatus {
         state: match replica.state {
             State::Primary => NodeState::Primary,
@@ -132,7 +157,7 @@ fn status(core: &Core) -> NodeStatus {
     }
 }
 
-fn metrics(core: &Core, mut page: Page) -> Response {
+fn metrics(core: &Core, mut page: Page) -> Page {
     let status = core.status();
     let replica = &status.replica;
     page.gauge("primary", "1 on a primary", (replica.state == State::Primary).into());
@@ -144,6 +169,13 @@ fn metrics(core: &Core, mut page: Page) -> Response {
     page.gauge("disk_full", "1 while writes are refused for lack of space", replica.disk_full.into());
     page.gauge("prepared_transactions", "Prepared, with no outcome here yet", status.prepared as u64);
     page.gauge("open_transactions", "Not yet prepared or committed", status.open as u64);
+    let shard = status.shard.clone().unwrap_or_default();
+    page.gauge("kept_outcomes", "Commits that other groups have yet to finish", shard.outcomes as u64);
+    page.gauge("locks", "Locks that are held or waited for", shard.locks as u64);
+    page.gauge("waiting_requests", "Requests that wait for a lock or a turn", shard.waiting as u64);
+    page.gauge("unreplicated_bytes", "Rows that wait for a majority", shard.overlay_bytes as u64);
+    let left = replica.resync.map_or(0, |resync| resync.total_bytes.saturating_sub(resync.done_bytes));
+    page.gauge("resync_remaining_bytes", "What a resync has yet to copy", left);
     let files = ["rocksdb.total-sst-files-size", "rocksdb.total-blob-file-size"];
     page.gauge("store_bytes", "The size of the store's files", files.map(|it| core.store().property(it)).iter().sum());
     let properties = [
@@ -157,11 +189,9 @@ fn metrics(core: &Core, mut page: Page) -> Response {
         let help = format!("Since the process started: {}", name.replace('_', " "));
         page.counter(name, &help, count.as_u64().unwrap_or_default());
     }
-    for (name, count) in
-        status.shard.iter().flat_map(|shard| serde_json::json!(shard.counters).as_object().cloned()).flatten()
-    {
+    for (name, count) in serde_json::json!(shard.counters).as_object().into_iter().flatten() {
         let help = format!("Since this member became primary: {}", name.replace('_', " "));
-        page.counter(&name, &help, count.as_u64().unwrap_or_default());
+        page.counter(name, &help, count.as_u64().unwrap_or_default());
     }
-    page.into_response()
+    page
 }

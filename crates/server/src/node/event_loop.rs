@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage};
-use waybill_protocol::{LinkId, MemberId, Now};
+use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
@@ -88,12 +88,14 @@ impl EventLoop {
     fn read_links(&mut self, instant: Instant, now: Now, scratch: &mut [u8]) {
         let Self { core, peers, links, .. } = self;
         let mut replaced = Vec::new();
+        let mut inspections = Vec::new();
         links.receive(instant, scratch, |link, party, event| {
             match (party, event) {
                 (Party::Router, LinkEvent::Up) => core.handle_link_opened(link),
-                (Party::Router, LinkEvent::Message(bytes)) => {
-                    core.handle_router_message(now, link, net::decode(bytes)?)
-                }
+                (Party::Router, LinkEvent::Message(bytes)) => match net::decode(bytes)? {
+                    RouterMessage::Inspect { id } => inspections.push((link, id)),
+                    message => core.handle_router_message(now, link, message),
+                },
                 (Party::Router, LinkEvent::Down) => core.handle_link_closed(now, link),
                 (Party::Node(_, peer), LinkEvent::Up) => replaced.extend(peers.insert(peer, link)),
                 (Party::Node(_, peer), LinkEvent::Message(bytes)) => {
@@ -112,6 +114,12 @@ impl EventLoop {
             }
             Ok(())
         });
+        if !inspections.is_empty() {
+            let report = super::report::of(core, now);
+            for (link, id) in inspections {
+                links.send(link, &NodeMessage::Report { id, report: report.clone() });
+            }
+        }
         for link in replaced {
             links.fail(link, io::Error::other("the peer has dialled again"));
         }

@@ -4,6 +4,8 @@
 mod admin;
 mod disk;
 mod event_loop;
+mod report;
+mod vitals;
 
 use std::sync::mpsc::{self, Sender};
 
@@ -25,6 +27,7 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
+use vitals::Vitals;
 
 type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
 
@@ -45,7 +48,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
     let metrics = LinkMetrics::default();
-    let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone());
+    let vitals = Vitals::new(&config);
+    let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone(), vitals.clone());
     let opened = admin.opened();
     http::serve(config.http, move |request| admin.respond(&request))?;
 
@@ -53,7 +57,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark()?);
     let core = Node::open(core_config(&config, settings), store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
-    let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone())?;
+    let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone(), vitals)?;
     process::on_termination(move || mailbox.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
@@ -92,8 +96,18 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     core
 }
 
-fn start_log_writer(mut files: LogDirectory, mailbox: Mailbox<Mail>) -> std::io::Result<Sender<LogJob>> {
+fn start_log_writer(
+    mut files: LogDirectory,
+    mailbox: Mailbox<Mail>,
+    vitals: Vitals,
+) -> std::io::Result<Sender<LogJob>> {
     let (jobs, inbox) = mpsc::channel::<LogJob>();
-    process::spawn("log", move || inbox.iter().for_each(|job| mailbox.post(Mail::LogDone(job.run(&mut files)))))?;
+    process::spawn("log", move || {
+        for job in inbox {
+            let started = std::time::Instant::now();
+            mailbox.post(Mail::LogDone(job.run(&mut files)));
+            vitals.log_write_seconds.observe(started.elapsed().as_secs_f64());
+        }
+    })?;
     Ok(jobs)
 }

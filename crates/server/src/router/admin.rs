@@ -1,11 +1,18 @@
-//! A router's HTTP endpoint: `GET /status` and `GET /metrics`.
+//! A router's HTTP endpoint: `GET /status`, `/metrics`, `/health` and `/ready`, and the console.
+
+use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize};
-use waybill_router::Router;
+use waybill_router::{Reach, Router};
 
+use super::console::Console;
+use super::visits::{Mail, visit};
 use crate::http::{Request, Response};
+use crate::mailbox::Mailbox;
 use crate::metrics::{LinkMetrics, Page};
+
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// A router's `/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +26,8 @@ pub(super) struct Admin {
     pub links: LinkMetrics,
     /// Of each worker.
     pub connections: Vec<Gauge>,
+    pub workers: Vec<Mailbox<Mail>>,
+    pub console: Console,
 }
 
 impl Admin {
@@ -39,9 +48,30 @@ impl Admin {
                 page.counter("transactions_aborted", "Transactions aborted", stats.transactions_aborted);
                 page.counter("snapshots_advanced", "Conflicts spared by moving a snapshot", stats.snapshots_advanced);
                 page.counter("doubts_settled", "Transactions settled at a primary's request", stats.doubts_settled);
+                if let Some(Reach { groups, groups_without_primary: lost }) = reach(&self.console.worker) {
+                    page.gauge("groups", "Groups that this router knows, with the catalog's", groups as u64);
+                    page.gauge("groups_without_primary", "Those in which no primary answers it", lost as u64);
+                }
+                page.identity("router", vec![("cluster", self.console.cluster.clone())]);
+                self.console.traffic.write(&mut page);
                 page.into_response()
             }
-            _ => Response::not_found(),
+            ("GET", "/health" | "/healthz") if self.workers.iter().all(|worker| reach(worker).is_some()) => {
+                Response::text("200 OK", "alive")
+            }
+            ("GET", "/health" | "/healthz") => Response::text("503 Service Unavailable", "a worker thread is stuck"),
+            ("GET", "/ready" | "/readyz") => match reach(&self.console.worker) {
+                // One group's election is the same through every router, and must not take them all out of service.
+                Some(Reach { groups, groups_without_primary: lost }) if 2 * lost <= groups => {
+                    Response::text("200 OK", "ready")
+                }
+                _ => Response::text("503 Service Unavailable", "most groups have no primary that this router reaches"),
+            },
+            _ => self.console.respond(request),
         }
     }
+}
+
+fn reach(worker: &Mailbox<Mail>) -> Option<Reach> {
+    visit(worker, PATIENCE, |worker, _, answer| _ = answer.send(worker.reach_now()))
 }

@@ -3,7 +3,6 @@
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use mio::net::TcpStream;
 use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
@@ -12,6 +11,8 @@ use waybill_router::{Effect, NodeId, Router, Worker};
 use waybill_wire::{ConnectionId, Frontend, Service};
 
 use super::clients::Clients;
+use super::traffic::Meter;
+use super::visits::Mail;
 use crate::net::{self, LinkEvent, Links, Party, SCRATCH_BYTES, Source};
 use crate::process::Clocks;
 
@@ -23,7 +24,7 @@ pub(super) struct EventLoop {
     links: Links,
     nodes: FxHashMap<NodeId, LinkId>,
     clients: Clients,
-    inbox: Receiver<TcpStream>,
+    inbox: Receiver<Mail>,
 }
 
 impl EventLoop {
@@ -33,7 +34,7 @@ impl EventLoop {
         clocks: Clocks,
         poll: Poll,
         links: Links,
-        inbox: Receiver<TcpStream>,
+        inbox: Receiver<Mail>,
         connections: Gauge,
     ) -> Self {
         let core = router.worker(clocks.read().1);
@@ -50,7 +51,7 @@ impl EventLoop {
         }
     }
 
-    pub(super) fn run(mut self) -> ! {
+    pub(super) fn run(mut self, mut meter: Meter) -> ! {
         let mut events = Events::with_capacity(1024);
         let mut scratch = vec![0; SCRATCH_BYTES];
         loop {
@@ -62,6 +63,7 @@ impl EventLoop {
             // Nodes first, so that they work while the replies to clients are written.
             self.send_to_nodes(instant);
             self.clients.send(&mut self.frontend);
+            meter.record(&mut self.frontend, self.clocks);
 
             let core_deadline = self.core.poll_timeout().and_then(|deadline| self.clocks.to_machine(deadline));
             let deadlines = [core_deadline, self.links.deadline(instant), self.clients.has_work().then_some(instant)];
@@ -75,8 +77,13 @@ impl EventLoop {
                 Source::Client(id) => self.clients.note(ConnectionId(id), event),
                 Source::Link(id) => self.links.note(id, event),
                 Source::Waker | Source::Listener => {
-                    for socket in self.inbox.try_iter() {
-                        self.clients.adopt(socket, self.poll.registry(), &mut self.frontend);
+                    for mail in self.inbox.try_iter() {
+                        match mail {
+                            Mail::Client(socket) => {
+                                self.clients.adopt(socket, self.poll.registry(), &mut self.frontend)
+                            }
+                            Mail::Visit(visit) => visit(&self.core, &self.frontend),
+                        }
                     }
                 }
             }

@@ -3,12 +3,15 @@
 
 mod admin;
 mod clients;
+mod console;
 mod event_loop;
+mod slow_log;
+mod traffic;
+mod visits;
 
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
 use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_router::{Config, Router};
@@ -23,7 +26,10 @@ use crate::net::{self, Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
 use crate::{Settings, http};
 use admin::Admin;
+use console::Console;
 use event_loop::EventLoop;
+use traffic::Traffic;
+use visits::Mail;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
@@ -32,7 +38,7 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
 
 struct WorkerThread {
-    mailbox: Mailbox<TcpStream>,
+    mailbox: Mailbox<Mail>,
     connections: Gauge,
 }
 
@@ -46,6 +52,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
+    let traffic = Traffic::start(Duration::from_millis(settings.slow_command_ms))?;
     let mut workers = Vec::new();
     for number in 0..settings.router_threads {
         let poll = Poll::new()?;
@@ -53,13 +60,17 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone());
         let (router, service, connections) = (router.clone(), service.clone(), Gauge::default());
         workers.push(WorkerThread { mailbox, connections: connections.clone() });
+        let meter = traffic.meter();
         process::spawn(&format!("worker-{number}"), move || {
-            EventLoop::new(&router, &service, clocks, poll, links, inbox, connections).run()
+            EventLoop::new(&router, &service, clocks, poll, links, inbox, connections).run(meter)
         })?;
     }
 
     let connections = workers.iter().map(|worker| worker.connections.clone()).collect();
-    let admin = Admin { router, links, connections };
+    let mailboxes: Vec<_> = workers.iter().map(|worker| worker.mailbox.clone()).collect();
+    let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
+    let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic };
+    let admin = Admin { router, links, connections, workers: mailboxes, console };
     http::serve(config.http, move |request| admin.respond(&request))?;
     // A router has nothing to hand over. Its links close, and the groups settle what it had begun.
     process::on_termination(|| {
@@ -84,7 +95,7 @@ fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connec
                 let worker = workers.iter().take(in_use).min_by_key(|worker| worker.connections.get());
                 let worker = worker.expect("there is a worker");
                 worker.connections.inc();
-                worker.mailbox.post(socket);
+                worker.mailbox.post(Mail::Client(socket));
             } else if complain_at <= now {
                 complain_at = now + COMPLAIN_EVERY;
                 tracing::error!(

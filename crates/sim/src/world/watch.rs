@@ -74,6 +74,7 @@ impl World {
 
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
         let (stage, path) = match message {
+            NodeMessage::Report { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {

@@ -3,8 +3,10 @@
 pub(crate) mod launch;
 pub(crate) mod layout;
 mod register;
+mod remote;
 mod sizing;
 pub(crate) mod status;
+mod table;
 pub(crate) mod up;
 
 use std::path::PathBuf;
@@ -30,8 +32,12 @@ pub(crate) enum Command {
     Up(up::Args),
     /// Show the state of every process
     Status {
-        #[command(flatten)]
-        cluster: Existing,
+        /// The directory that `cluster up` was given
+        #[arg(long, required_unless_present = "uri")]
+        dir: Option<PathBuf>,
+        /// Ask a router instead, as for a cluster on many machines
+        #[arg(long, env = "WAYBILL_URI", hide_env_values = true, value_name = "mongodb://...")]
+        uri: Option<String>,
         /// Print JSON, for scripts
         #[arg(long)]
         json: bool,
@@ -71,9 +77,12 @@ pub(crate) struct Existing {
 pub(crate) fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Up(args) => up::run(&args),
-        Command::Status { cluster, json } => {
-            let status = ClusterStatus::gather(&Layout::load(&cluster.dir)?);
-            let text = if json { serde_json::to_string(&status)? } else { status.table() };
+        Command::Status { dir, uri, json } => {
+            let text = match dir {
+                Some(dir) if json => serde_json::to_string(&ClusterStatus::gather(&Layout::load(&dir)?))?,
+                Some(dir) => ClusterStatus::gather(&Layout::load(&dir)?).table(),
+                None => remote::status(&uri.unwrap_or_default(), json)?,
+            };
             Ok(std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?)
         }
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),

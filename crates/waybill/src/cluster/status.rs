@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::Serialize;
 use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus};
 
-use super::launch;
 use super::layout::{Kind, Layout, Process};
+use super::{launch, table};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -59,15 +59,20 @@ impl ClusterStatus {
     }
 
     pub(crate) fn table(&self) -> String {
-        let header = ["NAME", "STATE", "PID", "ADDRESS", "TERM", "PREPARED", "ROLLED BACK", "RESYNCS", "WAITING FOR"];
-        let rows: Vec<_> = [header.map(String::from)].into_iter().chain(self.processes.iter().map(row)).collect();
-        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0) + 2;
-        let widths: Vec<_> = (0..header.len()).map(width).collect();
-        let line = |row: &[String; 9]| -> String {
-            row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect()
-        };
-        let lines: Vec<_> = rows.iter().map(|row| line(row).trim_end().to_owned()).collect();
-        format!("{}\n\n{}", lines.join("\n"), self.uri)
+        let header = [&["NAME", "STATE", "PID", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
+        let rows = table::align(&header, self.processes.iter().map(row));
+        let verdict = table::verdict(self.processes.iter().filter_map(|process| match &process.detail {
+            Detail::Node { group, status, .. } => Some((group.as_str(), status.state)),
+            Detail::Router { .. } => None,
+        }));
+        let console = self.console().map(|address| format!("\nConsole: {address}")).unwrap_or_default();
+        format!("{rows}\n\n{verdict}{console}\n{}", self.uri)
+    }
+
+    /// That of the first router which is up.
+    pub(crate) fn console(&self) -> Option<String> {
+        let router = self.processes.iter().find(|process| process.node().is_none() && process.is_healthy())?;
+        Some(format!("{}/", router.http))
     }
 }
 
@@ -117,20 +122,12 @@ pub(crate) fn agent(patience: Duration) -> ureq::Agent {
     ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(patience)).build().into()
 }
 
-fn row(status: &ProcessStatus) -> [String; 9] {
-    let mut row: [String; 9] = Default::default();
+fn row(status: &ProcessStatus) -> Vec<String> {
     let (state, address) = match &status.detail {
-        Detail::Node { status: node, .. } => {
-            if node.state != NodeState::Unreachable {
-                let numbers = [node.term, node.prepared, node.rolled_back_ops, node.resyncs];
-                row[4..8].clone_from_slice(&numbers.map(|number| number.to_string()));
-                row[8] = node.waiting_for.clone().unwrap_or_default();
-            }
-            (node.state.name(), status.ip.to_string())
-        }
+        Detail::Node { status: node, .. } => (node.state.name(), status.ip.to_string()),
         Detail::Router { port, state, .. } => (*state, format!("127.0.0.1:{port}")),
     };
     let pid = status.pid.map_or("-".into(), |pid| pid.to_string());
-    row[..4].clone_from_slice(&[status.name.clone(), state.into(), pid, address]);
-    row
+    let first = [status.name.clone(), state.into(), pid, address];
+    first.into_iter().chain(status.node().into_iter().flat_map(table::cells)).collect()
 }

@@ -56,6 +56,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let interrupted = watch_for_interruption()?;
     let (layout, mut children) = bring_up(args, &interrupted)?;
     println!("{}", layout.uri());
+    if let Some(console) = ClusterStatus::gather(&layout).console().filter(|_| !args.detach) {
+        eprintln!("Console: {console}");
+    }
     if args.detach {
         return Ok(());
     }

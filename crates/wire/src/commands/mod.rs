@@ -1,6 +1,7 @@
 //! Every command that Waybill answers. To add one, write its handler in the file of its family and add a row below.
 
 mod bulk_write;
+mod cluster_status;
 mod collections;
 mod config;
 mod diagnostics;
@@ -126,6 +127,7 @@ commands! {
 
     "ping": Other, any, direct(diagnostics::ping);
     "buildInfo" | "buildinfo": Other, any, direct(diagnostics::build_info);
+    "clusterStatus": Other, admin, direct(cluster_status::cluster_status);
     "connectionStatus": Other, any, direct(diagnostics::connection_status);
     "getCmdLineOpts": Other, admin, direct(diagnostics::get_cmd_line_opts);
     "getLog": Other, admin, direct(diagnostics::get_log);

@@ -1,0 +1,93 @@
+//! Asking every member of every group to describe itself, for an operator.
+//!
+//! It needs no primary, not even the catalog's, since it is wanted most when there is none.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+use waybill_catalog::GroupEntry;
+use waybill_protocol::{Document, RequestId};
+
+use crate::{NodeId, Worker};
+
+const PATIENCE: Duration = Duration::from_millis(800);
+
+#[derive(Clone, Debug)]
+pub struct GroupSurvey {
+    pub name: String,
+    pub members: Vec<MemberSurvey>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MemberSurvey {
+    pub member: u64,
+    pub address: String,
+    /// Absent if it did not answer in time.
+    pub report: Option<Document>,
+}
+
+/// How much of the cluster one worker can reach.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    /// The catalog's too.
+    pub groups: usize,
+    pub groups_without_primary: usize,
+}
+
+/// The reports that one worker is waiting for.
+#[derive(Default)]
+pub(crate) struct Inspections {
+    last_id: RequestId,
+    waiting: FxHashMap<(NodeId, RequestId), oneshot::Sender<Document>>,
+}
+
+impl Inspections {
+    pub(crate) fn handle_report(&mut self, from: NodeId, id: RequestId, report: Document) {
+        if let Some(asker) = self.waiting.remove(&(from, id)) {
+            drop(asker.send(report));
+        }
+    }
+}
+
+impl Worker {
+    /// In the order of the groups, and of their members.
+    pub async fn survey(&self) -> Vec<GroupSurvey> {
+        self.dial_new_groups();
+        let id = {
+            let mut inspections = self.0.inspections.borrow_mut();
+            inspections.waiting.retain(|_, asker| !asker.is_canceled());
+            inspections.last_id.0 += 1;
+            inspections.last_id
+        };
+        let members = self.0.links.borrow().members();
+        let reports = join_all(members.keys().map(|node| self.inspect(*node, id))).await;
+
+        let mut groups = Vec::<GroupSurvey>::new();
+        for ((node, address), report) in members.into_iter().zip(reports) {
+            let name = GroupEntry::name_of(node.group);
+            let member = MemberSurvey { member: node.member.0, address, report };
+            match groups.last_mut().filter(|group| group.name == name) {
+                Some(group) => group.members.push(member),
+                None => groups.push(GroupSurvey { name, members: vec![member] }),
+            }
+        }
+        groups
+    }
+
+    pub fn reach_now(&self) -> Reach {
+        self.0.links.borrow().reach()
+    }
+
+    async fn inspect(&self, node: NodeId, id: RequestId) -> Option<Document> {
+        if !self.0.links.borrow_mut().inspect(node, id) {
+            return None;
+        }
+        let (asker, report) = oneshot::channel();
+        self.0.inspections.borrow_mut().waiting.insert((node, id), asker);
+        let report = self.until(self.now().instant + PATIENCE, pin!(report)).await?.ok()?;
+        waybill_document::validate(&report).is_ok().then_some(report)
+    }
+}

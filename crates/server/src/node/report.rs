@@ -1,0 +1,39 @@
+//! What a node tells a router that is surveying the cluster. It names documents, so it is never served over HTTP.
+
+use serde::Serialize;
+use waybill_node::{Event, HotDocument, ResyncProgress};
+use waybill_protocol::{Document, Now};
+
+use super::{Core, NodeStatus, admin};
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: NodeStatus,
+    version: &'static str,
+    /// The clock that `events` and the counts go by.
+    uptime_ms: u64,
+    /// These two count from its election, and are 0 unless it is primary.
+    statements: u64,
+    reads: u64,
+    resync: Option<ResyncProgress>,
+    events: Vec<Event>,
+    hot: Vec<HotDocument>,
+}
+
+pub(super) fn of(core: &mut Core, now: Now) -> Document {
+    let status = core.status();
+    let counters = status.shard.as_ref().map(|shard| shard.counters.clone()).unwrap_or_default();
+    let report = Report {
+        version: env!("CARGO_PKG_VERSION"),
+        uptime_ms: now.instant.0.as_millis() as u64,
+        statements: counters.statements,
+        reads: counters.pages,
+        resync: status.replica.resync,
+        events: status.replica.events.clone(),
+        hot: core.hot_documents(now),
+        status: admin::summary(status),
+    };
+    // Only a number beyond BSON's range could fail, and a report that is no document counts as no answer.
+    bson::serialize_to_vec(&report).unwrap_or_default().into()
+}

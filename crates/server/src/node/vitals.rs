@@ -1,0 +1,35 @@
+//! The metrics of a node that its core cannot know: its name, and how its disk is doing.
+
+use std::path::PathBuf;
+
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+use crate::config::NodeConfig;
+use crate::metrics::Page;
+
+#[derive(Clone)]
+pub(super) struct Vitals {
+    identity: Vec<(&'static str, String)>,
+    data_dir: PathBuf,
+    pub log_write_seconds: Histogram,
+}
+
+impl Vitals {
+    pub(super) fn new(config: &NodeConfig) -> Self {
+        let (group, member) = (config.group.to_string(), config.member.to_string());
+        Self {
+            identity: vec![("cluster", config.cluster.clone()), ("group", group), ("member", member)],
+            data_dir: config.data_dir.clone(),
+            log_write_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 15)),
+        }
+    }
+
+    pub(super) fn write(&self, page: &mut Page) {
+        page.identity("node", self.identity.clone());
+        page.add("log_write_seconds", "Time to write and sync a batch of entries", self.log_write_seconds.clone());
+        if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
+            page.gauge("disk_free_bytes", "Room on the data's disk", disk.f_bavail.saturating_mul(disk.f_frsize));
+            page.gauge("disk_size_bytes", "The size of that disk", disk.f_blocks.saturating_mul(disk.f_frsize));
+        }
+    }
+}

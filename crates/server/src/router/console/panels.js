@@ -1,0 +1,114 @@
+// Each panel, as a function of the answer to `clusterStatus`.
+
+import { bytes, count, duration, html } from "./dom.js";
+
+const LAG_WORTH_NOTING = 1000;
+const HOT_DOCUMENTS_MAX = 10;
+
+// As `waybill cluster` names them: member 1 of g0 is g0-a.
+const letter = (member) => (member <= 26 ? String.fromCharCode(96 + member) : String(member));
+export const nameOf = (group, member) => `${group.name}-${letter(member)}`;
+const empty = (words) => [html("p", { class: "empty" }, words)];
+const quiet = (words) => html("span", { class: "quiet" }, words);
+
+// A primary that has been replaced may not know it yet.
+export function primaryOf(group) {
+  return group.members.filter((member) => member.state === "primary").sort((a, b) => b.term - a.term)[0];
+}
+
+function toneOf(group) {
+  if (!primaryOf(group)) return "bad";
+  return group.members.some((member) => member.state === "unreachable" || member.waiting_for) ? "warn" : "good";
+}
+
+export function verdict(groups) {
+  const named = (tone) => {
+    const names = groups.filter((group) => toneOf(group) === tone).map((group) => group.name);
+    return names.length > 4 ? `${names.length} groups` : names.join(", ");
+  };
+  if (named("bad")) return ["bad", `No primary in ${named("bad")}`];
+  if (named("warn")) return ["warn", `Serving, with a member down or catching up in ${named("warn")}`];
+  return ["good", "Every group is serving"];
+}
+
+export function summary(groups) {
+  const serving = groups.map(primaryOf).filter(Boolean);
+  const prepared = serving.reduce((sum, primary) => sum + primary.prepared, 0);
+  return `${serving.length} of ${groups.length} have a primary · ${count(prepared)} prepared`;
+}
+
+export function groupTiles(groups) {
+  return groups.map((group) => {
+    const primary = primaryOf(group);
+    const most = (field) => Math.max(0, ...group.members.map((member) => member[field] ?? 0));
+    const figure = (name, value, tone = "") => html("span", { class: tone }, `${name} `, html("b", {}, count(value)));
+    const members = group.members.map(({ member, address, state, waiting_for }) => {
+      const title = `${nameOf(group, member)} at ${address}: ${state}${waiting_for ? `, waiting for ${waiting_for}` : ""}`;
+      return html("i", { class: `member ${state}`, title }, letter(member));
+    });
+    const lag = most("lag_entries");
+    const figures = [
+      primary ? figure("term", primary.term) : html("span", { class: "bad" }, "no primary"),
+      primary && figure("lag", lag, lag >= LAG_WORTH_NOTING ? "warn" : ""),
+      figure(groups.length > 12 ? "prep" : "prepared", primary?.prepared ?? most("prepared")),
+    ];
+    return html("div", { class: `group ${toneOf(group)}`, "data-group": group.name },
+      html("h3", {}, html("span", {}, group.name), members),
+      html("div", { class: "figures", title: "Lag is in log entries. Prepared transactions await their outcome." }, figures));
+  });
+}
+
+export function hotDocuments(groups) {
+  const heat = (hot) => hot.waits + hot.conflicts + hot.shares;
+  const all = groups.flatMap((group) => (primaryOf(group)?.hot ?? []).map((hot) => ({ ...hot, group: group.name })));
+  all.sort((a, b) => b.waiting - a.waiting || heat(b) - heat(a));
+  if (!all.length) return empty("No document has been contended in the last few seconds.");
+  const rows = all.slice(0, HOT_DOCUMENTS_MAX).map((hot) => html("tr", {},
+    html("td", {}, html("div", { title: hot.id }, html("code", {}, hot.id)), html("div", {}, quiet(`${hot.namespace} · ${hot.group}`))),
+    html("td", {}, ["waits", "conflicts", "shares"].filter((kind) => hot[kind]).map((kind) =>
+      html("div", {}, count(hot[kind]), " ", quiet(hot[kind] === 1 ? kind.slice(0, -1) : kind)))),
+    parties(hot.holders, hot.holding),
+    parties(hot.waiters, hot.waiting)));
+  const header = html("tr", {}, ["Document", "Lately", "Held by", "Waiting"].map((name) => html("th", {}, name)));
+  return [html("table", {}, html("thead", {}, header), html("tbody", {}, rows))];
+}
+
+function parties(some, total) {
+  const shown = some.slice(0, total > 3 ? 2 : 3);
+  const lines = shown.map(({ kind, transaction, for_ms }) => html("div", {},
+    transaction && html("button", { class: "link", title: `${kind} ${transaction}`, "data-transaction": transaction },
+      transaction.replace(/^(.{6}).*:/, "$1…:")),
+    " ", quiet(`${transaction && kind === "transaction" ? "" : kind} ${duration(for_ms)}`)));
+  return html("td", {}, total ? lines : quiet("–"), total > shown.length && quiet(`and ${total - shown.length} more`));
+}
+
+export function work({ groups, moves = [] }) {
+  const item = (title, side, progress, detail) => html("li", {},
+    html("div", { class: "row" }, html("b", {}, title), quiet(side)),
+    progress && html("progress", { value: progress[0], max: Math.max(progress[1], 1) }),
+    detail && quiet(detail));
+  const members = groups.flatMap((group) => group.members.filter((member) => member.waiting_for).map((member) => {
+    const [name, resync] = [nameOf(group, member.member), member.resync];
+    if (!resync) return item(name, member.state, null, `Waiting for ${member.waiting_for}`);
+    const { done_bytes: done, total_bytes: total, donor } = resync;
+    return item(`${name} is resyncing`, `from ${nameOf(group, donor)}`, [done, total], `${bytes(done)} of ${bytes(total)}`);
+  }));
+  const ranges = moves.map(({ namespace, from, to, stage, done, total }) =>
+    item(namespace, `${from} → ${to}`, [done, total], `${stage}: ${count(done)} of ${count(total)} documents`));
+  const items = [...members, ...ranges];
+  return items.length ? [html("ul", {}, items)] : empty("Nothing is being copied.");
+}
+
+export function events(newestFirst, now) {
+  const items = newestFirst.map(({ name, kind, term, operations, time }) => {
+    const [tone, words] = {
+      elected: ["good", `elected in term ${term}`],
+      stepped_down: ["", "stepped down"],
+      rolled_back: ["warn", `rolled back ${count(operations)} unacknowledged operations`],
+      resynced: ["reads", "finished a resync"],
+    }[kind] ?? ["", kind];
+    return html("li", { class: `row ${tone}` }, html("i", { class: "dot" }),
+      html("span", {}, html("b", {}, name), ` ${words}`), quiet(`${duration(Math.max(1000, now - time))} ago`));
+  });
+  return items.length ? [html("ul", {}, items)] : empty("None yet.");
+}

@@ -1,0 +1,22 @@
+//! Commands from inside the router's own process, such as the console's. They pass every check that a driver's do.
+
+use bson::RawDocumentBuf;
+
+use crate::connection::Connection;
+use crate::dispatch;
+use crate::frame::Message;
+use crate::frontend::{ConnectionId, Frontend};
+use crate::writer::Writer;
+
+impl Frontend {
+    /// `command` must name its `$db`. `reply` is given the BSON that a driver would be.
+    pub fn run_local(&self, command: RawDocumentBuf, reply: impl FnOnce(Vec<u8>) + 'static) {
+        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0);
+        self.host.worker.spawn(async move {
+            let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });
+            let mut answer = Writer::open(Vec::new());
+            dispatch::answer(&connection, &message, false, false, &mut answer).await;
+            reply(answer.close());
+        });
+    }
+}

@@ -1,0 +1,116 @@
+# Example alerts for Prometheus. docs/operating.md says what each means and what to do.
+#
+# They expect one job called `waybill` that scrapes every node and router. The thresholds suit docs/workload.md.
+groups:
+  - name: waybill
+    rules:
+      - alert: WaybillGroupHasNoPrimary
+        expr: |
+          sum by (cluster, group) (waybill_primary * on (instance) group_left (cluster, group) waybill_node_info) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Group {{ $labels.group }} has no primary"}
+
+      - alert: WaybillRouterCannotReachGroups
+        expr: waybill_groups_without_primary > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Router {{ $labels.instance }} reaches no primary in {{ $value }} groups"}
+
+      - alert: WaybillProcessDown
+        expr: up{job="waybill"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: WaybillGroupHasNoSpare
+        expr: |
+          sum by (cluster, group) (
+            (1 - waybill_recovering) * on (instance) group_left (cluster, group) waybill_node_info
+          ) < 3
+        for: 30m
+        labels: {severity: page}
+        annotations: {summary: "Group {{ $labels.group }} has had only {{ $value }} good members for 30 minutes"}
+
+      - alert: WaybillMemberStuckRecovering
+        expr: waybill_recovering == 1 and changes(waybill_resync_bytes_copied_total[5m]) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is recovering, and is copying nothing"}
+
+      - alert: WaybillBackupLagging
+        expr: waybill_lag_entries > 10000 and waybill_primary == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A backup of {{ $labels.instance }} is {{ $value }} entries behind"}
+
+      - alert: WaybillFrequentElections
+        expr: |
+          sum by (cluster, group) (
+            increase(waybill_elections_total[15m]) * on (instance) group_left (cluster, group) waybill_node_info
+          ) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "Group {{ $labels.group }} keeps changing primary"}
+
+      - alert: WaybillTransactionsInDoubt
+        expr: rate(waybill_doubts_total[30s]) > 0 and waybill_prepared_transactions > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds prepared transactions that nobody can settle"}
+
+      - alert: WaybillDiskFilling
+        expr: |
+          waybill_disk_free_bytes / waybill_disk_size_bytes < 0.2
+            or predict_linear(waybill_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} is filling"}
+
+      - alert: WaybillDiskFull
+        expr: waybill_disk_full == 1
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full"}
+
+      - alert: WaybillDiskSlow
+        expr: histogram_quantile(0.99, rate(waybill_log_write_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is slow to sync its log"}
+
+      - alert: WaybillDiskDamaged
+        expr: waybill_damaged_logs_total + waybill_damaged_stores_total > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has found damaged data"}
+
+      - alert: WaybillCompactionBehind
+        expr: waybill_store_backlog_bytes > 8 * 2^30
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The store of {{ $labels.instance }} is not keeping up with writes"}
+
+      - alert: WaybillCommitsSlow
+        expr: |
+          histogram_quantile(0.99, rate(waybill_command_seconds_bucket{command="commitTransaction"}[5m])) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Commits through {{ $labels.instance }} are slow"}
+
+      - alert: WaybillCommandsFailing
+        expr: |
+          sum by (instance) (rate(waybill_command_failures_total[5m]))
+            / sum by (instance) (rate(waybill_command_seconds_count[5m])) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Over 5% of the commands through {{ $labels.instance }} fail"}
+
+      - alert: WaybillOverloaded
+        expr: rate(waybill_overloaded_total[5m]) > 0 or rate(waybill_dropped_messages_total[5m]) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is turning work away"}
+
+      - alert: WaybillDescriptorsRunningOut
+        expr: process_open_fds{job="waybill"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is near its limit on open files"}

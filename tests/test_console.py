@@ -1,0 +1,121 @@
+"""The console, in a real browser."""
+
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from browser import chromium, count, text
+from harness import Cluster, eventually, transaction_id
+
+pytestmark = pytest.mark.waybill_only
+
+
+@pytest.fixture(scope="module")
+def watched():
+    with Cluster.running(groups=1, settings={"log_retention_mib": 1, "resync_mib_per_s": 1}) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with chromium() as started:
+        yield started
+
+
+@pytest.fixture
+def page(watched, browser):
+    browser.get_log("browser")
+    browser.get(watched.process("router-0")["http"])
+    eventually(lambda: text(browser, "#verdict") == "Every group is serving", "the page has loaded")
+    return browser
+
+
+def look_up(page, identity):
+    box = page.find_element("id", "transaction")
+    box.clear()
+    box.send_keys(identity + "\n")
+    return eventually(lambda: text(page, "#answer").replace("Asking…", ""), "it is answered")
+
+
+def name_of(session):
+    identity = transaction_id(session)
+    return f"{identity['sessionId']['id'].as_uuid()}:{int(identity['transactionNumber'])}"
+
+
+def test_it_plots_traffic_and_loads_nothing_from_elsewhere(watched, page):
+    def all_are_plotted():
+        client.test.things.insert_one({})
+        rates = [text(page, f"#{plot}-plot .legend .writes b") for plot in ("cluster", "router", "latency")]
+        return not {"–", "0", ""} & set(rates)
+
+    with watched.router(0) as client:
+        eventually(all_are_plotted, "writes are plotted")
+    assert count(page, ".group.good") == 2 and count(page, ".group .member.primary") == 2
+    assert "term" in text(page, "[data-group=g0]")
+    loaded = page.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
+    assert all(address.startswith(page.current_url) for address in loaded)
+    assert page.get_log("browser") == []
+
+
+def test_it_shows_who_waits_for_a_document_and_its_key_stays_text(watched, page):
+    key = """</code><img src=x onerror="document.title='owned'"><script>alert(1)</script>"""
+    with watched.router(0) as client, client.start_session() as holder, ThreadPoolExecutor() as pool:
+        things = client.test["<img src=x>"]
+        things.insert_one({"_id": key})
+        holder.start_transaction()
+        things.update_one({"_id": key}, {"$set": {"by": "holder"}}, session=holder)
+        waiter = pool.submit(things.update_one, {"_id": key}, {"$set": {"by": "waiter"}})
+
+        eventually(lambda: "write" in text(page, "#hot td:nth-child(4)"), "the waiter is shown")
+        assert key in text(page, "#hot td") and "test.<img src=x>" in text(page, "#hot td")
+        assert count(page, "main img, main script") == 0 and page.title == "Waybill"
+        # Even a mistake in the page's own script could not make markup of it.
+        attempt = "try { document.body.innerHTML = arguments[0] } catch (error) { return error.name }"
+        assert page.execute_script(attempt, key) == "TypeError"
+
+        page.find_element("css selector", "#hot td:nth-child(3) button").click()
+        assert page.find_element("id", "transaction").get_attribute("value") == name_of(holder)
+        assert not waiter.done()
+        assert look_up(page, name_of(holder)) == "aborted"
+        assert waiter.result(timeout=30).modified_count == 1
+
+
+def test_it_looks_up_a_transaction(watched, page):
+    with watched.router(1) as client, client.start_session() as session:
+        session.with_transaction(lambda session: client.test.things.insert_one({}, session=session))
+        assert look_up(page, name_of(session)) == "committed"
+    assert "UUID" in look_up(page, "nonsense")
+
+
+def test_it_follows_a_failover_and_a_resync(watched, page):
+    with watched.router(0) as client:
+        client.test.heavy.insert_many({"_id": n, "load": os.urandom(1 << 18)} for n in range(24))
+    victim = watched.process(watched.primary("g0"))
+    os.kill(victim["pid"], signal.SIGKILL)
+    eventually(lambda: count(page, "[data-group=g0].warn .unreachable") == 1, "the dead member is shown")
+    heir = watched.process(watched.primary("g0"))
+    eventually(lambda: f"{heir['name']} elected in term {heir['term']}" in text(page, "#events"), "it is listed")
+    assert text(page, "[data-group=g0] .primary") == heir["name"][-1] and "g0" in text(page, "#verdict")
+
+    # The log must no longer reach back to its start, or the emptied member would simply replay it.
+    with watched.router(0) as client:
+        eventually(
+            lambda: client.test.heavy.insert_one({"load": os.urandom(1 << 16)})
+            and all(node["log_base"] > 0 for node in watched.processes() if node.get("group") == "g0" and node["pid"]),
+            "the log has been trimmed",
+        )
+    shutil.rmtree(victim["data_dir"])
+    watched.run("start", victim["name"])
+    progress = "const bar = document.querySelector('#work progress'); return bar && bar.value > 0 && bar.position < 1"
+    eventually(lambda: page.execute_script(progress), "the resync is under way")
+    assert f"{victim['name']} is resyncing" in text(page, "#work")
+    eventually(lambda: f"{victim['name']} finished a resync" in text(page, "#events"), "the resync has ended")
+
+
+def test_it_says_when_its_router_is_gone(watched, page):
+    with watched.killed("router-0"):
+        eventually(lambda: "not answering" in text(page, "#verdict"), "the page notices")
+        assert count(page, "main.stale") == 1
+    eventually(lambda: count(page, "main.stale") == 0, "the page recovers")

@@ -1,0 +1,137 @@
+"""Metrics, alerts, health, logs and the status table."""
+
+import json
+import re
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+import yaml
+from harness import ROOT, WAYBILL, Cluster, eventually, fails
+from prometheus_client.openmetrics.parser import text_string_to_metric_families
+
+pytestmark = pytest.mark.waybill_only
+
+RULES = yaml.safe_load((ROOT / "deploy/alerts.yml").read_text())["groups"][0]["rules"]
+RUNBOOK = (ROOT / "docs/operating.md").read_text()
+
+
+@pytest.fixture(scope="module")
+def watched():
+    with Cluster.running(groups=1, settings={"log_format": "json", "slow_command_ms": 0}) as running:
+        yield running
+
+
+def get(process, path, **options):
+    try:
+        with urllib.request.urlopen(urllib.request.Request(process["http"] + path, **options), timeout=30) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+
+
+def families(process):
+    """By Prometheus's own parser, which is strict."""
+    return list(text_string_to_metric_families(get(process, "/metrics")[1]))
+
+
+def value(process, name, **labels):
+    samples = (sample for family in families(process) for sample in family.samples)
+    return sum(sample.value for sample in samples if sample.name == name and labels.items() <= sample.labels.items())
+
+
+def remote_status(cluster, *flags):
+    command = [WAYBILL, "cluster", "status", "--uri", cluster.uri, *flags]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60, check=True).stdout
+
+
+def test_the_alerts_and_the_runbook_name_only_real_metrics(watched):
+    with watched.router(0) as client:
+        client.test.things.insert_one({})
+    served = [family for process in watched.processes() for family in families(process)]
+    series = {sample.name for family in served for sample in family.samples}
+    named = re.compile(r"\b(?:waybill|process)_\w+")
+    for rule in RULES:
+        assert set(named.findall(rule["expr"])) <= series, rule["alert"]
+    assert set(named.findall(RUNBOOK)) <= series | {family.name for family in served}
+    assert re.findall(r"^### (Waybill\w+)", RUNBOOK, re.MULTILINE) == [rule["alert"] for rule in RULES]
+
+
+def test_commands_are_counted_and_timed(watched):
+    router = watched.process("router-1")
+    with watched.router(1) as client:
+        for _ in range(7):
+            client.test.things.distinct("a")
+        with fails(2):
+            client.test.things.distinct("a", {"a": {"$nonsense": 1}})
+        with fails(59):
+            client.test.command("invented")
+    eventually(lambda: value(router, "waybill_command_failures_total", command="unknown") == 1, "all are counted")
+    assert value(router, "waybill_command_seconds_count", command="distinct") == 8
+    assert value(router, "waybill_command_seconds_bucket", command="distinct", le="+Inf") == 8
+    assert value(router, "waybill_command_seconds_sum", command="distinct") > 0
+    assert value(router, "waybill_command_failures_total", command="distinct") == 1
+    assert "invented" not in get(router, "/metrics")[1]
+
+
+def test_logs_are_json_and_slow_commands_show_no_values(watched):
+    def slow_finds():
+        lines = [json.loads(line) for log in watched.directory.glob("logs/*") for line in log.read_text().splitlines()]
+        assert all({"timestamp", "level", "message"} <= line.keys() for line in lines)
+        return [line for line in lines if line.get("namespace") == "test.papers" and line["command"] == "find"]
+
+    def find_is_logged():
+        papers.find_one({"owner": "hush", "fee": {"$gt": 987654321}, "address": {"hush": "hush"}})
+        return slow_finds()
+
+    with watched.router(0) as client:
+        papers = client.test.papers
+        papers.insert_one({"_id": "hush", "hush": "hush"})
+        with fails(11000):
+            papers.insert_one({"_id": "hush"})
+        papers.update_one({"_id": "hush"}, {"$set": {"hush": 987654321}})
+        list(papers.aggregate([{"$match": {"_id": "hush"}}, {"$addFields": {"hush": "hush"}}]))
+        with pytest.raises(Exception, match="."):
+            client.admin.command("createUser", "clerk", pwd="hush", roles=["no such role"])
+        line = eventually(find_is_logged, "the find is logged")[0]
+    assert line["shape"] == "{owner: ?, fee: {$gt: ?}, address: ?}"
+    assert line["outcome"] == "ok" and line["duration_ms"] >= 0
+    text = "".join(log.read_text() for log in watched.directory.glob("logs/*"))
+    assert '"command":"update"' in text and '"code":' in text
+    assert "hush" not in text and "987654321" not in text
+
+
+def test_health_readiness_and_status_through_an_outage(watched):
+    router, survivor = watched.process("router-0"), watched.process("catalog-c")
+    for process in watched.processes():
+        assert (get(process, "/health")[0], get(process, "/ready")[0]) == (200, 200), process["name"]
+    for table in (watched.run("status"), remote_status(watched)):
+        assert table.count(" primary  ") == 2 and table.count(" backup  ") == 4 and "Every group has a primary" in table
+
+    with watched.killed("g0-a"):
+        eventually(lambda: "short of a member: g0." in remote_status(watched), "one member is missed")
+        with watched.killed("g0-b"), watched.killed("catalog-a"), watched.killed("catalog-b"):
+            # With no primary anywhere, not even in the catalog, each member still answers for itself.
+            eventually(lambda: "NO PRIMARY: g0, catalog." in remote_status(watched), "no group has a primary")
+            assert "NO PRIMARY: g0, catalog." in watched.run("status")
+            groups = json.loads(remote_status(watched, "--json"))["groups"]
+            silent = [[member["state"] == "unreachable" for member in group["members"]] for group in groups]
+            assert silent == [[True, True, False]] * 2
+            eventually(lambda: value(router, "waybill_groups_without_primary") == 2, "the router notices")
+            assert (get(router, "/health")[0], get(router, "/ready")[0]) == (200, 503)
+
+            # One that starts now cannot catch up, so it is alive and not ready.
+            watched.restart("catalog-c")
+            eventually(lambda: watched.process("catalog-c")["state"] == "recovering", "it has started")
+            assert (get(survivor, "/health")[0], get(survivor, "/ready")[0]) == (200, 503)
+    eventually(lambda: all(get(process, "/ready")[0] == 200 for process in watched.processes()), "all are ready")
+
+
+def test_another_sites_page_can_neither_read_the_console_nor_settle_a_transaction(watched):
+    router = watched.process("router-0")
+    assert get(router, "/api/overview")[0] == 200
+    assert get(router, "/api/overview", headers={"Host": "attacker.example:7401"})[0] == 403
+    path = "/api/transactions/00000000-0000-4000-8000-000000000000:1"
+    assert get(router, path)[0] == 404
+    assert get(router, path, method="POST")[0] == 403
