@@ -17,6 +17,9 @@ pub struct Args {
     /// The routers, or the members of a replica set, as a mongodb:// connection string
     #[arg(long, default_value = "mongodb://127.0.0.1:27017/")]
     pub uri: String,
+    /// One of the routers in --uri, to be used alone whenever it answers: the one on the application's own machine
+    #[arg(long, value_name = "HOST:PORT")]
+    pub near: Option<String>,
     #[arg(long, value_enum, default_value_t = Workload::Peak)]
     pub workload: Workload,
     /// Writes a second, arriving at random whatever the server does; 0 runs flat out

@@ -59,7 +59,7 @@ pub(crate) fn run(args: &Args, observer: &mut dyn FnMut(Phase)) -> anyhow::Resul
     let database: Arc<str> = args.database.clone().unwrap_or_else(fresh_name).into();
 
     block_on(async {
-        let topology = Topology::discover(&args.uri).await?;
+        let topology = Topology::discover(&args.uri, args.near.as_deref()).await?;
         let pool = Pool::new(topology.clone(), AUDIT_CONNECTIONS);
         let team =
             Team { part: args.generator, topology: topology.clone(), database: database.clone(), stop: stop.clone() };

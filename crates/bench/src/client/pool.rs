@@ -72,7 +72,9 @@ impl Pool {
         (0..count)
             .map(|step| first.wrapping_add(step) % count)
             .filter(|&index| self.topology.servers[index].is_available())
-            .min_by_key(|&index| (Some(index) == avoid, self.lanes[index].in_flight.get()))
+            .min_by_key(|&index| {
+                (Some(index) == avoid, !self.topology.servers[index].is_near, self.lanes[index].in_flight.get())
+            })
     }
 
     pub(super) async fn round_trip(

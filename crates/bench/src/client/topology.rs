@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -26,6 +26,8 @@ pub(crate) struct Topology {
 
 pub(super) struct Server {
     pub(super) address: String,
+    /// It is preferred to all others, as by a driver whose `localThresholdMS` is 0.
+    pub(super) is_near: bool,
     /// It answers, and is a router or the primary.
     available: AtomicBool,
     /// Rises when the server is lost, so that connections made before are not used again.
@@ -37,13 +39,19 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Topology {
     /// Finds the servers, and watches them from a thread of their own for as long as the result lives.
-    pub(crate) async fn discover(uri: &str) -> anyhow::Result<Arc<Self>> {
+    pub(crate) async fn discover(uri: &str, near: Option<&str>) -> anyhow::Result<Arc<Self>> {
         let Uri { mut hosts, direct } = Uri::parse(uri)?;
         let hello = first_hello(&hosts).await?;
         if let (false, Ok(members)) = (direct, hello.get_array("hosts")) {
             hosts = members.into_iter().flatten().filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
         }
-        let server = |address| Server { address, available: false.into(), generation: 0.into() };
+        ensure!(near.is_none_or(|near| hosts.iter().any(|host| host == near)), "--near must be one of {hosts:?}");
+        let server = |address: String| Server {
+            is_near: Some(&*address) == near,
+            address,
+            available: false.into(),
+            generation: 0.into(),
+        };
         let topology = Arc::new(Self {
             servers: hosts.into_iter().map(server).collect(),
             is_sharded: hello.get_str("msg").is_ok_and(|msg| msg == "isdbgrid"),
