@@ -47,7 +47,7 @@ pub fn run_observed(args: Args, mut observer: impl FnMut(Phase)) -> anyhow::Resu
 /// Runs one command on `admin`, for the tools that ship beside the generator and need no other client.
 pub fn run_on_admin(uri: &str, command: &bson::RawDocument) -> anyhow::Result<bson::RawDocumentBuf> {
     client::block_on(async {
-        let pool = client::Pool::new(client::Topology::discover(uri).await?, 1);
+        let pool = client::Pool::new(client::Topology::discover(uri, None).await?, 1);
         let mut session = client::Session::new(pool, "admin".into());
         Ok(session.begin_operation(std::time::Duration::from_secs(20)).run(command).await?.to_owned())
     })
