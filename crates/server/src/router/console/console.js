@@ -52,7 +52,7 @@ function render({ cluster: name, router, version, seconds, status }, now) {
     ...series(["reads", "writes", "commits"], (rate) => rate.per_s),
     { name: "failed", tone: "failures", value: (point) => point.failures_per_s },
   ]);
-  plot(byId("latency-plot"), seconds, series(["reads", "writes", "commits"], (rate) => rate.p99_ms));
+  plot(byId("latency-plot"), seconds, series(["reads", "writes", "commits"], (rate) => rate.p99_ms), true);
 
   byId("groups-summary").textContent = panels.summary(groups);
   byId("groups").className = groups.length > 12 ? "" : "few";

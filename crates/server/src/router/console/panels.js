@@ -64,7 +64,8 @@ export function hotDocuments(groups) {
   all.sort((a, b) => b.waiting - a.waiting || heat(b) - heat(a));
   if (!all.length) return empty("No document has been contended in the last few seconds.");
   const rows = all.slice(0, HOT_DOCUMENTS_MAX).map((hot) => html("tr", {},
-    html("td", {}, html("div", { title: hot.id }, html("code", {}, hot.id)), html("div", {}, quiet(`${hot.namespace} · ${hot.group}`))),
+    html("td", {}, html("div", { title: hot.id }, quiet("_id "), html("code", {}, hot.id)),
+      html("div", { title: hot.namespace }, quiet(`${hot.group} · ${hot.namespace}`))),
     html("td", {}, ["waits", "conflicts", "shares"].filter((kind) => hot[kind]).map((kind) =>
       html("div", {}, count(hot[kind]), " ", quiet(hot[kind] === 1 ? kind.slice(0, -1) : kind)))),
     parties(hot.holders, hot.holding),

@@ -9,17 +9,19 @@ const GAP_MS = 5000;
 const [HEIGHT, LEFT, TOP, BOTTOM] = [116, 36, 6, 16];
 
 // Each point has `unix_ms`. Each series is {name, tone, value(point)}, and a value may be null.
-export function plot(element, points, series) {
+// On a logarithmic scale, one slow second does not flatten the others.
+export function plot(element, points, series, isLogarithmic = false) {
   const width = element.clientWidth;
   const end = points.at(-1)?.unix_ms ?? 0;
   const known = end - (points[0]?.unix_ms ?? 0);
   const span = Math.min(SPAN_MS_MAX, Math.ceil(known / SPAN_MS_MIN || 1) * SPAN_MS_MIN);
   const shown = points.filter((point) => point.unix_ms >= end - span);
-  const top = roundUp(Math.max(1, ...series.flatMap((one) => shown.map((point) => one.value(point) ?? 0))));
+  const most = Math.max(1, ...series.flatMap((one) => shown.map((point) => one.value(point) ?? 0)));
+  const { ticks, fraction } = isLogarithmic ? logarithmic(most) : linear(most);
   const x = (time) => (width - 2 - ((end - time) / span) * (width - 2 - LEFT)).toFixed(1);
-  const y = (value) => (HEIGHT - BOTTOM - (value / top) * (HEIGHT - BOTTOM - TOP)).toFixed(1);
+  const y = (value) => (HEIGHT - BOTTOM - fraction(value) * (HEIGHT - BOTTOM - TOP)).toFixed(1);
 
-  const grid = [0, top / 2, top].flatMap((value) => [
+  const grid = ticks.flatMap((value) => [
     svg("line", { x1: LEFT, x2: width, y1: y(value), y2: y(value) }),
     svg("text", { x: LEFT - 6, y: y(value), dy: 3, "text-anchor": "end" }, count(value)),
   ]);
@@ -37,7 +39,15 @@ export function plot(element, points, series) {
   show(element, [html("div", { class: "legend" }, legend), svg("svg", { "aria-hidden": true }, grid, times, lines)]);
 }
 
-function roundUp(value) {
-  const power = 10 ** Math.floor(Math.log10(value));
-  return power * [1, 2, 3, 4, 6, 8, 10].find((step) => step * power >= value);
+function linear(most) {
+  const power = 10 ** Math.floor(Math.log10(most));
+  const top = power * [1, 2, 3, 4, 6, 8, 10].find((step) => step * power >= most);
+  return { ticks: [0, top / 2, top], fraction: (value) => value / top };
+}
+
+// From a tenth.
+function logarithmic(most) {
+  const decades = Math.ceil(Math.log10(most)) + 1;
+  const ticks = Array.from({ length: decades + 1 }, (_, decade) => 10 ** (decade - 1));
+  return { ticks, fraction: (value) => Math.max(0, Math.log10(value) + 1) / decades };
 }
