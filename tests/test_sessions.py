@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+import raw
 from bson import Timestamp
 from harness import fails, ids
 from pymongo import MongoClient
@@ -111,3 +112,15 @@ def test_killing_a_session_aborts_its_transaction(uri, db):
         leaving[db.name].things.update_one({"_id": 1}, {"$inc": {"n": 1}}, session=session)
         leaving.admin.command("killSessions", [session.session_id])
     assert db.command("findAndModify", "things", query={}, update={"$inc": {"n": 2}}, new=True)["value"]["n"] == 2
+
+
+@pytest.mark.parametrize("signature", ["zeros", "another time's"])
+def test_a_forged_time_does_not_move_the_clock(cluster, db, signature):
+    with raw.Connection(cluster.ports[0]) as connection:
+        signed = connection.command(db.name, {"insert": "things", "documents": [{}]})["$clusterTime"]
+        forged = {**signed, "clusterTime": Timestamp(signed["clusterTime"].time + 600, 0)}
+        if signature == "zeros":
+            forged["signature"] = {"hash": bytes(20), "keyId": 0}
+        assert connection.command("admin", {"hello": 1, "$clusterTime": forged})["ok"]
+        assert connection.command(db.name, {"find": "things", "$clusterTime": forged})["code"] == 205
+    assert db.command("insert", "things", documents=[{}])["operationTime"] < forged["clusterTime"]

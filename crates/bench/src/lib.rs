@@ -1,7 +1,7 @@
 //! The load generator and its audit, for any MongoDB-compatible server.
 //!
-//! It shares no code with Waybill, so that a misreading of the protocol on one side is not repeated on the other, and
-//! it treats every server alike. `job` makes the requests, through `client`; `check` and `ledger` judge each answer;
+//! It shares no code with Waybill but SCRAM, so that a misreading of the protocol on one side is not repeated on the
+//! other, and it treats every server alike. `job` makes the requests, through `client`; `check` and `ledger` judge each answer;
 //! `audit` judges the data afterwards; `worker`, `schedule` and `record` pace and time it all.
 //! Several generators can share one job: `part` divides it, and `team` adds up what they found.
 

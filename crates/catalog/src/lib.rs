@@ -11,8 +11,10 @@ mod indexes;
 mod layout;
 mod options;
 mod rename;
+mod role;
 mod route;
 mod system;
+mod user;
 
 pub use collection::{CollectionEntry, Relocation, Stage};
 pub use group::GroupEntry;
@@ -20,5 +22,7 @@ pub use indexes::{IndexChoice, IndexEntry};
 pub use layout::{Layout, Range, RangeChoice};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
+pub use role::{ADMIN_DATABASE, Action, Role};
 pub use route::{Groups, Route};
 pub use system::SystemCollection;
+pub use user::{User, UserName};

@@ -16,10 +16,15 @@ pub enum SystemCollection {
     Fences,
     /// Always empty, and installed in any group: it stands in for collections that do not exist.
     Nothing,
+    /// A `User` for each user.
+    Users,
+    /// The secret with which routers sign what they give to clients.
+    Keys,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 5] = [Self::Groups, Self::Collections, Self::Counters, Self::Fences, Self::Nothing];
+    pub const ALL: [Self; 7] =
+        [Self::Groups, Self::Collections, Self::Counters, Self::Fences, Self::Nothing, Self::Users, Self::Keys];
 
     /// Users' collections have ids above this.
     pub const ID_MAX: u32 = 15;
@@ -31,6 +36,8 @@ impl SystemCollection {
             Self::Counters => "catalog.counters",
             Self::Fences => "catalog.fences",
             Self::Nothing => "catalog.nothing",
+            Self::Users => "catalog.users",
+            Self::Keys => "catalog.keys",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
         Route::new(entry).expect("an unsharded entry has nothing to parse")

@@ -6,6 +6,7 @@
 //!
 //! Nothing here is durable, and nothing needs to be: groups hold the votes, and the catalog holds unfinished changes.
 
+mod access;
 mod ddl;
 mod error;
 mod expiry;
@@ -19,6 +20,7 @@ mod transaction;
 mod worker;
 mod write;
 
+pub use access::{AccessConfig, Account, OPERATOR, Owner, Signature};
 pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo};
 pub use error::{Advice, Error, Result};
 pub use operation::{Context, Mode, Operation};

@@ -81,8 +81,10 @@ impl Worker {
             Some(session) => Ok(TransactionId { session, number }),
             None => Err(Cause::new(Code::InvalidOptions, "a transaction number requires a session")),
         };
-        if let Mode::Snapshot { at: Some(at) } | Mode::Transaction { at: Some(at), .. } = context.mode {
-            self.observe(at)?;
+        if let Mode::Snapshot { at: Some(at) } | Mode::Transaction { at: Some(at), .. } = context.mode
+            && !self.try_observe(at, None)
+        {
+            return Err(self.unproven(at).into());
         }
         let scope = match context.mode {
             Mode::Plain => Scope::Plain,
@@ -126,7 +128,7 @@ impl Operation {
     /// Ends a command that will be answered `ok: 1`. Inside a transaction, gives the reply's `recoveryToken`.
     pub fn succeed(mut self) -> Option<RecoveryToken> {
         let transaction = self.take_transaction()?;
-        let token = transaction.token();
+        let token = transaction.token().signed(&self.worker);
         self.worker.check_in(transaction);
         Some(token)
     }

@@ -9,6 +9,7 @@ use rand::{RngCore, SeedableRng};
 use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
+use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::read::{Cursors, Pins};
 use crate::routing::{Directory, Routes};
 use crate::runtime::{SharedClock, lock};
@@ -22,6 +23,7 @@ pub struct Router(pub(crate) Arc<Process>);
 pub struct Config {
     /// The addresses of the catalog group's members, in the order of their `MemberId`s from 1.
     pub catalog: Vec<String>,
+    pub access: AccessConfig,
     /// Allows `Router::hold`.
     pub test_commands: bool,
     /// How long a request waits for a group that has no primary.
@@ -49,6 +51,8 @@ pub(crate) struct Process {
     pub(crate) id: RouterId,
     pub(crate) config: Config,
     pub(crate) clock: SharedClock,
+    pub(crate) secrets: Secrets,
+    pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
     pub(crate) routes: Routes,
     pub(crate) sessions: Sessions,
@@ -73,6 +77,7 @@ impl Config {
     pub fn new(catalog: Vec<String>) -> Self {
         Self {
             catalog,
+            access: AccessConfig::default(),
             test_commands: false,
             election_wait: Duration::from_secs(30),
             transaction_lifetime: Duration::from_secs(60),
@@ -91,6 +96,8 @@ impl Router {
             id: RouterId(seeds.next_u64()),
             config,
             clock: SharedClock::default(),
+            secrets: Secrets::default(),
+            accounts: Accounts::default(),
             directory: Directory::default(),
             routes: Routes::new(),
             sessions: Sessions::default(),

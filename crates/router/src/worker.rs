@@ -52,6 +52,7 @@ pub(crate) struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Chore {
     LoadGroups,
+    RefreshAccounts,
     Settle(Attempt),
     BuildIndexes(CollectionId),
     StartExpiry,
@@ -112,6 +113,7 @@ impl Worker {
         if now.instant >= self.0.ping_due.get() {
             self.0.ping_due.set(now.instant + PING_INTERVAL);
             self.keep_house();
+            self.keep_accounts_current();
             self.dial_new_groups();
             self.0.links.borrow_mut().ping(now.instant, self.process().pins.oldest());
         }
@@ -179,12 +181,6 @@ impl Worker {
             Timestamp::ZERO => self.tick(),
             latest => latest,
         }
-    }
-
-    /// Takes in a client's `$clusterTime` or `afterClusterTime`: whatever begins afterwards sees all up to it.
-    /// Fails if it is absurdly far ahead.
-    pub fn observe(&self, time: Timestamp) -> Result<()> {
-        Ok(self.process().clock.observe_from_client(time, self.now())?)
     }
 
     pub(crate) fn process(&self) -> &Process {

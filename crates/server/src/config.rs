@@ -261,7 +261,6 @@ mod tests {
             (&format!("{FILE}new_group = true") as &str, "", "new_group"),
             (FILE, "--set cache=1", "cache_mib"),
             (FILE, "--set cache_mib=lots", "lots"),
-            (FILE, "--set auth=true", "not supported"),
             (FILE, "--group g07", "g07"),
             (FILE, "--member 4", "1, 2 or 3"),
             (FILE, "--members a,b,c", "a:7400"),

@@ -11,10 +11,12 @@ mod net;
 mod node;
 mod process;
 mod router;
+mod secrets;
 mod settings;
 
 pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
 pub use http::CLUSTER_HEADER;
 pub use node::{NodeState, NodeStatus};
 pub use router::RouterStatus;
+pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password};
 pub use settings::{LogFormat, Setting, Settings};

@@ -94,6 +94,12 @@ pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the kernel supplies randomness")
 }
 
+pub(crate) fn secret_bytes() -> [u8; 32] {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).expect("the kernel supplies randomness");
+    bytes
+}
+
 /// Translates between the machine's clocks and a core's.
 #[derive(Clone, Copy)]
 pub(crate) struct Clocks {

@@ -1,9 +1,12 @@
 //! Tuning that nodes and routers share one list of, so that a whole cluster can be given the same one.
 
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{anyhow, ensure};
 use serde::Deserialize;
+
+use crate::SecretsDir;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -18,8 +21,8 @@ pub struct Settings {
     pub log_format: LogFormat,
     pub slow_command_ms: u64,
     pub test_commands: bool,
-    /// Known only so that asking for it is refused by name.
-    auth: bool,
+    pub auth: bool,
+    pub secrets_dir: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -45,6 +48,7 @@ impl Default for Settings {
             slow_command_ms: 100,
             test_commands: false,
             auth: false,
+            secrets_dir: None,
         }
     }
 }
@@ -62,6 +66,8 @@ router_threads       the most threads that serve a router's clients [one for eac
 connections_max      clients of one router [65536]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 slow_command_ms      a router logs commands that take this long, without their values [100]
+auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
+secrets_dir          the directory that `waybill certificates` made [none; `cluster up` makes its own]
 test_commands        allow fail points; never in production [false]";
 
     /// A primary's cache of latest documents has three quarters. The store's blocks, which hold keys and deltas but
@@ -70,10 +76,13 @@ test_commands        allow fail points; never in production [false]";
         (self.cache_mib << 18) as usize
     }
 
+    pub fn secrets(&self) -> Option<SecretsDir> {
+        self.secrets_dir.clone().map(SecretsDir)
+    }
+
     pub fn from_table(table: toml::Table) -> anyhow::Result<Self> {
         let settings: Self =
             table.try_into().map_err(|error| anyhow!("{}", error.to_string().trim().replace('\n', " ")))?;
-        ensure!(!settings.auth, "authentication is not supported yet; keep the cluster on a network that you trust");
         let ranges = [
             ("cache_mib", settings.cache_mib, 1..=1 << 24),
             ("log_retention_mib", settings.log_retention_mib, 1..=1 << 24),

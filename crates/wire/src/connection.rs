@@ -9,6 +9,7 @@ use std::task::{Poll, Waker};
 use bytes::Bytes;
 use waybill_protocol::Timestamp;
 
+use crate::access::Login;
 use crate::dispatch::{self, Answer};
 use crate::finished::{Outcome, Running};
 use crate::frame::{self, Malformed};
@@ -33,6 +34,7 @@ pub(crate) struct Connection {
     pub(crate) time_shown: Cell<Timestamp>,
     /// Of its latest command.
     pub(crate) outcome: Cell<Outcome>,
+    pub(crate) login: RefCell<Login>,
     inbox: RefCell<Inbox>,
     owes_reply: Cell<bool>,
     last_reply_id: Cell<i32>,
@@ -49,9 +51,9 @@ struct Inbox {
 
 impl Connection {
     pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
-        let (application, time_shown, inbox, owes_reply, last_reply_id) = Default::default();
+        let (application, time_shown, login, inbox, owes_reply, last_reply_id) = Default::default();
         let outcome = Cell::new(Outcome::Succeeded);
-        Self { host, id, serial, application, outcome, time_shown, inbox, owes_reply, last_reply_id }
+        Self { host, id, serial, application, outcome, time_shown, login, inbox, owes_reply, last_reply_id }
     }
 
     /// Whether there is room for more.

@@ -8,7 +8,7 @@ use bson::{RawBsonRef, RawDocument};
 use bytes::Bytes;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
 use waybill_protocol::SessionId;
-use waybill_router::{Advice, Context, Mode, Result, Worker};
+use waybill_router::{Advice, Context, Mode, Result};
 
 use crate::arguments::{Argument, Arguments};
 use crate::call::Call;
@@ -47,20 +47,22 @@ pub(crate) async fn answer(
     };
     if let Err(error) = &outcome {
         // An error that carries advice came from an operation, or from the end of a transaction.
-        if error.advice == Advice::None {
+        if error.advice == Advice::None && !connection.is_stranger() {
             let body = message.as_ref().map_or_else(|invalid| &invalid.unchecked_body, |message| &message.body);
-            Box::pin(abort_refused(&connection.host.worker, body)).await;
+            Box::pin(abort_refused(connection, body)).await;
         }
         reply::failure(reply, &error.cause, reply::labels(error));
     }
     connection.time_shown.set(connection.host.worker.cluster_time());
-    reply::times(reply, connection.time_shown.get());
     connection.outcome.set(outcome.as_ref().map_or_else(|it| Outcome::Failed(it.cause.code), |_| Outcome::Succeeded));
+    if let Some(signature) = connection.host.worker.sign_time(connection.time_shown.get()) {
+        reply::times(reply, connection.time_shown.get(), &signature);
+    }
     outcome.unwrap_or(Answer::Complete)
 }
 
 /// Aborts the transaction that a failed command names, if any. `body` need not be valid BSON throughout.
-async fn abort_refused(worker: &Worker, body: &Bytes) {
+async fn abort_refused(connection: &Connection, body: &Bytes) {
     let context = || {
         let command = RawDocument::from_bytes(body).ok()?;
         let name = command.iter_elements().next()?.ok()?.key().as_str();
@@ -71,10 +73,10 @@ async fn abort_refused(worker: &Worker, body: &Bytes) {
         let session = command.get_document("lsid").ok()?.get_binary("id").ok()?.bytes.try_into().ok()?;
         let number = u64::convert(command.get("txnNumber").ok()??, body)?;
         let mode = Mode::Transaction { number, start: false, at: None };
-        Some(Context { session: Some(SessionId(session)), mode, ..Context::default() })
+        Some(Context { session: Some(connection.own_session(SessionId(session))), mode, ..Context::default() })
     };
     if let Some(context) = context() {
-        drop(worker.begin(context).await);
+        drop(connection.host.worker.begin(context).await);
     }
 }
 
@@ -102,6 +104,13 @@ async fn run(
     let sequences = message.sequences.iter().collect();
     let mut call =
         Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams: false };
+
+    if connection.enforces_access() {
+        call.authorize(command.name, trusted(&message.body))?;
+        if let Some(owner) = connection.owner() {
+            call.options.bind_to(&owner);
+        }
+    }
 
     let fault = if test_commands { connection.host.shared.fail_points.fault(command, &call) } else { None };
     if let Some(fault) = &fault
@@ -143,11 +152,19 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         return Err(Error::new(Code::Unauthorized, message).into());
     }
     let worker = call.worker();
-    if let Some(time) = call.options.latest_time() {
-        // A commit needs no time, and may be the repeat of one that succeeded: refusing it would read as a failure.
-        worker.observe(time).or_else(|error| if command.kind == Kind::EndTransaction { Ok(()) } else { Err(error) })?;
-    }
     let context = call.options.context(call.connection.time_shown.get())?;
+    for (time, signed) in call.options.times() {
+        if worker.try_observe(time, None) {
+            continue;
+        }
+        let signature = signed.and_then(|it| Some(it.get_document("signature").ok()?.get_binary("hash").ok()?.bytes));
+        // A commit needs no time, and may be the repeat of one that succeeded: refusing it would read as a failure.
+        // Nor does a login, which must work before a driver can be told anything.
+        let needs_it = !matches!(command.kind, Kind::EndTransaction | Kind::Handshake | Kind::Login);
+        if !worker.try_observe(time, signature) && needs_it {
+            Box::pin(worker.observe(time, signature, context)).await?;
+        }
+    }
     match command.handler {
         Handler::Direct(handler) => handler(call).await,
         Handler::Operation(handler) => {

@@ -4,6 +4,7 @@
 //! its handler, and the reply is written straight into the frame that goes out (`writer`, `reply`). This crate does no
 //! I/O: a driver feeds it through a [`Frontend`].
 
+mod access;
 mod arguments;
 mod call;
 mod commands;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bson::{RawBsonRef, RawDocument};
 use waybill_document::{Code, Error, Result, field};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
-use waybill_router::{Context, Mode, RecoveryToken};
+use waybill_router::{Context, Mode, Owner, RecoveryToken};
 
 use crate::arguments::Arguments;
 use crate::commands::Kind;
@@ -23,13 +23,16 @@ const NOT_A_RETRYABLE_WRITE_COMMAND: Code = Code(50768);
 pub(crate) struct Options<'a> {
     pub(crate) database: Option<&'a str>,
     session: Option<SessionId>,
+    /// Stands in for the session of a user's command that has none, so that its cursors have an owner too.
+    implicit_session: Option<SessionId>,
     pub(crate) transaction_number: Option<u64>,
     /// `autocommit: false`.
     pub(crate) in_transaction: bool,
     starts_transaction: bool,
     read_concern: Option<ReadConcern<'a>>,
     write_concern: Option<WriteConcern<'a>>,
-    cluster_time: Option<Timestamp>,
+    /// With its signature, which is looked at only if the time is news.
+    cluster_time: Option<(Timestamp, &'a RawDocument)>,
     recovery_token: Option<&'a RawDocument>,
     pub(crate) time_limit: Option<Duration>,
 }
@@ -62,8 +65,9 @@ impl<'a> Options<'a> {
             "readConcern" => self.read_concern = Some(ReadConcern::read(command.convert(name, value)?, command)?),
             "writeConcern" => self.write_concern = Some(WriteConcern::read(command.convert(name, value)?, command)?),
             "$clusterTime" => {
-                let time = field(command.convert(name, value)?, "clusterTime");
-                self.cluster_time = Some(command.convert("clusterTime", time.unwrap_or(RawBsonRef::Null))?);
+                let signed = command.convert(name, value)?;
+                let time = field(signed, "clusterTime").unwrap_or(RawBsonRef::Null);
+                self.cluster_time = Some((command.convert("clusterTime", time)?, signed));
             }
             "recoveryToken" => self.recovery_token = Some(command.convert(name, value)?),
             "maxTimeMS" => {
@@ -82,13 +86,21 @@ impl<'a> Options<'a> {
         Ok(true)
     }
 
-    /// The latest time that the client has seen or asks to read at.
-    pub(crate) fn latest_time(&self) -> Option<Timestamp> {
-        let ReadConcern { after, at, .. } = self.read_concern.unwrap_or_default();
-        self.cluster_time.max(after).max(at)
+    /// Makes the session that the client named its user's own.
+    pub(crate) fn bind_to(&mut self, owner: &Owner) {
+        match &mut self.session {
+            Some(session) => *session = owner.session(*session),
+            None => self.implicit_session = Some(owner.session(SessionId([0; 16]))),
+        }
     }
 
-    /// `time_shown` stands in for the cluster time of a client that sends none.
+    /// The time that the client has seen, and then the one that it asks to read at or after.
+    pub(crate) fn times(&self) -> impl Iterator<Item = (Timestamp, Option<&'a RawDocument>)> + use<'a> {
+        let ReadConcern { after, at, .. } = self.read_concern.unwrap_or_default();
+        let seen = self.cluster_time.map(|(time, signed)| (time, Some(signed)));
+        seen.into_iter().chain(after.or(at).map(|time| (time, None)))
+    }
+
     pub(crate) fn context(&self, time_shown: Timestamp) -> Result<Context> {
         let at = self.read_concern.and_then(|concern| concern.at);
         let mode = match self.transaction_number {
@@ -102,8 +114,8 @@ impl<'a> Options<'a> {
             Some(number) if self.in_transaction => Mode::Transaction { number, start: self.starts_transaction, at },
             Some(number) => Mode::Retryable { number },
         };
-        let client_time = self.cluster_time.unwrap_or(time_shown);
-        Ok(Context { session: self.session, mode, time_limit: self.time_limit, client_time })
+        let client_time = self.cluster_time.map_or(time_shown, |(time, _)| time);
+        Ok(Context { session: self.session.or(self.implicit_session), mode, time_limit: self.time_limit, client_time })
     }
 
     /// Refuses a command that cannot run as these options ask.

@@ -3,7 +3,7 @@
 use bson::RawDocument;
 use waybill_document::{Code, Error};
 use waybill_protocol::Timestamp;
-use waybill_router::{Advice, Batch};
+use waybill_router::{Advice, Batch, Signature};
 
 use crate::writer::Writer;
 
@@ -75,12 +75,11 @@ fn cursor(reply: &mut Writer, field: &'static str, namespace: &str, batch: &Batc
     });
 }
 
-/// Ends every reply, errors too. Drivers only echo the signature, but some insist on its shape. What comes back is not
-/// trusted: the router refuses a time that is far ahead of its clock.
-pub(crate) fn times(reply: &mut Writer, time: Timestamp) {
+/// Ends every reply, errors too. Drivers echo the time with its signature, by which any router knows that it is ours.
+pub(crate) fn times(reply: &mut Writer, time: Timestamp, hash: &Signature) {
     reply.object("$clusterTime", |gossip| {
         gossip.timestamp("clusterTime", time).object("signature", |signature| {
-            signature.binary("hash", &[0; 20]).long("keyId", 0);
+            signature.binary("hash", hash).long("keyId", 1);
         });
     });
     reply.timestamp("operationTime", time);

@@ -1,17 +1,18 @@
 //! One socket, and OP_MSG framing.
 
 use std::io;
+use std::pin::Pin;
 
 use bson::{RawDocument, rawdoc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
+use super::dialer::{Dialer, Socket};
 use super::writer::length_prefixed;
 use super::{Sequence, Writer};
 
 /// Holds no buffer: with one request at a time, nothing is left over after a reply.
 pub(super) struct Connection {
-    stream: TcpStream,
+    stream: Pin<Box<dyn Socket>>,
     request_id: u32,
 }
 
@@ -26,16 +27,16 @@ const MESSAGE_BYTES_MAX: usize = 48_000_000;
 const FIRST_READ_BYTES: usize = 8192;
 
 impl Connection {
-    /// Connects and shakes hands, leaving the server's `hello` in `reply`.
-    pub(super) async fn open(address: &str, reply: &mut Vec<u8>) -> io::Result<Self> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
+    /// Connects, shakes hands and logs in, leaving the server's `hello` in `reply`.
+    pub(super) async fn open(dialer: &Dialer, address: &str, reply: &mut Vec<u8>) -> io::Result<Self> {
+        let stream = dialer.connect(address).await?;
         let mut connection = Self { stream, request_id: 0 };
         let client = rawdoc! {
             "driver": {"name": "waybill-bench", "version": env!("CARGO_PKG_VERSION")},
             "os": {"type": std::env::consts::OS},
         };
         connection.hello(&rawdoc! {"client": client}, reply).await?;
+        dialer.log_in(&mut connection).await.map_err(io::Error::other)?;
         Ok(connection)
     }
 
@@ -50,6 +51,7 @@ impl Connection {
         self.request_id = self.request_id.wrapping_add(1);
         request[4..8].copy_from_slice(&self.request_id.to_le_bytes());
         self.stream.write_all(request).await?;
+        self.stream.flush().await?;
 
         reply.clear();
         reply.reserve(FIRST_READ_BYTES);

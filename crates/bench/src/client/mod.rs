@@ -2,9 +2,10 @@
 //!
 //! One request at a time on a connection, causal sessions, one retry of a read or write, and `withTransaction`'s
 //! rules. It never builds a document tree: requests are written straight into a buffer and replies are read in place.
-//! Left out: authentication, TLS, compression, and reads from backups.
+//! Left out: compression and reads from backups.
 
 mod connection;
+mod dialer;
 mod error;
 mod pool;
 mod session;

@@ -141,6 +141,7 @@ impl Lane {
 
 async fn open(server: &Server) -> io::Result<(Connection, u64)> {
     let generation = server.generation();
-    let connection = timeout(CONNECT_TIMEOUT, Connection::open(&server.address, &mut Vec::new())).await??;
+    let connection =
+        timeout(CONNECT_TIMEOUT, Connection::open(&server.dialer, &server.address, &mut Vec::new())).await??;
     Ok((connection, generation))
 }

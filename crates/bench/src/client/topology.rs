@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, body};
+use super::dialer::Dialer;
 use super::uri::Uri;
 use super::{ClusterTime, block_on};
 
@@ -26,6 +27,7 @@ pub(crate) struct Topology {
 
 pub(super) struct Server {
     pub(super) address: String,
+    pub(super) dialer: Arc<Dialer>,
     /// It is preferred to all others, as by a driver whose `localThresholdMS` is 0.
     pub(super) is_near: bool,
     /// It answers, and is a router or the primary.
@@ -40,8 +42,10 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 impl Topology {
     /// Finds the servers, and watches them from a thread of their own for as long as the result lives.
     pub(crate) async fn discover(uri: &str, near: Option<&str>) -> anyhow::Result<Arc<Self>> {
-        let Uri { mut hosts, direct } = Uri::parse(uri)?;
-        let hello = first_hello(&hosts).await?;
+        let uri = Uri::parse(uri)?;
+        let dialer = Arc::new(Dialer::new(&uri)?);
+        let Uri { mut hosts, direct, .. } = uri;
+        let hello = first_hello(&dialer, &hosts).await?;
         if let (false, Ok(members)) = (direct, hello.get_array("hosts")) {
             hosts = members.into_iter().flatten().filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
         }
@@ -49,6 +53,7 @@ impl Topology {
         let server = |address: String| Server {
             is_near: Some(&*address) == near,
             address,
+            dialer: dialer.clone(),
             available: false.into(),
             generation: 0.into(),
         };
@@ -107,11 +112,11 @@ impl Server {
     }
 }
 
-async fn first_hello(hosts: &[String]) -> anyhow::Result<RawDocumentBuf> {
+async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<RawDocumentBuf> {
     let mut problems = Vec::new();
     for host in hosts {
         let mut reply = Vec::new();
-        match timeout(CONNECT_TIMEOUT, Connection::open(host, &mut reply)).await {
+        match timeout(CONNECT_TIMEOUT, Connection::open(dialer, host, &mut reply)).await {
             Ok(Ok(_)) => return Ok(body(&reply).context("malformed hello")?.to_owned()),
             Ok(Err(error)) => problems.push(format!("{host}: {error}")),
             Err(_) => problems.push(format!("{host}: no answer")),
@@ -125,7 +130,7 @@ async fn monitor(topology: Weak<Topology>, index: usize) {
     while let Some(topology) = topology.upgrade() {
         let server = &topology.servers[index];
         let generation = server.generation();
-        match timeout(CONNECT_TIMEOUT, takes_writes(&server.address, &mut connection)).await {
+        match timeout(CONNECT_TIMEOUT, takes_writes(server, &mut connection)).await {
             Ok(Ok(true)) => {
                 server.available.store(true, Relaxed);
                 topology.became_available.notify_waiters();
@@ -139,11 +144,11 @@ async fn monitor(topology: Weak<Topology>, index: usize) {
 }
 
 /// One heartbeat. `kept` holds a connection afterwards only if this succeeded.
-async fn takes_writes(address: &str, kept: &mut Option<Connection>) -> anyhow::Result<bool> {
+async fn takes_writes(server: &Server, kept: &mut Option<Connection>) -> anyhow::Result<bool> {
     let mut reply = Vec::new();
     *kept = Some(match kept.take() {
         Some(mut connection) => connection.hello(&RawDocumentBuf::new(), &mut reply).await.map(|()| connection)?,
-        None => Connection::open(address, &mut reply).await?,
+        None => Connection::open(&server.dialer, &server.address, &mut reply).await?,
     });
     Ok(body(&reply)?.get_bool("isWritablePrimary").unwrap_or(false))
 }

@@ -2,12 +2,16 @@
 
 use anyhow::{Context, bail, ensure};
 
-#[derive(Debug, PartialEq)]
 pub(super) struct Uri {
     /// Each as `host:port`.
     pub(super) hosts: Vec<String>,
     /// Use the hosts as given, without asking them for the rest of their replica set.
     pub(super) direct: bool,
+    pub(super) user: Option<String>,
+    pub(super) password: Option<String>,
+    pub(super) auth_source: String,
+    /// Present if TLS is to be used.
+    pub(super) ca_file: Option<String>,
 }
 
 impl Uri {
@@ -15,24 +19,37 @@ impl Uri {
     pub(super) fn parse(text: &str) -> anyhow::Result<Self> {
         let rest = text.strip_prefix("mongodb://").context("--uri must begin with mongodb://")?;
         let (rest, options) = rest.split_once('?').unwrap_or((rest, ""));
-        let authority = rest.split_once('/').map_or(rest, |(authority, _database)| authority);
-        ensure!(!authority.contains('@'), "the load generator does not support authentication");
+        let (authority, database) = rest.split_once('/').unwrap_or((rest, ""));
+        let (login, authority) = authority.rsplit_once('@').map_or((None, authority), |(it, rest)| (Some(it), rest));
+        let mut login = login.into_iter().flat_map(|login| login.splitn(2, ':')).map(decode);
+        let (user, password) = (login.next().transpose()?, login.next().transpose()?);
 
-        let mut direct = false;
-        for option in options.to_lowercase().split('&') {
-            match option {
-                "tls=true" | "ssl=true" | "loadbalanced=true" => bail!("the load generator does not support {option}"),
-                "directconnection=true" => direct = true,
+        let (mut direct, mut wants_tls, mut ca_file) = (false, false, None);
+        let mut auth_source = decode(if database.is_empty() { "admin" } else { database })?;
+        for (name, value) in options.split('&').filter_map(|option| option.split_once('=')) {
+            match (name.to_lowercase().as_str(), value.to_lowercase().as_str()) {
+                ("tls" | "ssl", "true") => wants_tls = true,
+                ("tlscafile", _) => ca_file = Some(decode(value)?),
+                ("authsource", _) => auth_source = decode(value)?,
+                ("directconnection", "true") => direct = true,
+                ("authmechanism", "scram-sha-256") | (_, "false") => {}
+                ("loadbalanced" | "authmechanism", _) => bail!("{name}={value} is not supported"),
+                (lower, _) if lower.starts_with("tls") => bail!("the option {name} is not supported"),
                 _ => {}
             }
         }
+        ensure!(!wants_tls || ca_file.is_some(), "with tls=true, name the cluster's authority with tlsCAFile");
         let hosts = authority.split(',').map(|host| {
             ensure!(!host.is_empty(), "--uri has an empty host name");
             let has_port = host.contains(':') && !host.ends_with(']');
             Ok(if has_port { host.to_owned() } else { format!("{host}:27017") })
         });
-        Ok(Self { hosts: hosts.collect::<Result<_, _>>()?, direct })
+        Ok(Self { hosts: hosts.collect::<Result<_, _>>()?, direct, user, password, auth_source, ca_file })
     }
+}
+
+fn decode(text: &str) -> anyhow::Result<String> {
+    Ok(percent_encoding::percent_decode_str(text).decode_utf8().context("--uri is not UTF-8")?.into_owned())
 }
 
 #[cfg(test)]
@@ -47,8 +64,15 @@ mod tests {
     }
 
     #[test]
+    fn reads_a_login_and_an_authority() {
+        let uri = Uri::parse("mongodb://a%40b:p%3Aw@h/shop?tls=true&tlsCAFile=/Ca.pem").unwrap();
+        assert_eq!((uri.user.unwrap(), uri.password.unwrap()), ("a@b".into(), "p:w".into()));
+        assert_eq!((uri.auth_source, uri.ca_file.unwrap()), ("shop".into(), "/Ca.pem".into()));
+    }
+
+    #[test]
     fn refuses_what_it_cannot_honour() {
-        for text in ["localhost", "mongodb://", "mongodb://u:p@a", "mongodb://a/?tls=true", "mongodb+srv://a"] {
+        for text in ["localhost", "mongodb://", "mongodb://a/?tls=true", "mongodb+srv://a"] {
             assert!(Uri::parse(text).is_err(), "{text}");
         }
     }

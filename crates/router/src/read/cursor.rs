@@ -8,7 +8,7 @@ use super::results::Results;
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::runtime::Sharded;
-use crate::{Config, Operation, Result, Worker};
+use crate::{Config, Operation, Owner, Result, Worker};
 
 const FIRST_BATCH_DOCUMENTS: u32 = 101;
 
@@ -83,6 +83,12 @@ impl Worker {
     /// Whether there was such a cursor.
     pub fn kill_cursor(&self, cursor: CursorId) -> bool {
         self.process().cursors.0.shard(&cursor).remove(&cursor).is_some()
+    }
+
+    /// Whether the cursor exists and is not this user's.
+    pub fn is_foreign_cursor(&self, cursor: CursorId, owner: &Owner) -> bool {
+        let shard = self.process().cursors.0.shard(&cursor);
+        shard.get(&cursor).is_some_and(|cursor| !cursor.session.is_some_and(|session| owner.owns(session)))
     }
 }
 

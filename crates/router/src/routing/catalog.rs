@@ -58,6 +58,16 @@ impl Worker {
         Ok(self.write_catalog(collection, update(filter, replacement, false)).await?.matched > 0)
     }
 
+    /// Whether the filter matched.
+    pub(crate) async fn delete_from_catalog(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+    ) -> Result<bool, Cause> {
+        let change = Change::Delete { target: Target { query: query(filter), only: None }, image: false };
+        Ok(self.write_catalog(collection, change).await?.matched > 0)
+    }
+
     /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let collections = SystemCollection::Collections;

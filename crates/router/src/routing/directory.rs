@@ -30,6 +30,7 @@ impl Directory {
 impl Worker {
     /// Fresh from the catalog, in order.
     pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
+        self.load_key().await?;
         let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;

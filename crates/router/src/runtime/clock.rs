@@ -1,20 +1,8 @@
 //! The hybrid logical clock that a router's threads share. It is at or above every time that a client has been shown.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
 
-use waybill_document::Code;
 use waybill_protocol::{Coasting, Now, Timestamp};
-
-use crate::error::Cause;
-
-/// How far a client's cluster time may be ahead of this machine's wall clock, as in MongoDB.
-const WALL_LEAD_MAX: Duration = Duration::from_secs(365 * 24 * 60 * 60);
-/// Or ahead of the times that this router has seen: one wrong clock can carry the whole cluster's beyond that year,
-/// and its clients then bring honest times from other routers.
-const CLUSTER_LEAD_MAX: Duration = Duration::from_secs(60 * 60);
-/// The year 2097. No number of small steps may use the clock up.
-const CLIENT_SECONDS_MAX: u32 = 0xF000_0000;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -38,20 +26,6 @@ impl SharedClock {
         }
     }
 
-    pub(crate) fn observe_from_client(&self, seen: Timestamp, now: Now) -> Result<(), Cause> {
-        let latest = self.latest();
-        let believable = || {
-            seen <= now.wall.after(WALL_LEAD_MAX).max(latest.after(CLUSTER_LEAD_MAX))
-                && seen.seconds() <= CLIENT_SECONDS_MAX
-        };
-        if seen > latest && !believable() {
-            let message = format!("the cluster time {seen:?} is too far ahead of this router's, which is {latest:?}");
-            return Err(Cause::new(Code::ClusterTimeFailsRateLimiter, message));
-        }
-        self.observe(seen, now);
-        Ok(())
-    }
-
     /// The time, without a tick.
     pub(crate) fn read(&self, now: Now) -> Timestamp {
         let coasting = Coasting { origin_nanoseconds: self.coasting_origin.load(SeqCst) };
@@ -68,6 +42,8 @@ impl SharedClock {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use waybill_protocol::Instant;
 
     use super::*;
@@ -75,15 +51,6 @@ mod tests {
     fn after(milliseconds: u64) -> Now {
         let passed = Duration::from_millis(milliseconds);
         Now { instant: Instant(passed), wall: Timestamp::new(1_800_000_000, 0).after(passed) }
-    }
-
-    #[test]
-    fn a_cluster_whose_clock_has_jumped_believes_its_own_times() {
-        let (clock, now) = (SharedClock::default(), after(0));
-        let jumped = now.wall.after(2 * WALL_LEAD_MAX);
-        assert!(clock.observe_from_client(jumped, now).is_err());
-        clock.observe(jumped, now);
-        assert!(clock.observe_from_client(jumped.after(Duration::from_secs(1)), now).is_ok());
     }
 
     #[test]

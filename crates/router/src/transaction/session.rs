@@ -227,11 +227,13 @@ impl Worker {
         self.process().cursors.kill_by_session(|session| ended.contains(&session));
     }
 
-    pub fn end_all_sessions(&self) {
+    pub fn end_sessions_where(&self, is_ended: impl Fn(SessionId) -> bool) {
         for mut shard in self.process().sessions.0.shards() {
-            shard.values_mut().for_each(|session| self.abort_session(session, "its session was killed"));
+            for (_, session) in shard.iter_mut().filter(|(id, _)| is_ended(**id)) {
+                self.abort_session(session, "its session was killed");
+            }
         }
-        self.process().cursors.kill_by_session(|_| true);
+        self.process().cursors.kill_by_session(is_ended);
     }
 
     /// Aborts transactions that are too old, forgets idle sessions, and notes the oldest snapshot that remains.

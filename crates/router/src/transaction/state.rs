@@ -203,7 +203,7 @@ impl Transaction {
     }
 
     pub(crate) fn token(&self) -> RecoveryToken {
-        RecoveryToken { id: self.id, attempt: self.attempt, groups: self.voters() }
+        RecoveryToken { id: self.id, attempt: self.attempt, groups: self.voters(), signature: [0; 16] }
     }
 }
 

@@ -55,7 +55,8 @@ impl Worker {
 
     /// Whether it committed. If not, it never will.
     pub(super) async fn inquire(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
-        if let Some(token) = token.filter(|token| token.id == id && !token.groups.is_empty())
+        self.load_key().await?;
+        if let Some(token) = token.filter(|token| token.id == id && !token.groups.is_empty() && token.is_genuine(self))
             && self.find_groups(&token.groups).await?
         {
             return self.canvass(id, &token.groups, true).await;

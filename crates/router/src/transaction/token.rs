@@ -2,10 +2,12 @@
 
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawDocument, RawDocumentBuf, cstr};
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use waybill_catalog::Groups;
 use waybill_protocol::{Attempt, TransactionId, decode, encode};
+
+use crate::Worker;
 
 /// Tells another router where to look for a transaction's outcome.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +17,8 @@ pub struct RecoveryToken {
     /// Some of the groups that must vote, so that a refusal from any of them is final. There may be more, even when
     /// this is empty: the reply that carried a later token may have been lost or overtaken.
     pub(super) groups: Groups,
+    /// A token that named other groups would have one that never voted declare a committed transaction aborted.
+    pub(super) signature: [u8; 16],
 }
 
 impl RecoveryToken {
@@ -24,23 +28,24 @@ impl RecoveryToken {
         document
     }
 
-    /// A token that is not ours counts as none.
+    /// A token that cannot be read counts as none. So does a forged one, when it comes to be used.
     pub fn from_document(document: &RawDocument) -> Option<Self> {
-        let token: Self = decode(document.get_binary("waybill").ok()?.bytes).ok()?;
-        // Each group named is sent a request, so a forged token must not name one a million times.
-        let mut named = FxHashSet::default();
-        token.groups.iter().all(|group| named.insert(*group)).then_some(token)
+        decode(document.get_binary("waybill").ok()?.bytes).ok()
     }
-}
 
-#[test]
-fn a_token_that_repeats_a_group_is_not_ours() {
-    use waybill_protocol::{GroupId, RouterId, SessionId};
-    let id = TransactionId { session: SessionId([1; 16]), number: 1 };
-    let is_ours = |groups: [u32; 2]| {
-        let groups = groups.into_iter().map(GroupId).collect();
-        let token = RecoveryToken { id, attempt: Attempt { router: RouterId(1), serial: 1 }, groups };
-        RecoveryToken::from_document(&token.to_document()) == Some(token)
-    };
-    assert!(is_ours([1, 0]) && !is_ours([1, 1]));
+    pub(crate) fn signed(self, worker: &Worker) -> Self {
+        Self { signature: self.due_signature(worker).unwrap_or_default(), ..self }
+    }
+
+    pub(super) fn is_genuine(&self, worker: &Worker) -> bool {
+        self.due_signature(worker).is_some_and(|due| waybill_scram::is_same(&due, &self.signature))
+    }
+
+    fn due_signature(&self, worker: &Worker) -> Option<[u8; 16]> {
+        let mut message = SmallVec::<[u8; 64]>::from_slice(&self.id.session.0);
+        let numbers = [self.id.number, self.attempt.router.0, self.attempt.serial];
+        message.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
+        self.groups.iter().for_each(|group| message.extend_from_slice(&group.0.to_le_bytes()));
+        Some(worker.key()?.tokens.sign(&message))
+    }
 }

@@ -266,7 +266,9 @@ fn a_statement_whose_reply_was_lost_is_not_mistaken_for_the_one_planned_after_a_
     let mut cluster = Cluster::with_sites();
     cluster.run(0, async |client| client.find(find(rawdoc! {})).await).unwrap();
     // The first router's clock is past the move, so that its transaction may plan again.
-    cluster.worker(0).observe(cluster.worker(0).now().wall.after(Duration::from_secs(60))).unwrap();
+    let later = cluster.worker(0).now().wall.after(Duration::from_secs(60));
+    assert!(!cluster.worker(0).try_observe(later, Some(&[0; 20])));
+    assert!(cluster.worker(0).try_observe(later, Some(&cluster.worker(1).sign_time(later).unwrap())));
     cluster.lose(|group, request| match request {
         Request::Write(_) if group == G0 => Lose::Reply,
         Request::Write(_) if group == G1 => Lose::Request,

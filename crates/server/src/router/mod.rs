@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
-use waybill_router::{Config, Router};
+use waybill_router::{AccessConfig, Config, Router};
 use waybill_wire::Service;
 
 pub use admin::RouterStatus;
@@ -47,7 +47,13 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     process::reserve_descriptors(settings.connections_max);
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
-    let core_config = Config { test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
+    let access = AccessConfig {
+        is_enforced: settings.auth,
+        entropy: process::secret_bytes(),
+        admin_password: crate::admin_password()?,
+        operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
+    };
+    let core_config = Config { access, test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
     let router = Router::new(core_config, process::random());
     let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());

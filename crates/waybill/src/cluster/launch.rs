@@ -43,6 +43,12 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     for (key, value) in sizing::shares(layout).into_iter().chain(layout.settings.clone()) {
         command.args(["--set", &format!("{key}={value}")]);
     }
+    if let Some(secrets) = layout.secrets() {
+        command.args(["--set", &format!("secrets_dir={}", toml::Value::from(&*secrets.0.to_string_lossy()))]);
+    }
+    if process.group().is_some() {
+        command.env_remove(waybill_server::ADMIN_PASSWORD_VARIABLE);
+    }
     command.stdin(Stdio::null());
     Ok(command)
 }

@@ -5,6 +5,7 @@
 //! DIR/g0-a/           a node's data, and nothing else: it may be swapped or deleted
 //! DIR/logs/g0-a.log
 //! DIR/run/g0-a.pid
+//! DIR/secrets/        with auth=true or tls=true
 //! ```
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId};
-use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, mark_file};
+use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, mark_file};
 
 const FILE_NAME: &str = "cluster.toml";
 const MEMBER_LETTERS: [char; 3] = ['a', 'b', 'c'];
@@ -137,6 +138,16 @@ impl Layout {
 
     pub(crate) fn file(&self) -> PathBuf {
         self.dir.join(FILE_NAME)
+    }
+
+    pub(crate) fn is_on(&self, setting: &str) -> bool {
+        self.settings.get(setting).and_then(toml::Value::as_bool).unwrap_or(false)
+    }
+
+    /// The directory that a setting names, or else the cluster's own if it needs one.
+    pub(crate) fn secrets(&self) -> Option<SecretsDir> {
+        let given = self.settings.get("secrets_dir").and_then(toml::Value::as_str).map(PathBuf::from);
+        given.or_else(|| (self.is_on("auth") || self.is_on("tls")).then(|| self.dir.join("secrets"))).map(SecretsDir)
     }
 
     pub(crate) fn data_dir(&self, process: &Process) -> PathBuf {

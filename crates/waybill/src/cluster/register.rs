@@ -5,7 +5,9 @@ use std::net::{Ipv4Addr, TcpStream};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bson::{Document, doc};
+use bson::spec::BinarySubtype;
+use bson::{Binary, Document, doc};
+use waybill_router::OPERATOR;
 use waybill_server::GroupName;
 
 use super::layout::Layout;
@@ -16,8 +18,7 @@ const PREFIX_BYTES: usize = 21;
 
 /// Adds the groups that the catalog lacks, so that an interrupted first start is finished by the next.
 pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
-    let mut router = TcpStream::connect((Ipv4Addr::LOCALHOST, layout.port))?;
-    router.set_read_timeout(Some(Duration::from_secs(60)))?;
+    let mut router = connect(layout, layout.port)?;
     let listed = run(&mut router, doc! { "listShards": 1 }).context("cannot list the groups")?;
     let known: Vec<_> =
         listed.get_array("shards")?.iter().filter_map(|shard| shard.as_document()?.get_str("_id").ok()).collect();
@@ -30,6 +31,26 @@ pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// To the router on this port, with every privilege.
+pub(crate) fn connect(layout: &Layout, port: u16) -> anyhow::Result<TcpStream> {
+    let mut router = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+    router.set_read_timeout(Some(Duration::from_secs(60)))?;
+    if let Some(secrets) = layout.secrets() {
+        log_in(&mut router, &secrets.operator_password()?).context("cannot log in to the router")?;
+    }
+    Ok(router)
+}
+
+fn log_in(router: &mut TcpStream, password: &str) -> anyhow::Result<()> {
+    let binary = |text: String| Binary { subtype: BinarySubtype::Generic, bytes: text.into() };
+    let client = waybill_scram::Client::new(OPERATOR, password)?;
+    let nonce = format!("{:x}{:x}", getrandom::u64()?, getrandom::u64()?);
+    let start = doc! { "saslStart": 1, "mechanism": waybill_scram::MECHANISM, "payload": binary(client.open(&nonce)) };
+    let proof = client.prove(&nonce, run(router, start)?.get_binary_generic("payload")?)?;
+    let last = run(router, doc! { "saslContinue": 1, "payload": binary(proof.message.clone()) })?;
+    Ok(proof.verify(last.get_binary_generic("payload")?)?)
 }
 
 fn run(router: &mut TcpStream, mut command: Document) -> anyhow::Result<Document> {

@@ -93,8 +93,17 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     let is_new = !Layout::exists(&args.dir);
     let _claim = is_new.then(|| claim_port(args.port.unwrap_or(DEFAULT_PORT))).transpose()?;
     let mut layout = if is_new { plan(args)? } else { reload(args)? };
+    let had_auth = layout.is_on("auth");
     layout.settings.extend(args.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
     Settings::from_table(layout.settings.clone())?;
+    if layout.is_on("auth") && !had_auth {
+        let variable = waybill_server::ADMIN_PASSWORD_VARIABLE;
+        waybill_server::admin_password()?
+            .with_context(|| format!("with auth=true, put admin's password in {variable}"))?;
+    }
+    if !layout.settings.contains_key("secrets_dir") {
+        layout.secrets().map(|secrets| secrets.create()).transpose()?;
+    }
     layout.save()?;
 
     let stopped: Vec<_> = layout.processes().into_iter().filter(|one| launch::pid(&layout, one).is_none()).collect();

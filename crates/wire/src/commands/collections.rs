@@ -2,6 +2,7 @@
 
 use bson::raw::{CStr, CString};
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use waybill_catalog::Action;
 use waybill_document::{Code, Error, Filter, Validator, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result};
@@ -134,10 +135,17 @@ pub(super) fn uuid(collection: &CollectionInfo) -> Binary {
 pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
     let name_only = call.arguments.flag("nameOnly")?;
-    call.arguments.ignore(&["authorizedDatabases"]);
+    let own_only = call.arguments.optional("authorizedDatabases")?;
     call.finish_arguments()?;
+    call.require(|user| own_only != Some(false) || user.may_on_cluster(Action::ListDatabases))?;
 
-    let entries = operation.list_databases().await?.into_iter().map(|name| {
+    let mut names = operation.list_databases().await?;
+    names.retain(|name| {
+        call.user_may(|user| {
+            user.may_on_cluster(Action::ListDatabases) || user.roles.iter().any(|role| role.database == *name)
+        })
+    });
+    let entries = names.into_iter().map(|name| {
         if name_only {
             rawdoc! { "name": name }
         } else {

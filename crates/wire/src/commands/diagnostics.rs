@@ -31,14 +31,13 @@ pub(super) async fn build_info(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
-pub(super) async fn connection_status(call: &mut Call<'_>) -> Result<()> {
-    call.reply.fields(&rawdoc! { "authInfo": { "authenticatedUsers": [], "authenticatedUserRoles": [] } });
-    Ok(())
-}
-
 pub(super) async fn get_cmd_line_opts(call: &mut Call<'_>) -> Result<()> {
     let test_commands = if call.worker().router().config().test_commands { "1" } else { "0" };
-    call.reply.fields(&rawdoc! { "argv": [], "parsed": { "setParameter": { "enableTestCommands": test_commands } } });
+    let mut parsed = rawdoc! { "setParameter": { "enableTestCommands": test_commands } };
+    if call.connection.enforces_access() {
+        parsed.append(bson::cstr!("security"), rawdoc! { "authorization": "enabled" });
+    }
+    call.reply.fields(&rawdoc! { "argv": [], "parsed": parsed });
     Ok(())
 }
 
@@ -56,6 +55,7 @@ pub(super) async fn get_parameter(call: &mut Call<'_>) -> Result<()> {
     let parameters = rawdoc! {
         "featureCompatibilityVersion": { "version": "8.0" },
         "enableTestCommands": config.test_commands,
+        "authenticationMechanisms": [waybill_scram::MECHANISM],
         "requireApiVersion": false,
         "transactionLifetimeLimitSeconds": config.transaction_lifetime.as_secs() as i64,
         "cursorTimeoutMillis": config.cursor_idle_limit.as_millis() as i64,

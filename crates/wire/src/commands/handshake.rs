@@ -51,7 +51,7 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     if !compressors.is_empty() {
         call.reply.array("compression", compressors, Writer::string);
     }
-    Ok(())
+    if call.is_repeat { Ok(()) } else { Box::pin(super::login::greet(call)).await }
 }
 
 /// Holds a monitor's request for as long as it allows. A router's description never changes while it runs, so only a

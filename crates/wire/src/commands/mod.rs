@@ -8,10 +8,12 @@ mod diagnostics;
 mod explain;
 mod handshake;
 mod indexes;
+mod login;
 mod reads;
 mod sessions;
 mod sharding;
 mod testing;
+mod users;
 mod variables;
 mod writes;
 
@@ -42,6 +44,8 @@ pub(crate) enum Kind {
     EndTransaction,
     /// Also as OP_QUERY.
     Handshake,
+    /// A step of logging in.
+    Login,
     /// Only with the `test_commands` setting.
     Test,
     Other,
@@ -125,10 +129,24 @@ commands! {
     "hello": Handshake, any, direct(handshake::hello);
     "isMaster" | "ismaster": Handshake, any, direct(handshake::hello);
 
+    "saslStart": Login, any, direct(login::sasl_start);
+    "saslContinue": Login, any, direct(login::sasl_continue);
+    "logout": Other, any, direct(login::logout);
+
+    "createUser": Other, any, operation(users::create_user);
+    "updateUser": Other, any, operation(users::update_user);
+    "dropUser": Other, any, operation(users::drop_user);
+    "dropAllUsersFromDatabase": Other, any, operation(users::drop_all_users);
+    "grantRolesToUser": Other, any, operation(users::change_roles);
+    "revokeRolesFromUser": Other, any, operation(users::change_roles);
+    "usersInfo": Other, any, operation(users::users_info);
+    "rolesInfo": Other, any, direct(users::roles_info);
+    "createRole": Other, any, direct(users::create_role);
+
     "ping": Other, any, direct(diagnostics::ping);
     "buildInfo" | "buildinfo": Other, any, direct(diagnostics::build_info);
     "clusterStatus": Other, admin, direct(cluster_status::cluster_status);
-    "connectionStatus": Other, any, direct(diagnostics::connection_status);
+    "connectionStatus": Other, any, direct(login::connection_status);
     "getCmdLineOpts": Other, admin, direct(diagnostics::get_cmd_line_opts);
     "getLog": Other, admin, direct(diagnostics::get_log);
     "getParameter": Other, admin, direct(diagnostics::get_parameter);

@@ -1,6 +1,7 @@
 //! Queries, and the cursors that they leave.
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
+use waybill_catalog::Action;
 use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, Operation, Result};
@@ -119,6 +120,10 @@ pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> 
     let namespace = [call.database, ".", call.arguments.required("collection")?].concat();
     let size = batch_size(&mut call.arguments)?.filter(|size| *size > 0);
     call.finish_arguments()?;
+    if let Some(owner) = call.connection.owner() {
+        let is_own = !call.worker().is_foreign_cursor(cursor, &owner);
+        call.require(|_| is_own)?;
+    }
     let batch = operation.get_more(&namespace, cursor, size).await?;
     reply::next_batch(call.reply, &namespace, &batch);
     Ok(())
@@ -127,6 +132,10 @@ pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> 
 pub(super) async fn kill_cursors(call: &mut Call<'_>) -> Result<()> {
     let cursors: Vec<i64> = call.arguments.required("cursors")?;
     call.finish_arguments()?;
+    if let Some(owner) = call.connection.owner() {
+        let are_own = cursors.iter().all(|id| !call.worker().is_foreign_cursor(CursorId(*id), &owner));
+        call.require(|user| are_own || user.may_on_cluster(Action::ManageHosts))?;
+    }
     let (killed, not_found): (Vec<_>, Vec<_>) =
         cursors.into_iter().partition(|id| call.worker().kill_cursor(CursorId(*id)));
     call.reply.array("cursorsKilled", killed, Writer::long).array("cursorsNotFound", not_found, Writer::long);

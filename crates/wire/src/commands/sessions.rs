@@ -1,9 +1,10 @@
 //! The end of a transaction, its status, and the commands about sessions.
 
-use bson::{RawArray, Uuid, rawdoc};
-use waybill_document::Error;
+use bson::{RawArray, RawBsonRef, Uuid, rawdoc};
+use waybill_catalog::{Action, UserName};
+use waybill_document::{Code, Error};
 use waybill_protocol::{SessionId, TransactionId};
-use waybill_router::{Result, Status};
+use waybill_router::{Owner, Result, Status};
 
 use crate::call::Call;
 
@@ -19,8 +20,16 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
     call.worker().abort_transaction(id, call.options.recovery_token(), call.options.time_limit).await
 }
 
+/// Of the caller's own session, unless `user` names another's.
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
-    let session = call.arguments.required("sessionId")?;
+    let given = call.arguments.required("sessionId")?;
+    let session = match call.arguments.optional("user")? {
+        None => call.connection.own_session(given),
+        Some(user) => match &owners(call, user).await?[..] {
+            [owner] => owner.session(given),
+            _ => return Err(Error::new(Code::BadValue, "name one user").into()),
+        },
+    };
     let id = TransactionId { session, number: call.arguments.required("transactionNumber")? };
     call.finish_arguments()?;
     let status = match call.worker().transaction_status(id, call.options.recovery_token()).await? {
@@ -50,20 +59,40 @@ pub(super) async fn refresh_sessions(call: &mut Call<'_>) -> Result<()> {
 
 pub(super) async fn end_sessions(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
-    call.worker().end_sessions(&call.subject::<Vec<SessionId>>()?);
+    let given: Vec<SessionId> = call.subject()?;
+    call.worker().end_sessions(&given.into_iter().map(|id| call.connection.own_session(id)).collect::<Vec<_>>());
     Ok(())
 }
 
 /// An empty list means all of the caller's sessions, and without users that is everyone's.
 pub(super) async fn kill_sessions(call: &mut Call<'_>) -> Result<()> {
-    if call.subject::<&RawArray>()?.is_empty() { kill_all_sessions(call).await } else { end_sessions(call).await }
+    if !call.subject::<&RawArray>()?.is_empty() {
+        return end_sessions(call).await;
+    }
+    call.finish_arguments()?;
+    let owner = call.connection.owner();
+    call.worker().end_sessions_where(|session| owner.is_none_or(|owner| owner.owns(session)));
+    Ok(())
 }
 
+/// Those of the users that it lists, or with an empty list everyone's.
 pub(super) async fn kill_all_sessions(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
-    if !call.subject::<&RawArray>()?.is_empty() {
-        return Err(Error::unsupported("killAllSessions with a list of users").into());
-    }
-    call.worker().end_all_sessions();
+    let users: &RawArray = call.subject()?;
+    let owners = if users.is_empty() { Vec::new() } else { owners(call, call.subject).await? };
+    call.worker().end_sessions_where(|session| owners.is_empty() || owners.iter().any(|owner| owner.owns(session)));
     Ok(())
+}
+
+async fn owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<Owner>> {
+    if !call.connection.enforces_access() {
+        return Err(Error::new(Code::InvalidOptions, "without auth=true, sessions do not belong to users").into());
+    }
+    let mut owners = Vec::new();
+    for (user, database) in super::users::one_or_many(call, users, "user")? {
+        let name = UserName::new(user, database);
+        call.require(|user| user.name == name || user.may_on_cluster(Action::ManageHosts))?;
+        owners.push(call.worker().owner(&name).await?);
+    }
+    Ok(owners)
 }

@@ -1,0 +1,126 @@
+//! The catalog's record of a user, in the shape of MongoDB's `system.users`.
+
+use std::fmt;
+
+use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use waybill_document::{Code, Error, Result, field, trusted};
+use waybill_protocol::Document;
+use waybill_scram::{MECHANISM, Verifier, from_base64, to_base64};
+
+use crate::fields::{array_of, list, malformed, number, shared};
+use crate::{Action, Role};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct User {
+    pub name: UserName,
+    /// Tells this user from one of the same name who was dropped.
+    pub id: [u8; 16],
+    /// Rises with each change, which is stored by compare-and-set on it.
+    pub revision: u64,
+    pub verifier: Verifier,
+    pub roles: Vec<Role>,
+    pub custom_data: Option<Document>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UserName {
+    pub database: String,
+    pub user: String,
+}
+
+impl UserName {
+    pub fn new(user: &str, database: &str) -> Self {
+        Self { database: database.into(), user: user.into() }
+    }
+
+    /// The `_id` of the user's document. A database's name has no dot, so this is unambiguous.
+    pub fn key(&self) -> String {
+        format!("{}.{}", self.database, self.user)
+    }
+}
+
+impl fmt::Display for UserName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.user, self.database)
+    }
+}
+
+impl User {
+    pub fn may(&self, action: Action, database: &str) -> bool {
+        self.roles.iter().any(|role| role.allows(action, database))
+    }
+
+    pub fn may_on_any_database(&self, action: Action) -> bool {
+        self.roles.iter().any(|role| role.allows_on_any_database(action))
+    }
+
+    pub fn may_on_cluster(&self, action: Action) -> bool {
+        self.roles.iter().any(|role| role.allows_on_cluster(action))
+    }
+
+    /// All but the credentials, as `usersInfo` shows it.
+    pub fn describe(&self) -> RawDocumentBuf {
+        let mut document = rawdoc! {
+            "_id": self.name.key(),
+            "userId": Binary::from_uuid(Uuid::from_bytes(self.id)),
+            "user": self.name.user.as_str(),
+            "db": self.name.database.as_str(),
+            "roles": array_of(self.roles.iter().map(Role::to_document)),
+            "mechanisms": [MECHANISM],
+        };
+        if let Some(data) = &self.custom_data {
+            document.append(cstr!("customData"), trusted(data));
+        }
+        document
+    }
+
+    pub fn credentials(&self) -> RawDocumentBuf {
+        let Verifier { iterations, salt, stored_key, server_key } = &self.verifier;
+        rawdoc! {
+            "SCRAM-SHA-256": {
+                "iterationCount": *iterations as i32,
+                "salt": to_base64(salt),
+                "storedKey": to_base64(stored_key),
+                "serverKey": to_base64(server_key),
+            },
+        }
+    }
+
+    /// Reads what `credentials` wrote, here or in MongoDB.
+    pub fn read_credentials(credentials: &RawDocument) -> Result<Verifier> {
+        let read = || {
+            let fields = credentials.get_document(MECHANISM).ok()?;
+            let bytes = |name| from_base64(fields.get_str(name).ok()?).ok();
+            let iterations = field(fields, "iterationCount")?;
+            let iterations = iterations.as_i32().map(i64::from).or(iterations.as_i64())?.try_into().ok();
+            Some(Verifier {
+                iterations: iterations.filter(|count| Verifier::ITERATIONS_ALLOWED.contains(count))?,
+                salt: bytes("salt").filter(|salt| salt.len() <= 256)?,
+                stored_key: bytes("storedKey")?.try_into().ok()?,
+                server_key: bytes("serverKey")?.try_into().ok()?,
+            })
+        };
+        read().ok_or_else(|| Error::new(Code::BadValue, "these are not SCRAM-SHA-256 credentials"))
+    }
+
+    pub fn to_document(&self) -> RawDocumentBuf {
+        let mut document = self.describe();
+        document.append(cstr!("credentials"), self.credentials());
+        document.append(cstr!("revision"), self.revision as i64);
+        document
+    }
+
+    pub fn from_document(document: &RawDocument) -> Result<Self> {
+        Ok(Self {
+            name: UserName::new(document.get_str("user")?, document.get_str("db")?),
+            id: document.get_binary("userId")?.bytes.try_into().map_err(|_| malformed("userId"))?,
+            revision: number(document, "revision")?,
+            verifier: Self::read_credentials(document.get_document("credentials")?)?,
+            roles: list(document, "roles", |role| {
+                let role = role.as_document()?;
+                Role::named(role.get_str("role").ok()?, role.get_str("db").ok()?).ok()
+            })?,
+            custom_data: document.get_document("customData").ok().map(shared),
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! The users that have logged in to this router, kept current by asking the catalog four times a second.
+//!
+//! No command waits for the catalog to learn what its user may do. While the catalog cannot be reached, the last
+//! answer stands, so that its elections stop nobody.
+
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use bson::{RawArrayBuf, rawdoc};
+use rustc_hash::FxHashMap;
+use waybill_catalog::{ADMIN_DATABASE, Role, User, UserName};
+use waybill_protocol::Instant;
+use waybill_scram::Verifier;
+
+use super::{OPERATOR, Owner};
+use crate::error::Cause;
+use crate::router::Counter;
+use crate::runtime::lock;
+use crate::worker::Chore;
+use crate::{Result, Worker};
+
+pub(super) const REFRESH_EVERY: Duration = Duration::from_millis(250);
+
+/// One user as this router knows it. Connections that have logged in hold on to it.
+pub struct Account {
+    pub name: UserName,
+    pub owner: Owner,
+    /// With the number of the read that found it. `None` for good, once the user has been dropped.
+    user: Mutex<(u64, Option<User>)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Accounts {
+    known: Mutex<FxHashMap<UserName, Arc<Account>>>,
+    operator: OnceLock<Arc<Account>>,
+    /// Numbers the reads of the catalog as they start, so that a slow one cannot undo a later one.
+    reads: Counter,
+    refresh_due: Mutex<Instant>,
+    has_seen_users: AtomicBool,
+}
+
+impl Account {
+    /// Asks something of the user as it is now. `None` if it has been dropped.
+    pub fn with_user<T>(&self, ask: impl FnOnce(&User) -> T) -> Option<T> {
+        lock(&self.user).1.as_ref().map(ask)
+    }
+}
+
+impl Worker {
+    /// For a login. A user that this router knows already is found without the catalog.
+    pub async fn find_account(&self, name: &UserName, limit: Option<Duration>) -> Result<Option<Arc<Account>>> {
+        Ok(self.time_limit(limit).apply(pin!(self.load_account(name))).await?)
+    }
+
+    /// What to challenge a user with who does not exist. Like a real one, it is the same on every router.
+    pub async fn decoy_verifier(&self, name: &UserName) -> Result<Verifier> {
+        Ok(Verifier::decoy(&self.load_key().await?.derive("salt", &name.key())[..Verifier::SALT_BYTES]))
+    }
+
+    async fn load_account(&self, name: &UserName) -> Result<Option<Arc<Account>>, Cause> {
+        let (accounts, owner) = (&self.process().accounts, Owner::new(self.load_key().await?, name));
+        let account =
+            |read, user| Arc::new(Account { name: name.clone(), owner, user: Mutex::new((read, Some(user))) });
+        if name.user == OPERATOR && name.database == ADMIN_DATABASE {
+            if let (None, Some(password)) = (accounts.operator.get(), &self.process().config.access.operator_password) {
+                let user = self.new_root(name, password)?;
+                accounts.operator.get_or_init(|| account(0, user));
+            }
+            return Ok(accounts.operator.get().cloned());
+        }
+        if let Some(known) = lock(&accounts.known).get(name) {
+            return Ok(Some(known.clone()));
+        }
+        self.create_first_user().await?;
+        let read = accounts.reads.increment();
+        let Some(user) = self.read_user(name).await? else { return Ok(None) };
+        Ok(Some(lock(&accounts.known).entry(name.clone()).or_insert_with(|| account(read, user)).clone()))
+    }
+
+    pub(crate) fn keep_accounts_current(&self) {
+        let (accounts, now) = (&self.process().accounts, self.now().instant);
+        let awaits_admin = self.process().config.access.is_enforced && !accounts.has_seen_users.load(Relaxed);
+        let mut due = lock(&accounts.refresh_due);
+        if now >= *due && (awaits_admin || !lock(&accounts.known).is_empty()) {
+            *due = now + REFRESH_EVERY;
+            self.start_chore(Chore::RefreshAccounts, async |worker| {
+                worker.create_first_user().await?;
+                worker.refresh_accounts().await
+            });
+        }
+    }
+
+    pub(super) async fn refresh_accounts(&self) -> Result<(), Cause> {
+        let accounts = &self.process().accounts;
+        let mut known: Vec<_> = lock(&accounts.known).values().cloned().collect();
+        known.sort_by(|one, other| one.name.cmp(&other.name));
+        let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
+        let read = accounts.reads.increment();
+        let found = self.read_users(rawdoc! { "_id": { "$in": keys } }).await?;
+        let mut found: FxHashMap<_, _> = found.into_iter().map(|user| (user.name.clone(), user)).collect();
+        known.iter().for_each(|account| self.update_account(account, read, found.remove(&account.name)));
+        Ok(())
+    }
+
+    fn update_account(&self, account: &Account, read: u64, found: Option<User>) {
+        let mut current = lock(&account.user);
+        let Some(old) = current.1.as_ref().filter(|_| current.0 < read) else { return };
+        let new = found.filter(|new| new.id == old.id);
+        let has_lost_a_role = new.as_ref().is_none_or(|new| old.roles.iter().any(|role| !new.roles.contains(role)));
+        if new.is_none() {
+            lock(&self.process().accounts.known).remove(&account.name);
+        }
+        *current = (read, new);
+        drop(current);
+        // What it began under that role must not go on: a cursor may have joined collections that it cannot read now.
+        if has_lost_a_role {
+            self.end_sessions_where(|session| account.owner.owns(session));
+        }
+    }
+
+    async fn create_first_user(&self) -> Result<(), Cause> {
+        let (accounts, config) = (&self.process().accounts, &self.process().config.access);
+        if !config.is_enforced || accounts.has_seen_users.load(Relaxed) {
+            return Ok(());
+        }
+        if self.read_users(rawdoc! {}).await?.is_empty() {
+            match &config.admin_password {
+                Some(password) => {
+                    let admin = self.new_root(&UserName::new("admin", ADMIN_DATABASE), password)?;
+                    if self.insert_user(&admin).await? {
+                        tracing::info!("created the first user, admin");
+                    }
+                }
+                None => {
+                    tracing::warn!("there are no users; start a router with WAYBILL_ADMIN_PASSWORD to create admin")
+                }
+            }
+        }
+        accounts.has_seen_users.store(true, Relaxed);
+        Ok(())
+    }
+
+    fn new_root(&self, name: &UserName, password: &str) -> Result<User, Cause> {
+        Ok(User { roles: vec![Role::root()], ..self.new_user(name.clone(), self.new_verifier(password)?) })
+    }
+}

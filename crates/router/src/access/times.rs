@@ -1,0 +1,68 @@
+//! The times that clients are shown and bring back.
+//!
+//! Invariant: no client moves the cluster's clock beyond where a router or a group has had it. A time ahead of this
+//! router's is believed only if a router signed that very time. Any other is waited for, briefly, and then refused.
+
+use std::time::Duration;
+
+use waybill_document::Code;
+use waybill_protocol::Timestamp;
+
+use crate::error::{Cause, is_outage};
+use crate::{Advice, Context, Error, Mode, Result, Worker};
+
+/// An honest client may pass `afterClusterTime` along without the signed time. Groups' pings bring it here soon.
+const UNSIGNED_WAIT_MAX: Duration = Duration::from_secs(2);
+const UNSIGNED_PAUSE: Duration = Duration::from_millis(5);
+
+/// As long as MongoDB's, which some drivers insist on.
+pub type Signature = [u8; 20];
+
+impl Worker {
+    /// For a reply's `$clusterTime`. There is none until this router has reached the catalog.
+    pub fn sign_time(&self, time: Timestamp) -> Option<Signature> {
+        let mut signature = Signature::default();
+        signature[..16].copy_from_slice(&self.key()?.times.sign(&time.0.to_le_bytes()));
+        Some(signature)
+    }
+
+    /// Takes in a time that a client sent, if it is no news or is signed. Whatever begins afterwards sees all up to it.
+    pub fn try_observe(&self, time: Timestamp, signature: Option<&[u8]>) -> bool {
+        let clock = &self.process().clock;
+        let is_signed =
+            || signature.zip(self.sign_time(time)).is_some_and(|(it, ours)| waybill_scram::is_same(it, &ours));
+        let is_genuine = time <= clock.latest() || time <= self.floor() || is_signed();
+        if is_genuine {
+            clock.observe(time, self.now());
+        }
+        is_genuine
+    }
+
+    /// As `try_observe`, once that has failed, for a command that cannot go on without the time.
+    pub async fn observe(&self, time: Timestamp, signature: Option<&[u8]>, context: Context) -> Result<()> {
+        if let Err(cause) = self.time_limit(context.time_limit).apply(std::pin::pin!(self.load_key())).await {
+            // Without the key, this router has run nothing of the client's.
+            let advice = match context.mode {
+                _ if !is_outage(cause.code) => Advice::None,
+                Mode::Transaction { start: true, .. } => Advice::RerunTransaction,
+                Mode::Retryable { .. } => Advice::RepeatWrite,
+                _ => Advice::None,
+            };
+            return Err(Error { cause, advice });
+        }
+        let give_up_at = self.now().instant + UNSIGNED_WAIT_MAX;
+        while !self.try_observe(time, signature) {
+            if self.now().instant >= give_up_at {
+                return Err(self.unproven(time).into());
+            }
+            self.sleep(UNSIGNED_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn unproven(&self, time: Timestamp) -> Cause {
+        let own = self.floor();
+        let message = format!("the time {time:?} is ahead of the cluster's, {own:?}, and no router has signed it");
+        Cause::new(Code::ClusterTimeFailsRateLimiter, message)
+    }
+}

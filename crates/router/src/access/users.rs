@@ -1,0 +1,105 @@
+//! Reading and changing the catalog's users.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::{SystemCollection, User, UserName};
+use waybill_document::{Code, trusted};
+use waybill_scram::Verifier;
+
+use super::accounts::REFRESH_EVERY;
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::{Operation, Result, Worker};
+
+const USERS: SystemCollection = SystemCollection::Users;
+const USER_EXISTS: Code = Code(51003);
+
+impl Operation {
+    /// Of one database, or of all.
+    pub async fn list_users(&mut self, database: Option<&str>) -> Result<Vec<User>> {
+        perform!(self, self.worker.read_users(database.map_or(rawdoc! {}, |name| rawdoc! { "db": name })))
+    }
+
+    pub async fn find_user(&mut self, name: &UserName) -> Result<Option<User>> {
+        perform!(self, self.worker.read_user(name))
+    }
+
+    pub async fn create_user(&mut self, user: User) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let exists = || Cause::new(USER_EXISTS, format!("User \"{}\" already exists", user.name));
+            self.worker.insert_user(&user).await?.then_some(()).ok_or_else(exists)
+        })
+    }
+
+    /// `change` is called again if someone else changes the user meanwhile.
+    pub async fn change_user(
+        &mut self,
+        name: &UserName,
+        change: impl Fn(&mut User) -> Result<(), Cause>,
+    ) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            loop {
+                let mut user = self.worker.read_user(name).await?.ok_or_else(|| not_found(name))?;
+                let mut unchanged = rawdoc! { "_id": name.key(), "revision": user.revision as i64 };
+                unchanged.append(bson::cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
+                change(&mut user)?;
+                user.revision += 1;
+                if self.worker.replace_in_catalog(USERS, unchanged, user.to_document()).await? {
+                    return self.worker.let_routers_learn().await;
+                }
+            }
+        })
+    }
+
+    /// Returns how many of them existed.
+    pub async fn drop_users(&mut self, names: &[UserName]) -> Result<u64> {
+        self.read_only = false;
+        perform!(self, async {
+            let mut dropped = 0;
+            for name in names {
+                dropped += u64::from(self.worker.delete_from_catalog(USERS, rawdoc! { "_id": name.key() }).await?);
+            }
+            if dropped > 0 {
+                self.worker.let_routers_learn().await?;
+            }
+            Ok(dropped)
+        })
+    }
+}
+
+impl Worker {
+    /// With no roles, and not yet stored.
+    pub fn new_user(&self, name: UserName, verifier: Verifier) -> User {
+        let id = *self.secret_bytes().first_chunk().expect("a key has 32 bytes");
+        User { name, id, revision: 1, verifier, roles: Vec::new(), custom_data: None }
+    }
+
+    pub fn new_verifier(&self, password: &str) -> Result<Verifier, Cause> {
+        Verifier::new(password, &self.secret_bytes()[..Verifier::SALT_BYTES])
+            .map_err(|error| Cause::new(Code::BadValue, error.to_string()))
+    }
+
+    pub(super) async fn read_user(&self, name: &UserName) -> Result<Option<User>, Cause> {
+        Ok(self.read_users(rawdoc! { "_id": name.key() }).await?.pop().filter(|user| user.name == *name))
+    }
+
+    pub(super) async fn read_users(&self, filter: RawDocumentBuf) -> Result<Vec<User>, Cause> {
+        self.read_catalog(USERS, filter).await?.iter().map(|found| User::from_document(trusted(found))).collect()
+    }
+
+    pub(super) async fn insert_user(&self, user: &User) -> Result<bool, Cause> {
+        self.insert_in_catalog(USERS, user.to_document()).await
+    }
+
+    /// Holds a change's reply until this router has it, and every router that is well has had time to fetch it.
+    async fn let_routers_learn(&self) -> Result<(), Cause> {
+        self.refresh_accounts().await?;
+        self.sleep(3 * REFRESH_EVERY).await;
+        Ok(())
+    }
+}
+
+fn not_found(name: &UserName) -> Cause {
+    Cause::new(Code::UserNotFound, format!("User {name} not found"))
+}

@@ -1,0 +1,147 @@
+//! Who a connection is, and whether it may run a command.
+//!
+//! Invariant: with authentication on, no handler runs unless `privileges` has a row for its command and the
+//! connection's user, as it is now, has what that row asks for.
+
+mod pipelines;
+mod privileges;
+
+use std::sync::Arc;
+
+use bson::{RawBsonRef, RawDocument};
+use waybill_catalog::{Action, User};
+use waybill_document::{Code, Error, Result, trusted};
+use waybill_protocol::SessionId;
+use waybill_router::{Account, Owner};
+use waybill_scram::Challenge;
+
+use crate::call::Call;
+use crate::connection::Connection;
+use privileges::{Need, need_of};
+
+#[derive(Default)]
+pub(crate) struct Login {
+    pub(crate) account: Option<Arc<Account>>,
+    pub(crate) exchange: Option<Box<Exchange>>,
+}
+
+/// A login that has begun.
+pub(crate) enum Exchange {
+    /// There is no account if the name is unknown, and then no proof will do.
+    Challenged { challenge: Challenge, account: Option<Arc<Account>>, skips_last_round: bool },
+    /// Older drivers send one more, empty message.
+    Proven,
+}
+
+impl Connection {
+    pub(crate) fn enforces_access(&self) -> bool {
+        self.host.worker.router().config().access.is_enforced
+    }
+
+    pub(crate) fn is_stranger(&self) -> bool {
+        self.enforces_access() && self.login.borrow().account.is_none()
+    }
+
+    /// Without authentication, sessions are everyone's.
+    pub(crate) fn owner(&self) -> Option<Owner> {
+        self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.owner)
+    }
+
+    /// The session that this connection's user means by `given`. Every ID that a client sends must pass through here.
+    pub(crate) fn own_session(&self, given: SessionId) -> SessionId {
+        self.owner().map_or(given, |owner| owner.session(given))
+    }
+}
+
+impl Call<'_> {
+    /// For a handler whose needs depend on what it finds. Always true without authentication.
+    pub(crate) fn user_may(&self, allows: impl FnOnce(&User) -> bool) -> bool {
+        !self.connection.enforces_access()
+            || self.connection.login.borrow().account.as_ref().and_then(|it| it.with_user(allows)) == Some(true)
+    }
+
+    pub(crate) fn require(&self, allows: impl FnOnce(&User) -> bool) -> Result<()> {
+        if self.user_may(allows) {
+            return Ok(());
+        }
+        let (name, database) = (self.name, self.database);
+        // The command is not quoted, as MongoDB does: it may hold a password.
+        let message = match &self.connection.login.borrow().account {
+            Some(account) if account.with_user(|_| ()).is_some() => {
+                format!("not authorized on {database} to execute command {name} as {}", account.name)
+            }
+            _ => format!("Command {name} requires authentication"),
+        };
+        Err(Error::new(Code::Unauthorized, message))
+    }
+
+    /// `command` is the name in the table, never an alias.
+    pub(crate) fn authorize(&self, command: &str, body: &RawDocument) -> Result<()> {
+        match need_of(command) {
+            Some(Need::Nothing) => Ok(()),
+            need => self.require(|user| need.is_some_and(|need| self.is_met(need, body, user))),
+        }
+    }
+
+    /// Looks at the command as it came. A field that is repeated must pass each time, whichever the handler takes.
+    fn is_met(&self, need: Need, body: &RawDocument, user: &User) -> bool {
+        let subject = body.iter().flatten().next().map(|(_, value)| value);
+        let on_namespace = |action, name: Option<RawBsonRef>| {
+            let namespace = name.and_then(|name| name.as_str()).map(|name| name.split_once('.').unwrap_or((name, "")));
+            namespace.is_some_and(|(database, collection)| may_use(user, action, database, collection))
+        };
+        let on_subject =
+            |action| may_use(user, action, self.database, subject.and_then(|it| it.as_str()).unwrap_or(""));
+        match need {
+            Need::Nothing | Need::Login => true,
+            Need::Database(actions) => actions.iter().all(|action| on_subject(*action)),
+            Need::Namespace(action) => on_namespace(action, subject),
+            Need::Cluster(action) => user.may_on_cluster(action),
+            Need::Cursor => values(body, "collection").filter_map(|name| name.as_str()).all(|collection| {
+                // The cursor is this user's, and it was closed if the user has lost a role since.
+                collection.starts_with("$cmd.")
+                    || user.may(Action::Read, self.database)
+                    || user.may(Action::List, self.database)
+            }),
+            Need::Pipeline => {
+                values(body, "pipeline").all(|stages| pipelines::allows(user, self.database, subject, stages))
+            }
+            Need::Explained => subject.and_then(|it| it.as_document()).is_some_and(|command| {
+                let name = command.iter().flatten().next().and_then(|(name, _)| crate::commands::named(name.as_str()));
+                let need = name.and_then(|command| need_of(command.name));
+                need.is_some_and(|need| {
+                    matches!(need, Need::Database(_) | Need::Pipeline) && self.is_met(need, command, user)
+                })
+            }),
+            Need::EachNamespace => {
+                let is_writable =
+                    |entry: &RawDocument| values(entry, "ns").all(|name| on_namespace(Action::Write, Some(name)));
+                let inside = values(body, "nsInfo").filter_map(|list| list.as_array()).flatten().flatten();
+                let mut beside = self.sequences.iter().filter(|it| it.name() == "nsInfo").flat_map(|it| it.documents());
+                user.roles.iter().any(|role| role.allows(Action::Write, &role.database))
+                    && inside.filter_map(|entry| entry.as_document()).all(is_writable)
+                    && beside.all(|entry| is_writable(trusted(&entry)))
+            }
+            Need::Rename => {
+                let targets = || values(body, "to").map(Some);
+                let database = |name: Option<RawBsonRef<'_>>| Some(name?.as_str()?.split('.').next()?.to_owned());
+                // Across databases it would hand the documents to the target's readers.
+                let moves = targets().any(|target| database(target) != database(subject));
+                targets().chain([subject]).all(|name| on_namespace(Action::Define, name))
+                    && (!moves
+                        || on_namespace(Action::Read, subject) && targets().all(|it| on_namespace(Action::Write, it)))
+            }
+        }
+    }
+}
+
+/// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
+fn may_use(user: &User, action: Action, database: &str, collection: &str) -> bool {
+    let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
+    let tool = if matches!(action, Action::Read | Action::List) { Action::Backup } else { Action::Restore };
+    user.may(action, database) && (!is_reserved || user.may_on_cluster(tool))
+}
+
+fn values<'a>(document: &'a RawDocument, name: &'a str) -> impl Iterator<Item = RawBsonRef<'a>> {
+    document.iter().flatten().filter(move |(found, _)| found.as_str() == name).map(|(_, value)| value)
+}

@@ -1,0 +1,228 @@
+//! MongoDB's commands about users and roles.
+//!
+//! Invariant: nobody grants, revokes or takes over a role without the right to manage the users of that role's
+//! database. Setting a password takes over all the user's roles.
+
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_catalog::{Action, Role, User, UserName};
+use waybill_document::{Code, Error, Filter, trusted};
+use waybill_protocol::Document;
+use waybill_router::{OPERATOR, Operation, Result};
+use waybill_scram::{MECHANISM, Verifier};
+
+use super::collections::matching;
+use crate::call::{Call, check_database};
+use crate::writer::Writer;
+
+const NAME_BYTES_MAX: usize = 512;
+const ROLES_MAX: usize = 1000;
+const CUSTOM_DATA_BYTES_MAX: usize = 64 << 10;
+
+pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let name = managed_user(call)?;
+    if name.user.is_empty() || name.user.len() > NAME_BYTES_MAX || name.user.contains('\0') || name.user == OPERATOR {
+        return Err(
+            bad_value(format!("a user's name has from 1 to {NAME_BYTES_MAX} bytes, and is not {OPERATOR}")).into()
+        );
+    }
+    let roles = granted_roles(call)?.ok_or_else(|| call.arguments.missing("roles"))?;
+    let custom_data = custom_data(call)?;
+    let verifier = verifier(call)?.ok_or_else(|| bad_value("Must provide a 'pwd' field for all user documents"))?;
+    call.finish_arguments()?;
+    operation.create_user(User { roles, custom_data, ..call.worker().new_user(name, verifier) }).await
+}
+
+pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let name = managed_user(call)?;
+    let (roles, custom_data, verifier) = (granted_roles(call)?, custom_data(call)?, verifier(call)?);
+    call.finish_arguments()?;
+    if roles.is_none() && custom_data.is_none() && verifier.is_none() {
+        return Err(bad_value("Must specify at least one field to update in updateUser").into());
+    }
+    let change = |user: &mut User| {
+        if roles.is_some() || verifier.is_some() {
+            require_control(call, &user.roles)?;
+        }
+        roles.iter().for_each(|roles| user.roles.clone_from(roles));
+        verifier.iter().for_each(|verifier| user.verifier.clone_from(verifier));
+        user.custom_data = custom_data.clone().or(user.custom_data.take());
+        Ok(())
+    };
+    operation.change_user(&name, change).await
+}
+
+/// `grantRolesToUser` and `revokeRolesFromUser`, which need no right to the user's own database.
+pub(super) async fn change_roles(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let name = UserName::new(call.subject()?, call.database);
+    let roles = granted_roles(call)?.filter(|roles| !roles.is_empty());
+    let roles = roles.ok_or_else(|| bad_value(format!("{} requires a non-empty 'roles' array", call.name)))?;
+    call.finish_arguments()?;
+    let change = |user: &mut User| {
+        user.roles.retain(|role| !roles.contains(role));
+        if call.name == "grantRolesToUser" {
+            user.roles.extend_from_slice(&roles);
+        }
+        check_count(user.roles.len())
+    };
+    operation.change_user(&name, change).await
+}
+
+pub(super) async fn drop_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let name = managed_user(call)?;
+    call.finish_arguments()?;
+    match operation.drop_users(std::slice::from_ref(&name)).await? {
+        0 => Err(Error::new(Code::UserNotFound, format!("User '{name}' not found")).into()),
+        _ => Ok(()),
+    }
+}
+
+pub(super) async fn drop_all_users(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.require(|user| user.may(Action::ManageUsers, call.database))?;
+    call.finish_arguments()?;
+    let names: Vec<_> = operation.list_users(Some(call.database)).await?.into_iter().map(|user| user.name).collect();
+    call.reply.count("n", operation.drop_users(&names).await?);
+    Ok(())
+}
+
+pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let shows_credentials = call.arguments.flag("showCredentials")?;
+    let shows_custom_data = call.arguments.optional("showCustomData")?.unwrap_or(true);
+    let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
+    let shows_inherited = call.arguments.flag("showPrivileges")?;
+    call.arguments.ignore(&["showAuthenticationRestrictions"]);
+    call.finish_arguments()?;
+
+    let mut users = Vec::new();
+    match call.subject {
+        RawBsonRef::Document(all) if all.get_bool("forAllDBs").unwrap_or(false) => {
+            call.require(|user| user.may_on_any_database(Action::ViewUsers))?;
+            users = operation.list_users(None).await?;
+        }
+        _ if call.subject::<bool>().is_ok() => {
+            call.require(|user| user.may(Action::ViewUsers, call.database))?;
+            users = operation.list_users(Some(call.database)).await?;
+        }
+        _ => {
+            for (user, database) in one_or_many(call, call.subject, "user")? {
+                let name = UserName::new(user, database);
+                call.require(|user| user.may(Action::ViewUsers, database) || user.name == name && !shows_credentials)?;
+                users.extend(operation.find_user(&name).await?);
+            }
+        }
+    }
+    let described = users.into_iter().map(|mut user| {
+        user.custom_data.take_if(|_| !shows_custom_data);
+        let mut document = user.describe();
+        if shows_credentials {
+            document.append(cstr!("credentials"), user.credentials());
+        }
+        if shows_inherited {
+            let roles: bson::RawArrayBuf = user.roles.iter().map(Role::to_document).collect();
+            document.append(cstr!("inheritedRoles"), roles);
+        }
+        document
+    });
+    call.reply.array("users", matching(described, &filter)?.iter().map(|user| &user[..]), Writer::document);
+    Ok(())
+}
+
+pub(super) async fn roles_info(call: &mut Call<'_>) -> Result<()> {
+    let shows_built_in = call.arguments.flag("showBuiltinRoles")?;
+    call.arguments.ignore(&["showPrivileges", "showAuthenticationRestrictions"]);
+    call.finish_arguments()?;
+    let roles: Vec<_> = if call.subject::<bool>().is_ok() {
+        Role::all_in(call.database).filter(|_| shows_built_in).collect()
+    } else {
+        let named = one_or_many(call, call.subject, "role")?.into_iter();
+        named.filter_map(|(name, database)| Role::named(name, database).ok()).collect()
+    };
+    let describe = |role: Role| {
+        rawdoc! { "role": role.name(), "db": role.database, "isBuiltin": true, "roles": [], "inheritedRoles": [] }
+    };
+    let roles: Vec<RawDocumentBuf> = roles.into_iter().map(describe).collect();
+    call.reply.array("roles", roles.iter().map(|role| role.as_bytes()), Writer::document);
+    Ok(())
+}
+
+pub(super) async fn create_role(_: &mut Call<'_>) -> Result<()> {
+    Err(Error::unsupported("roles other than the built-in ones").into())
+}
+
+/// A user or a role, given as a name in the command's database or as `{<field>: name, db}`; or an array of those.
+pub(super) fn one_or_many<'a>(
+    call: &Call<'a>,
+    value: RawBsonRef<'a>,
+    field: &str,
+) -> Result<Vec<(&'a str, &'a str)>, Error> {
+    let one = |value: RawBsonRef<'a>| {
+        let both = |fields: &'a RawDocument| fields.get_str(field).ok().zip(fields.get_str("db").ok());
+        let named = value.as_str().map(|name| (name, call.database)).or_else(|| both(value.as_document()?));
+        let named = named.ok_or_else(|| bad_value(format!("give a {field} as a name, or as {{{field}, db}}")))?;
+        check_database(named.1).map(|()| named)
+    };
+    let all: Vec<_> = match value.as_array() {
+        Some(values) => values.into_iter().flatten().take(ROLES_MAX + 1).map(one).collect::<Result<_, _>>()?,
+        None => vec![one(value)?],
+    };
+    check_count(all.len()).map(|()| all)
+}
+
+fn managed_user(call: &Call) -> Result<UserName, Error> {
+    call.require(|user| user.may(Action::ManageUsers, call.database))?;
+    check_database(call.database)?;
+    Ok(UserName::new(call.subject()?, call.database))
+}
+
+fn granted_roles(call: &mut Call) -> Result<Option<Vec<Role>>, Error> {
+    let Some(given) = call.arguments.optional("roles")? else { return Ok(None) };
+    let mut roles = Vec::new();
+    for (name, database) in one_or_many(call, RawBsonRef::Array(given), "role")? {
+        let role = Role::named(name, database)?;
+        if !roles.contains(&role) {
+            roles.push(role);
+        }
+    }
+    require_control(call, &roles).map(|()| Some(roles))
+}
+
+fn require_control(call: &Call, roles: &[Role]) -> Result<(), Error> {
+    call.require(|user| {
+        user.may_on_any_database(Action::ManageUsers)
+            || roles.iter().all(|role| user.may(Action::ManageUsers, &role.database))
+    })
+}
+
+/// From `pwd`, or from the `credentials` that `usersInfo` showed, as when a backup is restored.
+fn verifier(call: &mut Call) -> Result<Option<Verifier>, Error> {
+    if call.arguments.optional("digestPassword")? == Some(false) {
+        return Err(bad_value(format!("Use of {MECHANISM} requires undigested passwords")));
+    }
+    if call.arguments.optional::<Vec<&str>>("mechanisms")?.is_some_and(|names| !names.contains(&MECHANISM)) {
+        return Err(Error::unsupported(format_args!("any mechanism but {MECHANISM}")));
+    }
+    if call.arguments.optional::<Vec<Document>>("authenticationRestrictions")?.is_some_and(|all| !all.is_empty()) {
+        return Err(Error::unsupported("authenticationRestrictions"));
+    }
+    match (call.arguments.optional("pwd")?, call.arguments.optional("credentials")?) {
+        (Some(password), None) => call.worker().new_verifier(password).map(Some),
+        (None, credentials) => credentials.map(User::read_credentials).transpose(),
+        (Some(_), Some(_)) => Err(bad_value("give either 'pwd' or 'credentials'")),
+    }
+}
+
+fn custom_data(call: &mut Call) -> Result<Option<Document>, Error> {
+    match call.arguments.optional::<Document>("customData")? {
+        Some(data) if data.len() > CUSTOM_DATA_BYTES_MAX => {
+            Err(bad_value(format!("customData may have {CUSTOM_DATA_BYTES_MAX} bytes")))
+        }
+        data => Ok(data),
+    }
+}
+
+fn check_count(count: usize) -> Result<(), Error> {
+    if count > ROLES_MAX { Err(bad_value(format!("at most {ROLES_MAX} users or roles may be listed"))) } else { Ok(()) }
+}
+
+fn bad_value(message: impl Into<String>) -> Error {
+    Error::new(Code::BadValue, message)
+}

@@ -1,0 +1,280 @@
+"""Users, roles, and what belongs to a user, on a cluster with auth=true."""
+
+import contextlib
+import json
+import os
+import subprocess
+import uuid
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import raw
+from bson import Int64
+from harness import WAYBILL, Cluster, eventually, fails, shard, status, transaction_id
+from pymongo import InsertOne
+
+ADMIN_PASSWORD, PASSWORD = "admin-s3cret", "user-s3cret"
+UNAUTHORIZED, LOGIN_FAILED = 13, 18
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with contextlib.ExitStack() as stack:
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=ADMIN_PASSWORD):
+            running = stack.enter_context(Cluster.running(groups=2, settings={"auth": "true"}))
+        yield running
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with cluster.router(0, username="admin", password=ADMIN_PASSWORD) as admin:
+        yield admin
+
+
+@pytest.fixture
+def user(cluster, client, db):
+    """Makes a user through one router, and logs it in to the other. A role is of the test's database, or `role@db`."""
+    with contextlib.ExitStack() as stack:
+
+        def make(*roles, password=PASSWORD, name=None):
+            name = name or uuid.uuid4().hex
+            roles = [dict(zip(("role", "db"), role.split("@"))) if "@" in role else role for role in roles]
+            db.command("createUser", name, pwd=password, roles=roles)
+            connected = stack.enter_context(cluster.router(1, username=name, password=password, authSource=db.name))
+            connected.user_name = name
+            return connected
+
+        yield make
+
+
+def test_a_stranger_may_only_say_hello(cluster, client):
+    allowed = {"hello", "isMaster", "ping", "buildInfo", "connectionStatus", "saslStart", "saslContinue", "logout"}
+    with raw.Connection(cluster.ports[0]) as connection:
+        for name in client.admin.command("listCommands")["commands"]:
+            reply = connection.command("admin", {name: 1})
+            assert (reply.get("code") == UNAUTHORIZED) == (name not in allowed), (name, reply)
+
+
+def test_a_user_without_roles_reaches_nothing(client, db, user):
+    nobody = user()
+    harmless = {"hello", "isMaster", "ping", "buildInfo", "connectionStatus", "isdbgrid", "listCommands"}
+    for name in set(client.admin.command("listCommands")["commands"]) - harmless - {"logout", "listDatabases"}:
+        for database, subject in ((db, "things"), (client.admin, f"{db.name}.things"), (client.admin, 1)):
+            reply = nobody[database.name].command({name: subject}, check=False)
+            assert not reply["ok"] or name == "startSession" or reply.get("users") == [], (name, reply)
+    db.things.insert_one({})
+    assert nobody.list_database_names() == []
+
+
+def test_a_wrong_password_and_an_unknown_user_fail_alike(cluster):
+    for name in ("admin", "nobody", "__operator"):
+        with cluster.router(1, username=name, password="wrong") as stranger:
+            with fails(LOGIN_FAILED, mentioning="Authentication failed."):
+                stranger.admin.command("ping")
+
+
+def test_a_login_starts_inside_the_handshake(cluster):
+    start = {"saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": b"n,,n=admin,r=abc", "db": "admin"}
+    with raw.Connection(cluster.ports[0]) as connection:
+        reply = connection.command(
+            "admin", {"hello": 1, "saslSupportedMechs": "admin.admin", "speculativeAuthenticate": start}
+        )
+        assert reply["saslSupportedMechs"] == ["SCRAM-SHA-256"]
+        assert reply["speculativeAuthenticate"]["payload"].startswith(b"r=abc")
+        assert connection.command("admin", {"listDatabases": 1})["code"] == UNAUTHORIZED
+        assert connection.command("admin", {"saslContinue": 1, "payload": b""})["code"] == LOGIN_FAILED
+        assert connection.command("admin", {"listDatabases": 1})["code"] == UNAUTHORIZED
+
+
+def test_passwords_are_prepared_and_names_are_not(cluster, db, user):
+    user("read", name="a,b=\u2168", password="I\u00adX")
+    with cluster.router(0, username="a,b=\u2168", password="\u2168", authSource=db.name) as same:
+        assert same[db.name].things.find_one() is None
+    with fails(2):
+        db.command("createUser", "bell", pwd="\u0007", roles=[])
+
+
+ACTIONS = {
+    "read": lambda db: db.things.find_one(),
+    "write": lambda db: db.things.insert_one({}),
+    "index": lambda db: db.things.create_index("a"),
+    "users": lambda db: db.command("usersInfo", 1),
+    "other": lambda db: db.client.elsewhere.things.find_one(),
+    "monitor": lambda db: db.client.admin.command("serverStatus"),
+    "config": lambda db: db.client.config.shards.find_one(),
+    "shard": lambda db: db.client.admin.command("enableSharding", db.name),
+    "drop": lambda db: db.command("dropDatabase"),
+}
+ROLES = {
+    "read": "read",
+    "readWrite": "read write index",
+    "dbAdmin": "index drop",
+    "userAdmin": "users",
+    "dbOwner": "read write index users drop",
+    "readAnyDatabase@admin": "read other",
+    "readWriteAnyDatabase@admin": "read write index other",
+    "userAdminAnyDatabase@admin": "users",
+    "clusterMonitor@admin": "monitor config",
+    "clusterAdmin@admin": "monitor config shard drop",
+    "root@admin": " ".join(ACTIONS),
+}
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_a_role_allows_just_what_it_should(db, user, role):
+    own = user(role)[db.name]
+    for name, action in ACTIONS.items():
+        with contextlib.nullcontext() if name in ROLES[role].split() else fails(UNAUTHORIZED):
+            action(own)
+
+
+def test_every_namespace_that_a_command_reaches_is_checked(db, user):
+    reader, writer = user("read")[db.name], user("readWrite")
+    foreign = {"db": "elsewhere", "coll": "things"}
+    join = {"$lookup": {"from": foreign, "pipeline": [], "as": "x"}}
+    nested = {"$facet": {"a": [{"$unionWith": {"coll": "things", "pipeline": [join]}}]}}
+    for stage in ({"$out": "copy"}, {"$merge": "copy"}, {"$unionWith": "system.users"}):
+        with fails(UNAUTHORIZED):
+            reader.things.aggregate([stage])
+    for stage in ({"$out": foreign}, {"$merge": {"into": foreign}}, join, nested):
+        with fails(UNAUTHORIZED):
+            writer[db.name].things.aggregate([stage])
+        with fails(UNAUTHORIZED):
+            writer[db.name].command("explain", {"aggregate": "things", "pipeline": [stage], "cursor": {}})
+    with fails(UNAUTHORIZED):
+        reader.command("explain", {"delete": "things", "deletes": [{"q": {}, "limit": 1}]})
+    assert reader.command("explain", {"find": "things"})["ok"]
+
+    own, other = (InsertOne({}, namespace=f"{name}.things") for name in (db.name, "elsewhere"))
+    with pytest.raises(Exception) as caught:
+        writer.bulk_write([own, other])
+    assert getattr(caught.value, "error", caught.value).code == UNAUTHORIZED
+    writes = {"ops": [{"insert": 0, "document": {}}], "nsInfo": [{"ns": "elsewhere.things"}]}
+    assert writer.admin.command({"bulkWrite": 1, **writes}, check=False)["code"] == UNAUTHORIZED
+    assert db.things.count_documents({}) == 0
+    assert writer.bulk_write([own]).inserted_count == 1
+
+
+def test_the_catalog_is_out_of_even_roots_reach(client):
+    for name in ("users", "keys", "groups", "collections"):
+        assert client.catalog[name].find_one() is None and client.config[f"system.{name}"].find_one() is None
+    client.catalog.users.insert_one({"_id": "admin.admin"})
+    client.drop_database("catalog")
+    assert [found["user"] for found in client.admin.command("usersInfo", "admin")["users"]] == ["admin"]
+
+
+def test_nobody_gains_a_role_that_they_do_not_control(db, user):
+    manager, powerful = user("userAdmin"), user("root@admin")
+    own, root = manager[db.name], [{"role": "root", "db": "admin"}]
+    own.command("createUser", "clerk", pwd=PASSWORD, roles=["readWrite"])
+    for command in (
+        {"createUser": "evil", "pwd": PASSWORD, "roles": root},
+        {"grantRolesToUser": manager.user_name, "roles": root},
+        {"updateUser": "clerk", "roles": root},
+        {"updateUser": powerful.user_name, "pwd": "mine now"},
+        {"usersInfo": {"forAllDBs": True}},
+    ):
+        with fails(UNAUTHORIZED):
+            own.command(command)
+    with fails(51003):
+        own.command("createUser", "clerk", pwd=PASSWORD, roles=[])
+    with fails(31):
+        own.command("grantRolesToUser", "clerk", roles=["root"])
+    assert "credentials" not in own.command("usersInfo", "clerk")["users"][0]
+
+
+def test_changes_to_a_user_reach_connections_on_another_router(cluster, db, user):
+    clerk = user("readWrite")
+    name, things = clerk.user_name, clerk[db.name].things
+    things.insert_many({} for _ in range(5))
+    cursor = things.find(batch_size=1)
+    next(cursor)
+
+    def is_denied():
+        return clerk[db.name].command("find", "things", check=False).get("code") == UNAUTHORIZED
+
+    db.command("revokeRolesFromUser", name, roles=["readWrite"])
+    eventually(is_denied, "the role is gone")
+    with fails(UNAUTHORIZED):
+        next(cursor)
+    db.command("updateUser", name, pwd="another", roles=["read"])
+    eventually(lambda: not is_denied(), "the role is there")
+    with cluster.router(1, username=name, password=PASSWORD, authSource=db.name) as old, fails(LOGIN_FAILED):
+        old.admin.command("ping")
+
+    db.command("dropUser", name)
+    db.command("createUser", name, pwd="a third", roles=["read"])
+    eventually(is_denied, "the user is gone")
+
+
+def test_credentials_can_be_copied_without_the_password(cluster, db, user):
+    (shown,) = db.command("usersInfo", user("read").user_name, showCredentials=True)["users"]
+    db.command("createUser", "copy", credentials=shown["credentials"], roles=shown["roles"])
+    with cluster.router(0, username="copy", password=PASSWORD, authSource=db.name) as copy:
+        assert copy.admin.command("connectionStatus")["authInfo"]["authenticatedUserRoles"] == shown["roles"]
+
+
+def test_a_transaction_belongs_to_its_user(client, db, user):
+    alice, bob = user("readWrite"), user("readWrite")
+    shard(db.things)
+    with alice.start_session() as session, bob.start_session() as forged:
+        assert forged.session_id != session.session_id
+        forged._server_session.session_id = session.session_id
+        with session.start_transaction():
+            alice[db.name].things.insert_many(({"_id": key} for key in range(10)), session=session)
+            identity = transaction_id(session)
+            inside = {"txnNumber": identity["transactionNumber"], "autocommit": False}
+            for database, command in ((db.name, {"find": "things"}), ("admin", {"commitTransaction": 1})):
+                assert bob[database].command({**command, **inside}, session=forged, check=False)["code"] == 251
+            bob.admin.command({"abortTransaction": 1, **inside}, session=forged, check=False)
+            bob.admin.command("killSessions", [session.session_id])
+            bob.admin.command("killSessions", [])
+            assert status(bob, identity) == "aborted"
+    assert db.things.count_documents({}) == 10
+    assert (status(alice, identity), status(bob, identity)) == ("committed", "aborted")
+    named = {**identity, "user": {"user": alice.user_name, "db": db.name}}
+    assert status(client, named) == "committed"
+    with fails(UNAUTHORIZED):
+        status(bob, named)
+
+
+def test_a_cursor_belongs_to_its_user(db, user):
+    alice, bob = user("read"), user("read")
+    db.things.insert_many({} for _ in range(5))
+    cursor = alice[db.name].things.find(batch_size=1)
+    next(cursor)
+    number = Int64(cursor.cursor_id)
+    for command in ({"getMore": number, "collection": "things"}, {"killCursors": "things", "cursors": [number]}):
+        with fails(UNAUTHORIZED):
+            bob[db.name].command(command)
+    assert len(list(cursor)) == 4
+
+
+def test_the_load_generator_logs_in(cluster):
+    command = [WAYBILL, "bench", "--uri", cluster.uri.replace("//", "//admin@"), "--json"]
+    command += ["--seconds", "1", "--docs", "1000", "--rate", "200"]
+    environment = {**os.environ, "WAYBILL_PASSWORD": ADMIN_PASSWORD}
+    done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120, check=False)
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["wrong_answers"] == 0
+
+
+def test_no_password_reaches_a_log_a_command_line_or_a_disk(cluster, db, user):
+    user("read").admin.command("ping")
+    db.command("createUser", "typo", pwd=PASSWORD, roles=[], unknown=1, check=False)
+    with cluster.router(0, username=PASSWORD, password="swapped") as swapped, fails(LOGIN_FAILED):
+        swapped.admin.command("ping")
+    command_lines = [Path(f"/proc/{process['pid']}/cmdline") for process in cluster.processes()]
+    for path in [*command_lines, *filter(Path.is_file, cluster.directory.rglob("*"))]:
+        with contextlib.suppress(FileNotFoundError):
+            assert b"-s3cret" not in path.read_bytes(), path
+
+
+def test_users_outlast_a_restart_without_the_password(cluster, client):
+    cluster.run("down")
+    cluster.run("up", "--detach")
+    with cluster.router(1, username="admin", password=ADMIN_PASSWORD) as admin:
+        assert len(admin.admin.command("listShards")["shards"]) == 2
+    with cluster.router(1) as stranger, fails(UNAUTHORIZED):
+        stranger.list_database_names()
