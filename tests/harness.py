@@ -26,6 +26,7 @@ class Cluster:
 
     def __init__(self, directory, port):
         self.directory = directory
+        self.expects_dead = set()
         self.ports = [port + router for router in range(ROUTERS)]
         self.uri = f"mongodb://{','.join(f'127.0.0.1:{port}' for port in self.ports)}/"
 
@@ -42,7 +43,7 @@ class Cluster:
                 )
                 yield cluster
                 dead = [process["name"] for process in cluster.processes() if process["pid"] is None]
-                assert not dead, f"{dead} died:\n{cluster.log_tails()}"
+                assert set(dead) <= cluster.expects_dead, f"{dead} died:\n{cluster.log_tails()}"
             finally:
                 cluster.run("down")
 

@@ -11,6 +11,8 @@ pub struct GroupEntry {
     pub id: GroupId,
     /// In the order of the members' ids.
     pub addresses: Vec<String>,
+    /// Of the group's roster, when `addresses` were last corrected by it. The group has the last word.
+    pub roster_version: u32,
     /// It is still being told of the transactions that were fenced before it came, and must not hold data yet.
     pub joining: bool,
 }
@@ -28,6 +30,12 @@ impl GroupEntry {
         })
     }
 
+    /// Whether an operator's list means this group. It may date from before a member was replaced.
+    pub fn is_named_by(&self, addresses: &[String]) -> bool {
+        let same = self.addresses.iter().zip(addresses).filter(|(own, given)| own == given).count();
+        addresses.len() == self.addresses.len() && same > 0 && addresses.len() - same <= self.roster_version as usize
+    }
+
     pub fn to_document(&self) -> RawDocumentBuf {
         let mut addresses = RawArrayBuf::new();
         self.addresses.iter().for_each(|address| addresses.push(address.as_str()));
@@ -35,6 +43,7 @@ impl GroupEntry {
             "_id": i64::from(self.id.0),
             "name": Self::name_of(self.id),
             "addresses": addresses,
+            "roster_version": i64::from(self.roster_version),
             "joining": self.joining,
         }
     }
@@ -43,6 +52,7 @@ impl GroupEntry {
         Ok(Self {
             id: GroupId(number(document, "_id")?),
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
+            roster_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,
         })
     }

@@ -11,12 +11,14 @@
 
 mod primary;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, Instant, LinkId, MemberId, NodeMessage, Now, RouterMessage, Term};
+use waybill_protocol::{GroupId, Instant, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term};
 use waybill_replica::Replica;
-pub use waybill_replica::{Counters, Event, Fatal, PeerMessage, ReplicaConfig, ReplicaStatus, ResyncProgress, State};
+pub use waybill_replica::{
+    Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
+};
 pub use waybill_shard::{HotDocument, ShardConfig, ShardStatus};
 use waybill_shard::{Shard, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
@@ -31,7 +33,10 @@ pub struct Node<S, F: LogFiles, M> {
     links: BTreeSet<LinkId>,
     /// What the links were last told, and those that are owed the news or an answer.
     announced: (Term, Option<MemberId>),
+    announced_roster: u32,
     to_tell: BTreeSet<LinkId>,
+    /// What follows the `Leadership` that was polled last.
+    postscripts: VecDeque<(LinkId, NodeMessage)>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +84,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             primary: None,
             links: BTreeSet::new(),
             announced: Default::default(),
+            announced_roster: 0,
             to_tell: BTreeSet::new(),
+            postscripts: VecDeque::new(),
         })
     }
 
@@ -156,7 +163,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.with_primary(|primary, replica| primary.exchange(replica, now));
 
         let leadership = (self.replica.term(), self.replica.primary());
-        if std::mem::replace(&mut self.announced, leadership) != leadership {
+        let roster = self.replica.roster().version();
+        if (self.announced, self.announced_roster) != (leadership, roster) {
+            (self.announced, self.announced_roster) = (leadership, roster);
             self.to_tell.clone_from(&self.links);
         }
         self.replica.flush()
@@ -169,10 +178,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         if let Some(message) = self.replica.poll_message() {
             return Some(Effect::ToPeer(message));
         }
+        if let Some((link, message)) = self.postscripts.pop_front() {
+            return Some(Effect::ToRouter { link, message });
+        }
         let (term, primary) = self.announced;
         let (link, message) = match self.to_tell.pop_first() {
             Some(link) => {
                 let clock = self.primary.as_ref().map(|primary| primary.shard.cluster_time()).unwrap_or_default();
+                if self.announced_roster > 0 {
+                    self.postscripts.push_back((link, NodeMessage::Roster(self.roster().clone())));
+                }
                 (link, NodeMessage::Leadership { term, primary, clock })
             }
             None => self.primary.as_mut()?.shard.poll_message()?,
@@ -200,6 +215,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     pub fn hot_documents(&mut self, now: Now) -> Vec<HotDocument> {
         let store = self.replica.store();
         self.primary.as_mut().map(|primary| primary.shard.hot_documents(store, now.instant)).unwrap_or_default()
+    }
+
+    /// When its version changes, so may `addresses`.
+    pub fn roster(&self) -> &Roster {
+        self.replica.roster()
+    }
+
+    /// Where to reach each member.
+    pub fn addresses(&self) -> Vec<String> {
+        self.replica.addresses()
     }
 
     pub fn store(&self) -> &S {

@@ -10,6 +10,7 @@ mod commit;
 mod ids;
 mod message;
 mod read;
+mod roster;
 mod rule;
 mod session;
 mod write;
@@ -24,6 +25,7 @@ pub use ids::{
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
 pub use read::{Page, Pin, Query, Read, ReadTime, Yield};
+pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, SessionPage};
 pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Write, WriteScope, Written};

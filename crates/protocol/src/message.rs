@@ -5,8 +5,8 @@ use waybill_document::Error;
 
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, LiveSession, MemberId, Page,
-    Participation, Placement, Read, RequestId, RouterId, Seal, SessionId, SessionPage, Stall, StatementResult, Term,
-    Timestamp, TransactionId, Vote, Write, Written,
+    Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage, Stall, StatementResult,
+    Term, Timestamp, TransactionId, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +101,8 @@ pub enum NodeMessage {
         stall: Stall,
     },
     InDoubt(InDoubt),
+    /// Follows `Leadership`, if the group has ever replaced a member.
+    Roster(Roster),
     /// This router's transactions that have been open here for a while. It releases those that it has ended: a
     /// `Release` may have been lost, or overtaken by the statement that opened one.
     StillOpen(Vec<(TransactionId, Attempt)>),

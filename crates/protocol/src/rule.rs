@@ -44,6 +44,8 @@ pub enum Rule {
     RestartGate,
     /// A member proven by its peers supports no candidate whose log ends before theirs did.
     VoteFloor,
+    /// A node that has been replaced is not heeded, and stops.
+    ShutOutPredecessor,
 }
 
 impl Rule {
@@ -68,6 +70,7 @@ impl Rule {
         Rule::SyncBeforeAcknowledging,
         Rule::RestartGate,
         Rule::VoteFloor,
+        Rule::ShutOutPredecessor,
     ];
 
     #[cfg(not(feature = "sabotage"))]

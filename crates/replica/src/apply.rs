@@ -9,6 +9,7 @@ use waybill_protocol::{Instant, LogIndex};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
 use crate::Replica;
+use crate::membership::is_roster_entry;
 
 #[derive(Default)]
 pub(crate) struct Applier {
@@ -50,6 +51,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             match self.store.apply(&entries, through) {
                 Ok(()) => self.applier.applied = through,
                 Err(error) => self.handle_store_error(error),
+            }
+            if self.applied() == index && entries.iter().any(|entry| is_roster_entry(entry)) {
+                self.load_roster();
             }
             if self.applied() == self.majority_committed() {
                 self.applier.gathering_until = self.now + GATHER;

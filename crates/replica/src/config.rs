@@ -10,6 +10,10 @@ pub struct ReplicaConfig {
     pub member: MemberId,
     /// The whole group, this member included.
     pub members: Vec<MemberId>,
+    /// Where each of them was when this configuration was written. This member's own must be right.
+    pub addresses: Vec<String>,
+    /// This node is to replace the one at that address, as `member`. It has no effect once it has.
+    pub replaces: Option<String>,
     /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
     pub seed: u64,
     /// The operator is forming a new group, so an empty disk is new rather than lost. It has no effect on a disk
@@ -42,6 +46,8 @@ impl ReplicaConfig {
             group,
             member,
             members: (1..=3).map(MemberId).collect(),
+            addresses: (1..=3).map(|member| format!("member-{member}")).collect(),
+            replaces: None,
             seed,
             bootstrap: false,
             log_retention_bytes: 1024 * MIB,

@@ -38,6 +38,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn handle_peer_lost(&mut self, now: Instant, member: MemberId) {
         self.now = now;
         self.suspect_primary(member);
+        for backup in self.leading.iter_mut().flat_map(|leading| &mut leading.backups) {
+            backup.health.caught_up &= backup.member != member;
+        }
     }
 
     pub(crate) fn suspect_primary(&mut self, member: MemberId) {

@@ -56,7 +56,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let floor = standing.floor.filter(|floor| floor.end > self.log().end());
         self.log_mut().set_standing(Standing { group, member, floor, ..standing });
 
-        let mark = self.mark.load();
+        let (mark, found_something) = (self.mark.load(), found != Found::Nothing);
         let lost = match found {
             // Any mark is from a group that no longer exists. If it is not, the peers' answers make up for that.
             Found::Nothing if self.config.bootstrap => {
@@ -76,7 +76,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 old.then(|| "older than its last sync".to_owned())
             }
         };
-        if let Some(how) = &lost {
+        if let Some(how) = lost.as_ref().filter(|_| found_something || self.config.replaces.is_none()) {
             tracing::warn!("this member's disk is {how}; it will catch up before it votes");
             self.counters.lost_disks += 1;
         }
@@ -108,6 +108,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if !self.wants_reports() || !self.silent_peers().is_empty() || self.lost_members().len() > self.peers_needed() {
             return;
         }
+        if std::mem::take(&mut self.membership.must_ask_again) {
+            return self.discard_reports();
+        }
         // A learner's floor counts: it may be all that is left to say that entries are missing.
         let claims = self.reports().chain([self.report()]).flat_map(|report| [Some(report.end), report.floor]);
         let end = claims.flatten().max().unwrap_or_default();
@@ -126,7 +129,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn vouch(&mut self, now: Instant) -> bool {
         self.now = now;
         let closed = self.gate.is_closed();
-        if !closed && self.floor().is_none() {
+        if !closed && self.floor().is_none() || !self.is_member() {
             return false;
         }
         tracing::warn!("an operator vouched for this member's disk");
@@ -134,6 +137,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if closed {
             // Peers that have answered are still heeded, so that no more is lost than has to be.
             let end = self.reports().map(|report| report.end).max().unwrap_or_default();
+            self.membership.must_ask_again = false;
             self.bind(Floor { end, learner: false });
         } else {
             self.set_floor(None);
@@ -202,6 +206,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn gate_waits_for(&self) -> Option<String> {
+        if let Some(wait) = self.membership_waits_for() {
+            return Some(wait);
+        }
         let lost = match &self.gate {
             Gate::Closed { lost } => lost,
             Gate::Opening { .. } => return Some("its first sync".to_owned()),

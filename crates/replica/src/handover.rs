@@ -59,13 +59,27 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if (self.handover.is_retiring() || troubled)
             && let Some(successor) = self.choose_successor()
         {
-            tracing::info!(successor = successor.0, "handing over");
-            self.counters.handovers += 1;
-            self.handover.asked = Some(successor);
-            self.handover.attempt_until = self.now + self.election_timeouts(ATTEMPT);
-            self.send_delayed(self.now + self.config.second_backup_delay);
-            self.step(raft_message(MessageType::MsgTransferLeader, successor, Term(0)));
+            self.transfer_to(successor);
         }
+    }
+
+    /// Makes one attempt to hand over, to that backup or else to the best.
+    pub fn give_way(&mut self, successor: Option<MemberId>) {
+        if self.leading.is_some()
+            && self.now >= self.handover.attempt_until
+            && let Some(successor) = successor.or_else(|| self.choose_successor())
+        {
+            self.transfer_to(successor);
+        }
+    }
+
+    fn transfer_to(&mut self, successor: MemberId) {
+        tracing::info!(successor = successor.0, "handing over");
+        self.counters.handovers += 1;
+        self.handover.asked = Some(successor);
+        self.handover.attempt_until = self.now + self.election_timeouts(ATTEMPT);
+        self.send_delayed(self.now + self.config.second_backup_delay);
+        self.step(raft_message(MessageType::MsgTransferLeader, successor, Term(0)));
     }
 
     /// Steps down at once, because it must not serve any more.

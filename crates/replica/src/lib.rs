@@ -5,7 +5,7 @@
 //!
 //! raft-rs decides terms, votes and log matching. It trusts its disk and draws its own timeouts, so the timers, the
 //! disk, the messages' encoding and all that follows a restart are ours. Nothing here looks inside an entry, beyond
-//! its count of operations.
+//! its count of operations and whether it is a roster.
 
 mod apply;
 mod config;
@@ -16,8 +16,10 @@ mod election;
 mod events;
 mod gate;
 mod handover;
+mod membership;
 mod message;
 mod peers;
+mod progress;
 mod replica;
 mod replication;
 mod resync;
@@ -27,6 +29,8 @@ mod sync;
 
 pub use config::ReplicaConfig;
 pub use events::{Event, EventKind};
+pub use membership::ROSTER_KEY;
 pub use message::PeerMessage;
+pub use progress::{Progress, Unit};
 pub use replica::{Fatal, Replica};
 pub use status::{Counters, ReplicaStatus, ResyncProgress, State};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, LogIndex, MemberId, Term};
+use waybill_protocol::{GroupId, LogIndex, MemberId, Roster, Term};
 use waybill_storage::{CheckpointFile, LogPosition, TermHistory};
 
 /// Opaque to drivers: carry it with `waybill_protocol::encode`. It may be lost, repeated, delayed or reordered.
@@ -11,6 +11,8 @@ pub struct PeerMessage {
     pub from: MemberId,
     pub to: MemberId,
     pub(crate) group: GroupId,
+    /// Of the sender's roster.
+    pub(crate) roster_version: u32,
     pub(crate) sender: Incarnation,
     /// The run that the sender believes it is talking to.
     pub(crate) addressee: Option<Incarnation>,
@@ -71,6 +73,19 @@ pub(crate) enum Body {
         term: Term,
     },
 
+    Roster(Roster),
+    Apply(Application),
+    Refusal {
+        application: Application,
+        reason: String,
+    },
+    /// From a node that this roster leaves out.
+    Farewell(Roster),
+    /// The sender has synced that roster, or a later one.
+    Dismissal {
+        version: u32,
+    },
+
     /// Keep the entries after this one, or stop doing so.
     Pin(Option<LogIndex>),
     /// `committed` is the last entry that the sender knows to be majority-committed.
@@ -96,6 +111,24 @@ pub(crate) enum Body {
         checksum: u32,
         bytes: Option<Bytes>,
     },
+}
+
+impl Body {
+    /// These pass between any two nodes of a group, whatever their rosters and runs.
+    pub(crate) fn is_about_membership(&self) -> bool {
+        matches!(
+            self,
+            Self::Roster(_) | Self::Apply(_) | Self::Refusal { .. } | Self::Farewell(_) | Self::Dismissal { .. }
+        )
+    }
+}
+
+/// The node at `address` asks to be `member`, provided that the one at `replaces` still is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Application {
+    pub(crate) member: MemberId,
+    pub(crate) replaces: String,
+    pub(crate) address: String,
 }
 
 /// A member's word on its own disk. All of it is durable before it is sent.
@@ -135,6 +168,7 @@ pub(crate) struct Heartbeat {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Health {
     pub(crate) electable: bool,
+    pub(crate) caught_up: bool,
     pub(crate) disk_trouble: bool,
     pub(crate) disk_full: bool,
     /// Its log ends before the primary's begins, so entries are no use to it yet.

@@ -19,6 +19,8 @@ pub(crate) struct Peer {
     nonce: u64,
     /// The run whose message has already drawn a probe in this tick.
     probed: Option<Incarnation>,
+    /// It has been sent this member's roster in this tick.
+    told_roster: bool,
     /// Its latest answer to a probe from this run.
     pub(crate) report: Option<Report>,
     /// It is resyncing, and needs the entries after this one until then.
@@ -27,7 +29,11 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub(crate) fn new(member: MemberId, nonce: u64) -> Self {
-        Self { member, incarnation: None, nonce, probed: None, report: None, pin: None }
+        Self { member, incarnation: None, nonce, probed: None, told_roster: false, report: None, pin: None }
+    }
+
+    pub(crate) fn forget_run(&mut self) {
+        (self.incarnation, self.probed, self.pin) = (None, None, None);
     }
 }
 
@@ -58,12 +64,25 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return None;
         }
         let peer = self.peers.iter_mut().find(|peer| peer.member == message.from)?;
-        let known = peer.incarnation == Some(message.sender);
+        let is_in_step = message.roster_version == self.membership.version || !Rule::ShutOutPredecessor.holds();
+        if !is_in_step && !std::mem::replace(&mut peer.told_roster, true) {
+            // Whichever is behind learns from the exchange that this starts.
+            self.send(message.from, Body::Roster(self.roster().clone()));
+        }
+        if message.body.is_about_membership() {
+            return Some(message.from);
+        }
+        if !is_in_step || !self.is_member() {
+            return None;
+        }
         let addressed = message.addressee == Some(self.incarnation);
+        let is_open = self.gate.is_open();
+        let peer = self.peer_mut(message.from);
+        let known = peer.incarnation == Some(message.sender);
         let (admitted, stranger) = match message.body {
             Body::Probe { .. } => (true, !known),
             Body::Report { .. } => (true, false),
-            _ => (known && addressed && self.gate.is_open(), !(known && addressed)),
+            _ => (known && addressed && is_open, !(known && addressed)),
         };
         if stranger && peer.probed.replace(message.sender) != Some(message.sender) {
             let nonce = peer.nonce;
@@ -73,6 +92,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn probe_peers(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.told_roster = false);
+        if !self.is_member() {
+            return self.ask_to_join_or_leave();
+        }
         let wanted = self.wants_reports();
         for place in 0..self.peers.len() {
             let peer = &mut self.peers[place];
@@ -88,7 +111,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn handle_probe(&mut self, from: MemberId, sender: Incarnation, nonce: u64) {
         let report = Body::Report { nonce, report: self.report() };
         let message = PeerMessage { addressee: Some(sender), ..self.envelope(from, report) };
-        if self.gate.is_closed() { self.outbox.ready.push_back(message) } else { self.hold(message) }
+        // At the gate only the roster changes. A lost disk is not written to, but then its word proves nothing either.
+        let is_at_rest = self.gate.is_lost() || self.gate.is_closed() && self.membership.version == 0;
+        if is_at_rest { self.outbox.ready.push_back(message) } else { self.hold(message) }
+    }
+
+    /// Only answers to probes that are sent from now on will count.
+    pub(crate) fn discard_reports(&mut self) {
+        for peer in &mut self.peers {
+            (peer.report, peer.nonce) = (None, self.random.random());
+        }
     }
 
     pub(crate) fn handle_report(&mut self, from: MemberId, sender: Incarnation, nonce: u64, report: Report) {
@@ -159,6 +191,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             from: self.config.member,
             to,
             group: self.config.group,
+            roster_version: self.membership.version,
             sender: self.incarnation,
             addressee,
             body,

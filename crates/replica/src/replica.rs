@@ -15,6 +15,7 @@ use crate::donor::Donation;
 use crate::election::ElectionTimer;
 use crate::gate::Gate;
 use crate::handover::Handover;
+use crate::membership::Membership;
 use crate::message::{Body, Incarnation, PeerMessage};
 use crate::peers::{Outbox, Peer};
 use crate::replication::{Following, Leading};
@@ -36,6 +37,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) raft: Raft<RaftStorage<F>>,
 
     pub(crate) gate: Gate,
+    pub(crate) membership: Membership,
     pub(crate) peers: Vec<Peer>,
     pub(crate) outbox: Outbox,
     pub(crate) syncer: Syncer,
@@ -84,6 +86,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             mark,
             raft: start_raft(&config, log)?,
             gate: Gate::Closed { lost: None },
+            membership: Membership::default(),
             peers: others.map(|member| Peer::new(*member, random.random())).collect(),
             outbox: Outbox::default(),
             syncer: Syncer::default(),
@@ -103,9 +106,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             config,
         };
         replica.examine_disk(found)?;
+        replica.recall_roster();
         replica.adopt_store(applied);
-        if let Err(error) = stored {
-            replica.handle_store_error(error);
+        match stored {
+            Ok(_) => replica.load_roster(),
+            Err(error) => replica.handle_store_error(error),
         }
         Ok(replica)
     }
@@ -126,6 +131,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::RequestVote { term, end, campaign } => self.handle_vote_request(from, term, end, campaign),
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
+            Body::Roster(roster) => self.adopt_roster(roster),
+            Body::Apply(application) => self.handle_application(from, application),
+            Body::Refusal { application, reason } => self.handle_refusal(&application, reason),
+            Body::Farewell(roster) => self.handle_farewell(from, roster),
+            Body::Dismissal { version } => self.handle_dismissal(version),
             Body::Pin(index) => self.handle_pin(from, index),
             Body::RequestCheckpoint { at_least, committed } => {
                 self.handle_checkpoint_request(from, at_least, committed)
@@ -167,6 +177,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.tend_resync();
             self.tend_donation();
             self.trim_log();
+            self.note_lag();
         }
     }
 

@@ -18,6 +18,7 @@ use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
 use crate::Replica;
 use crate::consensus::raft_message;
 use crate::message::{Append, Body, Health, Heartbeat};
+use crate::progress::Start;
 
 /// What only an elected member knows.
 pub(crate) struct Leading {
@@ -27,6 +28,8 @@ pub(crate) struct Leading {
     /// Own entries that are not yet both applied and synced here, with their sizes.
     unsettled: VecDeque<(LogIndex, usize)>,
     unsettled_bytes: usize,
+    /// The last roster that it proposed.
+    pub(crate) roster_entry: LogIndex,
 }
 
 pub(crate) struct Backup {
@@ -44,6 +47,8 @@ pub(crate) struct Following {
     /// The latest from the latest term.
     pub(crate) heartbeat: Option<Heartbeat>,
     pub(crate) caught_up: bool,
+    /// Present while it is catching up from the log.
+    pub(crate) lagging_since: Option<Start>,
     /// That term's primary lacks entries that are committed here. Either it has been replaced and does not know, or an
     /// operator vouched for an old disk and those entries were given up.
     pub(crate) contradicted_in: Option<Term>,
@@ -71,6 +76,12 @@ impl Backup {
 
     pub(crate) fn is_responsive(&self) -> bool {
         self.unanswered_heartbeats <= 3
+    }
+
+    /// Answering just now, and able to lead or to be the primary's only backup.
+    pub(crate) fn is_fit(&self) -> bool {
+        let Health { electable, caught_up, disk_trouble, .. } = self.health;
+        self.unanswered_heartbeats <= 1 && electable && caught_up && !disk_trouble
     }
 }
 
@@ -113,6 +124,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             first_backup: self.config.member,
             unsettled: VecDeque::new(),
             unsettled_bytes: 0,
+            roster_entry: LogIndex(0),
         });
         // Backups learn of their standing, and the primary of their health, without waiting for the next tick.
         self.send_heartbeats();
@@ -321,6 +333,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn health(&self) -> Health {
         Health {
             electable: self.is_electable(),
+            caught_up: self.following.caught_up,
             disk_trouble: self.has_disk_trouble(),
             disk_full: self.is_disk_full(),
             out_of_reach: self.unreachable_base().is_some(),

@@ -15,6 +15,7 @@ use waybill_protocol::{Instant, LogIndex, MemberId, Term};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
 use crate::message::{Body, ChunkId, Offer};
+use crate::progress::{Progress, Start, Unit};
 use crate::{Replica, ResyncProgress};
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ struct Copy {
     /// The throttle: nothing more is asked for until then.
     paid_until: Instant,
     done_bytes: u64,
+    began: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -84,7 +86,13 @@ impl Resync {
         Some(ResyncProgress { donor: *donor, done_bytes: copy.done_bytes, total_bytes })
     }
 
-    pub(crate) fn progress(&self) -> String {
+    pub(crate) fn progress(&self, now: Instant) -> Option<Progress> {
+        let (ResyncProgress { done_bytes, total_bytes, .. }, copy) =
+            (self.copying()?, self.source.as_ref()?.copy.as_ref()?);
+        Some(Start { at: copy.began, left: total_bytes }.progress(now, Unit::Bytes, done_bytes, total_bytes))
+    }
+
+    pub(crate) fn waits_for(&self) -> String {
         match self.copying() {
             Some(ResyncProgress { donor, done_bytes, total_bytes }) => {
                 format!("a resync from member {donor} ({} of {} MiB copied)", done_bytes >> 20, total_bytes >> 20)
@@ -168,7 +176,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         {
             tracing::info!(donor = from.0, applied = offer.applied.0, files = offer.files.len(), "resyncing");
             let next = ChunkId { checkpoint: offer.checkpoint, file: 0, offset: 0 };
-            source.copy = Some(Copy { offer, next, outstanding: BTreeMap::new(), paid_until: self.now, done_bytes: 0 });
+            source.copy = Some(Copy {
+                offer,
+                next,
+                outstanding: BTreeMap::new(),
+                paid_until: self.now,
+                done_bytes: 0,
+                began: self.now,
+            });
         }
     }
 
@@ -266,6 +281,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
         }
         self.adopt_store(applied);
+        self.load_roster();
         (self.following.caught_up, self.following.contradicted_in) = (false, None);
     }
 }

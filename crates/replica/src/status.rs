@@ -5,6 +5,7 @@ use waybill_protocol::{LogIndex, MemberId, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
+use crate::progress::{Progress, Start, Unit};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -14,6 +15,10 @@ pub struct ReplicaStatus {
     pub primary: Option<MemberId>,
     /// Why the state is `Recovering`, or what else holds the member up, in words for an operator.
     pub waiting_for: Option<String>,
+    /// Where it believes each member to be.
+    pub members: Vec<String>,
+    /// Present while it is catching up.
+    pub progress: Option<Progress>,
     /// The log holds the entries after this one.
     pub log_base: LogIndex,
     pub last_index: LogIndex,
@@ -55,6 +60,8 @@ pub struct Counters {
     pub campaigns: u64,
     pub step_downs: u64,
     pub handovers: u64,
+    pub replacements_accepted: u64,
+    pub replacements_refused: u64,
     pub rollbacks: u64,
     pub rolled_back_ops: u64,
     /// Checkpoints installed.
@@ -109,6 +116,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 (Some(recovering), Some(space)) => Some(format!("{space}, and {recovering}")),
                 (recovering, space) => recovering.or(space),
             },
+            members: self.addresses(),
+            progress: self.resync.progress(self.now).or_else(|| {
+                let (start, heartbeat) = self.following.lagging_since.zip(self.following.heartbeat)?;
+                let lag = start.progress(self.now, Unit::Entries, self.applied().0, heartbeat.target.0);
+                (state == State::Recovering).then_some(lag)
+            }),
             log_base: self.log().base().index,
             last_index,
             majority_committed: self.majority_committed(),
@@ -122,6 +135,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    pub(crate) fn note_lag(&mut self) {
+        let is_lagging = !self.following.caught_up && self.resync_need().is_none();
+        let target = self.following.heartbeat.filter(|_| is_lagging).map(|heartbeat| heartbeat.target);
+        let start = target.map(|target| Start { at: self.now, left: target.0.saturating_sub(self.applied().0) });
+        self.following.lagging_since = start.and(self.following.lagging_since.or(start));
+    }
+
     /// Whether the store may be read, if only for a count.
     pub fn has_sound_store(&self) -> bool {
         self.applier.damage.is_none()
@@ -133,7 +153,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 Some(why) => format!("its store is damaged ({why})"),
                 None => "the log no longer reaches back to its store".to_owned(),
             };
-            return Some(format!("{}, because {reason}", self.resync.progress()));
+            return Some(format!("{}, because {reason}", self.resync.waits_for()));
         }
         if self.following.contradicted_in == Some(self.term()) {
             return Some(

@@ -11,7 +11,7 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::read::{Cursors, Pins};
-use crate::routing::{Directory, Routes};
+use crate::routing::{Directory, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::transaction::{Holds, Sessions};
 
@@ -54,6 +54,7 @@ pub(crate) struct Process {
     pub(crate) secrets: Secrets,
     pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
+    pub(crate) rosters: Rosters,
     pub(crate) routes: Routes,
     pub(crate) sessions: Sessions,
     pub(crate) cursors: Cursors,
@@ -99,6 +100,7 @@ impl Router {
             secrets: Secrets::default(),
             accounts: Accounts::default(),
             directory: Directory::default(),
+            rosters: Rosters::default(),
             routes: Routes::new(),
             sessions: Sessions::default(),
             cursors: Cursors::default(),

@@ -53,6 +53,7 @@ pub(crate) struct Core {
 pub(crate) enum Chore {
     LoadGroups,
     RefreshAccounts,
+    RecordRoster(GroupId),
     Settle(Attempt),
     BuildIndexes(CollectionId),
     StartExpiry,
@@ -91,6 +92,7 @@ impl Worker {
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
+            NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
             NodeMessage::Report { id, report } => self.0.inspections.borrow_mut().handle_report(from, id, report),

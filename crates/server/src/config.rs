@@ -50,6 +50,10 @@ pub struct NodeArgs {
     /// The machine that this node is on, for the same purpose [default: its host name]
     #[arg(long, env = "WAYBILL_MACHINE", value_name = "NAME")]
     machine: Option<String>,
+    /// Take the place of the member at this address, dead or alive, and copy the data from the others. Start on an
+    /// empty directory, with this node's own address in --members. It does no harm to leave this on afterwards
+    #[arg(long, env = "WAYBILL_REPLACES", value_name = "HOST:PORT")]
+    replaces: Option<String>,
     /// Form a new group. For each member's very first start only: with it, an empty disk counts as new, not as lost
     #[arg(long)]
     #[serde(skip)]
@@ -100,6 +104,7 @@ pub(crate) struct NodeConfig {
     pub group: GroupName,
     pub member: MemberId,
     pub members: Vec<String>,
+    pub replaces: Option<String>,
     pub data_dir: PathBuf,
     #[serde(default = "loopback::<NODE_PORT>")]
     pub listen: SocketAddr,
@@ -141,6 +146,12 @@ impl NodeArgs {
         check_cluster(&config.cluster)?;
         check_members("--members", &config.members)?;
         ensure!((1..=3).contains(&config.member.0), "--member must be 1, 2 or 3: this node's place in --members");
+        ensure!(!(self.new_group && config.replaces.is_some()), "a replacement joins a group; leave out --new-group");
+        ensure!(
+            config.replaces.as_ref().is_none_or(|old| !config.members.contains(old)),
+            "--members must give this node's new address in place of the one that it --replaces. \
+             To reuse an address, leave out --replaces: a member on an empty directory catches up by itself"
+        );
         Ok((NodeConfig { new_group: self.new_group, ..config }, settings))
     }
 }

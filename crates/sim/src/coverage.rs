@@ -66,7 +66,10 @@ paths! {
     FullDiskWait,
     LogTruncated,
     LogRead,
+    ReplacementAccepted,
+    ReplacementRefused,
     // As the simulator saw them.
+    PredecessorStopped,
     StoppedByFault,
     RowCompacted,
     // Where transactions share counters.

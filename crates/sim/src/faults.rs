@@ -40,6 +40,8 @@ pub(crate) enum Fault {
     FailSync,
     FillDisk,
     SlowDisk,
+    /// A new node asks for a member's place. The old one is alive, or comes back later, and may keep a peer to itself.
+    Replace,
 }
 
 /// A seed's choice of faults.
@@ -162,10 +164,10 @@ impl Nemesis {
             world.watch.awaited = None;
             if let Some((Process::Router(router), Process::Node(node))) = world.watch.sighting.take() {
                 world.run_for(self.dice.span(micros(1)..=4 * world.shape.latency_max))?;
-                return Ok((router, node));
+                return Ok((router, world.seat_of(node)));
             }
         }
-        let node = self.dice.within(0..world.nodes.len());
+        let node = self.dice.within(world.seats());
         let node = world.primary(node).filter(|_| self.dice.chance(0.6)).unwrap_or(node);
         Ok((self.dice.within(0..world.routers.len()), node))
     }
@@ -249,6 +251,7 @@ impl Nemesis {
                     self.stop(world, victim, death);
                 }
             }
+            Fault::Replace => self.replace(world, router, node, death)?,
             Fault::FailSync => {
                 world.nodes[node].disk.drive().next_sync =
                     Some(self.dice.pick(&[SyncFailure::Torn, SyncFailure::PagesKept]));
@@ -284,11 +287,45 @@ impl Nemesis {
         self.later(world, Repair::Mend(cut));
     }
 
-    fn harm(&mut self, world: &mut World, node: usize, death: Death) {
+    /// To its group, a replacement is a lost disk.
+    fn replace(&mut self, world: &mut World, router: usize, node: usize, death: Death) -> Result<(), Violation> {
+        if !self.may_harm(world, node) || !world.may_replace(node) {
+            return Ok(());
+        }
+        let old = Process::Node(world.replace(node, death));
+        self.harmed.insert(node - node % MEMBERS, node);
+        self.backups.insert(node, Contents::default());
+        self.later(world, Repair::Start(old));
+        if self.dice.chance(0.7) {
+            world.start(old)?;
+            let lead = self.dice.span(millis(1)..=millis(1500));
+            self.pass(world, lead)?;
+        }
+        world.start(Process::Node(node))?;
+        let lead = self.dice.span(millis(1)..=millis(1000));
+        self.pass(world, lead)?;
+        let peers: Vec<_> = World::members(node).filter(|&peer| peer != node).map(Process::Node).collect();
+        let (ally, anyone) = (self.dice.pick(&peers), self.dice.pick(&[peers[0], peers[1], Process::Node(node), old]));
+        if self.dice.chance(0.5) {
+            self.stop(world, anyone, death);
+        }
+        if self.dice.chance(0.6) {
+            let side = [old, ally, Process::Router(router)];
+            let others: Vec<_> = world.processes().into_iter().filter(|process| !side.contains(process)).collect();
+            self.cut(world, &side, &others);
+        }
+        Ok(())
+    }
+
+    fn may_harm(&self, world: &World, node: usize) -> bool {
         let group = node - node % MEMBERS;
         let is_whole =
             |node: usize| world.nodes[node].has_caught_up() && !world.nodes[node].disk.drive().hides_damage();
-        let allowed = self.harmed.get(&group).is_none_or(|&earlier| earlier == node || is_whole(earlier));
+        self.harmed.get(&group).is_none_or(|&earlier| earlier == node || is_whole(earlier))
+    }
+
+    fn harm(&mut self, world: &mut World, node: usize, death: Death) {
+        let (group, allowed) = (node - node % MEMBERS, self.may_harm(world, node));
         self.stop(world, Process::Node(node), death);
         if allowed {
             let harm = self.dice.pick(&Harm::ALL);
@@ -335,10 +372,13 @@ impl Nemesis {
             Repair::Mend(cut) => world.mend(cut),
             Repair::CalmStorm => world.network.storm = None,
             Repair::CalmClients => world.client_trouble = 0.0,
-            Repair::Disk(node) => {
-                world.nodes[node].slow_disk = None;
-                let mut drive = world.nodes[node].disk.drive();
-                (drive.short_of_space, drive.full, drive.next_sync) = (false, false, None);
+            // The disk may have been a predecessor's by now.
+            Repair::Disk(seat) => {
+                for node in world.claimants(seat) {
+                    world.nodes[node].slow_disk = None;
+                    let mut drive = world.nodes[node].disk.drive();
+                    (drive.short_of_space, drive.full, drive.next_sync) = (false, false, None);
+                }
             }
         }
         Ok(())

@@ -35,6 +35,6 @@ mod world;
 pub use batch::{Batch, run_batch};
 pub use counters::COUNTER_SEEDS;
 pub use coverage::{Coverage, Path};
-pub use run::{Report, run};
+pub use run::{MEMBERSHIP_SEEDS, Report, run};
 pub use script::Script;
 pub use violation::{Promise, Violation};

@@ -9,7 +9,7 @@ use crate::client::Habits;
 use crate::counters::{self, COUNTER_SEEDS};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, millis, seconds};
-use crate::faults::{Nemesis, Weather};
+use crate::faults::{Fault, Nemesis, Weather};
 use crate::violation::{Promise, Violation, violation};
 use crate::workload::{Client, Workload};
 use crate::world::{ClientId, Shape, World};
@@ -22,6 +22,9 @@ pub struct Report {
     pub operations: usize,
     pub coverage: Coverage,
 }
+
+/// These also replace members. They are kept apart so that every other seed has the faults that it always had.
+pub const MEMBERSHIP_SEEDS: std::ops::Range<u64> = 700_000_000..800_000_000;
 
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
@@ -40,7 +43,10 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
     let shape = Shape::draw(&mut dice.fork());
     let workload = Rc::new(Workload::draw(&mut dice.fork(), shape.groups));
-    let weather = Weather::draw(&mut dice.fork());
+    let mut weather = Weather::draw(&mut dice.fork());
+    if MEMBERSHIP_SEEDS.contains(&seed) {
+        weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);
+    }
     let mut world = World::new(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));
 

@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use waybill_sim::{Batch, COUNTER_SEEDS, Path, run, run_batch};
+use waybill_sim::{Batch, COUNTER_SEEDS, MEMBERSHIP_SEEDS, Path, run, run_batch};
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -15,7 +15,7 @@ fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
 
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
-    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500));
+    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(MEMBERSHIP_SEEDS.take(150)));
     let missed: Vec<_> = Path::ALL.iter().filter(|&&path| batch.coverage.times(path) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }

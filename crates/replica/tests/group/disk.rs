@@ -88,7 +88,8 @@ fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
 
 impl Store for Disk {
     fn get(&self, _: Table, _: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        unreachable!("a replica reads no rows")
+        // A replica reads only the roster, and these groups replace nobody.
+        Ok(None)
     }
 
     fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {

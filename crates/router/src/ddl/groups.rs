@@ -52,15 +52,16 @@ impl Worker {
         if !(1..=MEMBERS_MAX).contains(&addresses.len()) {
             return refuse(format!("a group has from 1 to {MEMBERS_MAX} members"));
         }
-        let mut entry = GroupEntry { id, addresses, joining: true };
+        let mut entry = GroupEntry { id, addresses, roster_version: 0, joining: true };
         loop {
             let listed = self.load_groups().await?;
             let others = listed.iter().filter(|other| other.id != id).flat_map(|other| &other.addresses);
-            if let Some(taken) = others.chain(&self.process().config.catalog).find(|a| entry.addresses.contains(a)) {
+            let catalog = self.catalog_addresses();
+            if let Some(taken) = others.chain(&catalog).find(|a| entry.addresses.contains(a)) {
                 return refuse(format!("{taken} is a member of another group"));
             }
             match listed.iter().find(|other| other.id == id) {
-                Some(other) if other.addresses != entry.addresses => {
+                Some(other) if !other.is_named_by(&entry.addresses) => {
                     return refuse(format!("group {name} already has the members {}", other.addresses.join(",")));
                 }
                 Some(other) if other.joining => break,
@@ -83,14 +84,17 @@ impl Worker {
     /// A listed group is needed for ever after, so a mistyped address must be caught before it is listed.
     async fn reach(&self, group: &GroupEntry) -> Result<(), Cause> {
         let deadline = self.now().instant + self.process().config.election_wait;
-        self.0.links.borrow_mut().add_group(self.now().instant, group.id, &group.addresses);
-        while self.0.links.borrow().serving_term(group.id).is_none() {
+        loop {
+            let addresses = self.current_addresses(group.id, &group.addresses);
+            self.0.links.borrow_mut().add_group(self.now().instant, group.id, &addresses);
+            if self.0.links.borrow().serving_term(group.id).is_some() {
+                return Ok(());
+            }
             if self.now().instant >= deadline {
                 let message = format!("no primary answered at {}", group.addresses.join(","));
                 return Err(Cause::new(Code::HostUnreachable, message));
             }
             self.sleep(PRIMARY_PAUSE).await;
         }
-        Ok(())
     }
 }

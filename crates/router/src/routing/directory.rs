@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use bson::rawdoc;
 use waybill_catalog::{GroupEntry, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::GroupId;
+use waybill_protocol::{GroupId, Roster};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -19,6 +19,10 @@ pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>);
 impl Directory {
     pub(crate) fn groups(&self) -> Vec<GroupId> {
         lock(&self.0).keys().copied().collect()
+    }
+
+    pub(super) fn correct(&self, group: GroupId, roster: &Roster) {
+        lock(&self.0).entry(group).and_modify(|addresses| *addresses = roster.correct(addresses));
     }
 
     fn has_all(&self, groups: &[GroupId]) -> bool {
@@ -34,6 +38,7 @@ impl Worker {
         let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+        entries.iter_mut().for_each(|entry| self.correct_addresses(entry));
         entries.sort_by_key(|entry| entry.id);
         lock(&self.process().directory.0).extend(entries.iter().map(|entry| (entry.id, entry.addresses.clone())));
         self.dial_new_groups();
@@ -54,5 +59,6 @@ impl Worker {
         for (&group, addresses) in lock(&self.process().directory.0).iter() {
             links.add_group(self.now().instant, group, addresses);
         }
+        links.add_group(self.now().instant, GroupId::CATALOG, &self.catalog_addresses());
     }
 }

@@ -6,7 +6,9 @@
 mod ask;
 mod catalog;
 mod directory;
+mod rosters;
 mod routes;
 
 pub(crate) use directory::Directory;
+pub(crate) use rosters::Rosters;
 pub(crate) use routes::{Loads, Routes};

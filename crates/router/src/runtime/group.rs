@@ -45,6 +45,11 @@ impl Group {
         }
     }
 
+    pub(super) fn move_to(&mut self, addresses: &[String]) {
+        self.addresses = addresses.to_vec();
+        self.up.resize(addresses.len(), false);
+    }
+
     pub(super) fn is_up(&self, member: MemberId) -> bool {
         self.up.get(place_of(member)).is_some_and(|&up| up)
     }

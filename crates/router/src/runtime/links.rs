@@ -40,8 +40,8 @@ pub struct NodeId {
 #[derive(Debug)]
 pub enum Effect<'a> {
     /// Keep a link open to each of these from now on, dialling again whenever one fails, and report each with
-    /// `handle_link_up` and `handle_link_down`. `addresses[0]` is `MemberId(1)`. It comes again for a group only if an
-    /// operator first gave wrong addresses for it; the new ones replace them.
+    /// `handle_link_up` and `handle_link_down`. `addresses[0]` is `MemberId(1)`. It comes again when an address
+    /// changes: that member's link is to be closed and dialled afresh, and the others left alone.
     Dial { group: GroupId, addresses: &'a [String] },
     /// Only ever for a link that is up. It may be lost.
     Send { to: NodeId, message: &'a RouterMessage },
@@ -116,10 +116,13 @@ impl Links {
     }
 
     pub(crate) fn add_group(&mut self, now: Instant, id: GroupId, addresses: &[String]) {
-        if self.groups.get(&id).is_none_or(|group| group.addresses != addresses) {
-            self.groups.insert(id, Group::new(now, addresses));
-            self.outbox.push(Outgoing::Dial(id));
+        match self.groups.get_mut(&id) {
+            Some(group) if group.addresses == addresses => return,
+            // The other members' links stay up, and so do the transactions that are open on them.
+            Some(group) => group.move_to(addresses),
+            None => drop(self.groups.insert(id, Group::new(now, addresses))),
         }
+        self.outbox.push(Outgoing::Dial(id));
     }
 
     pub(crate) fn knows(&self, group: GroupId) -> bool {

@@ -99,14 +99,29 @@ impl Links {
         }
     }
 
-    /// Keeps a link to `callee` from now on, in place of any that was asked for before.
+    /// Keeps a link to `callee` from now on, in place of any that was asked for at another address.
     pub(crate) fn call(&mut self, now: Instant, callee: Party, address: &str) {
+        if self.calls.get(&callee).is_some_and(|call| call.destination.name() == address) {
+            return;
+        }
         let destination = Destination::new(address, now);
         let call = Call { destination, link: None, dial_at: now, pause: REDIAL_PAUSE_MIN, complaint: String::new() };
         if let Some(Call { link: Some(id), .. }) = self.calls.insert(callee, call) {
-            self.fail(id, io::Error::other("its address was given again"));
+            self.fail(id, io::Error::other("it has a new address"));
         }
         self.wake_at(now);
+    }
+
+    /// Ends what `call` began.
+    pub(crate) fn hang_up(&mut self, callee: Party) {
+        if let Some(Call { link: Some(id), .. }) = self.calls.remove(&callee) {
+            self.fail(id, io::Error::other("it is no longer needed"));
+        }
+    }
+
+    /// Whether this is the link that `call` made.
+    pub(crate) fn is_call(&self, callee: Party, link: LinkId) -> bool {
+        self.calls.get(&callee).is_some_and(|call| call.link == Some(link))
     }
 
     pub(crate) fn adopt(&mut self, now: Instant, socket: TcpStream) {

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use waybill_node::State;
+use waybill_node::{Progress, State};
 use waybill_protocol::Now;
 
 use super::vitals::Vitals;
@@ -27,6 +27,9 @@ pub struct NodeStatus {
     pub rolled_back_ops: u64,
     pub resyncs: u64,
     pub waiting_for: Option<String>,
+    pub progress: Option<Progress>,
+    /// Where it believes the group's members to be.
+    pub members: Vec<String>,
     pub elections: u64,
     pub applied: u64,
     pub lag_entries: u64,
@@ -43,6 +46,14 @@ pub enum NodeState {
     Recovering,
     #[default]
     Unreachable,
+}
+
+impl NodeStatus {
+    /// What it is waiting for, with its progress.
+    pub fn wait(&self) -> Option<String> {
+        let progress = self.progress.map(|progress| format!(": {progress}")).unwrap_or_default();
+        Some(self.waiting_for.clone()? + &progress)
+    }
 }
 
 impl NodeState {
@@ -148,6 +159,8 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         rolled_back_ops: replica.counters.rolled_back_ops,
         resyncs: replica.counters.resyncs,
         waiting_for: replica.waiting_for,
+        progress: replica.progress,
+        members: replica.members,
         elections: replica.counters.elections,
         applied: replica.applied.0,
         lag_entries: replica.lag_entries,

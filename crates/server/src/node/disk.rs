@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use waybill_rocks::{Budget, RocksStore};
-use waybill_storage::{LogDirectory, StoreError, TmpfsMark};
+use waybill_storage::{LogDirectory, LogFiles, StoreError, TmpfsMark};
 
 use crate::config::NodeConfig;
 use crate::{Settings, mark_file, process};
@@ -62,6 +62,10 @@ impl Disk {
 
     pub(super) fn open_log(&self) -> anyhow::Result<LogDirectory> {
         Ok(LogDirectory::open(self.data_dir.join("log"))?)
+    }
+
+    pub(super) fn is_new(&self) -> anyhow::Result<bool> {
+        Ok(self.open_log()?.list()?.is_empty())
     }
 
     pub(super) fn open_mark(&self) -> anyhow::Result<TmpfsMark> {

@@ -1,21 +1,21 @@
 //! The thread that owns a node's sockets and its core.
 
-use std::collections::BTreeMap;
-use std::io;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage};
-use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage};
+use waybill_protocol::{NodeMessage, Now, RouterMessage};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
+use super::peers::Peers;
 use super::{Core, Mail};
 use crate::net::{self, LinkEvent, Links, Listener, Party, SCRATCH_BYTES, Source};
 use crate::process::Clocks;
 
 const FREE_SPACE_EVERY: Duration = Duration::from_millis(500);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct EventLoop {
     pub core: Core,
@@ -24,8 +24,9 @@ pub(super) struct EventLoop {
     pub poll: Poll,
     pub listener: Listener,
     pub links: Links,
-    /// The newest link with each peer. An older one can outlive its process for a moment.
-    pub peers: BTreeMap<MemberId, LinkId>,
+    pub peers: Peers,
+    /// It was started as a replacement, and has not yet said that it has caught up.
+    pub is_newcomer: bool,
     pub inbox: Receiver<Mail>,
     pub log_jobs: Sender<LogJob>,
 }
@@ -36,6 +37,7 @@ impl EventLoop {
         let mut events = Events::with_capacity(1024);
         let mut scratch = vec![0; SCRATCH_BYTES];
         let mut measure_space_at = Instant::now();
+        let mut report_at = Instant::now() + REPORT_EVERY;
         loop {
             let (instant, now) = self.clocks.read();
             self.note(instant, &events);
@@ -46,15 +48,36 @@ impl EventLoop {
                 measure_space_at = instant + FREE_SPACE_EVERY;
                 self.disk.free_bytes().into_iter().for_each(|bytes| self.core.handle_free_space(bytes));
             }
+            if report_at <= instant {
+                report_at = instant + REPORT_EVERY;
+                self.report_progress();
+            }
 
             self.core.flush(now)?;
             self.carry_out_effects();
+            self.peers.arrange_calls(instant, &mut self.links, self.core.roster().version(), || self.core.addresses());
             if self.core.is_retired() {
                 return Ok(());
             }
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, self.links.deadline(instant), self.listener.retry_at()];
             net::wait(&mut self.poll, &mut events, &deadlines);
+        }
+    }
+
+    /// Whoever started a replacement is watching its output.
+    fn report_progress(&mut self) {
+        if !self.is_newcomer {
+            return;
+        }
+        let status = self.core.status().replica;
+        match (status.progress, status.waiting_for) {
+            (Some(progress), _) => tracing::info!("catching up: {progress}"),
+            (None, Some(wait)) => tracing::info!("waiting for {wait}"),
+            (None, None) => {
+                tracing::info!("caught up: this node now votes");
+                self.is_newcomer = false;
+            }
         }
     }
 
@@ -87,7 +110,6 @@ impl EventLoop {
 
     fn read_links(&mut self, instant: Instant, now: Now, scratch: &mut [u8]) {
         let Self { core, peers, links, .. } = self;
-        let mut replaced = Vec::new();
         let mut inspections = Vec::new();
         links.receive(instant, scratch, |link, party, event| {
             match (party, event) {
@@ -97,7 +119,7 @@ impl EventLoop {
                     message => core.handle_router_message(now, link, message),
                 },
                 (Party::Router, LinkEvent::Down) => core.handle_link_closed(now, link),
-                (Party::Node(_, peer), LinkEvent::Up) => replaced.extend(peers.insert(peer, link)),
+                (Party::Node(_, peer), LinkEvent::Up) => peers.add(peer, link),
                 (Party::Node(_, peer), LinkEvent::Message(bytes)) => {
                     let message: PeerMessage = net::decode(bytes)?;
                     if message.from != peer {
@@ -106,8 +128,7 @@ impl EventLoop {
                     core.handle_peer_message(now, message);
                 }
                 (Party::Node(_, peer), LinkEvent::Down) => {
-                    if peers.get(&peer) == Some(&link) {
-                        peers.remove(&peer);
+                    if peers.remove(peer, link) {
                         core.handle_peer_lost(now, peer);
                     }
                 }
@@ -120,9 +141,6 @@ impl EventLoop {
                 links.send(link, &NodeMessage::Report { id, report: report.clone() });
             }
         }
-        for link in replaced {
-            links.fail(link, io::Error::other("the peer has dialled again"));
-        }
     }
 
     /// The log's job starts before any socket is written, so the sync runs while the entries travel.
@@ -132,9 +150,7 @@ impl EventLoop {
                 Effect::WriteLog(job) => self.log_jobs.send(job).expect("the log's thread never ends"),
                 Effect::ToRouter { link, message } => self.links.send(link, &message),
                 Effect::ToPeer(message) => {
-                    if let Some(link) = self.peers.get(&message.to) {
-                        self.links.send(*link, &message);
-                    }
+                    self.peers.links_with(message.to).for_each(|link| self.links.send(link, &message));
                 }
             }
         }

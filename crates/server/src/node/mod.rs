@@ -4,15 +4,16 @@
 mod admin;
 mod disk;
 mod event_loop;
+mod peers;
 mod report;
 mod vitals;
 
+use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc::{self, Sender};
 
 use anyhow::Context;
 use mio::Poll;
 use waybill_node::{Node, ReplicaConfig};
-use waybill_protocol::MemberId;
 use waybill_rocks::RocksStore;
 use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
 
@@ -27,6 +28,7 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
+use peers::Peers;
 use vitals::Vitals;
 
 type Core = Node<RocksStore, LogDirectory, TmpfsMark>;
@@ -46,6 +48,9 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let disk = Disk::claim(&config)?;
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
+    if config.replaces.is_some() && disk.is_new()? {
+        check_reachable(&config.members[member.0 as usize - 1])?;
+    }
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
     let metrics = LinkMetrics::default();
     let vitals = Vitals::new(&config);
@@ -62,16 +67,12 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
     let own = Party::Node(group, member);
-    let mut links = Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics);
-    // One link serves each pair in both directions, so that TCP's acknowledgements ride on the replies.
-    for (peer, address) in (1..).map(MemberId).zip(&config.members).filter(|(peer, _)| *peer > member) {
-        links.call(clocks.read().0, Party::Node(group, peer), address);
-    }
+    let links = Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics);
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
-    let peers = Default::default();
-    match (EventLoop { core, disk, clocks, poll, listener, links, peers, inbox, log_jobs }).run() {
+    let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, inbox, log_jobs }).run() {
         Ok(()) => {
             tracing::info!("stopped");
             process::exit(0)
@@ -83,9 +84,19 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     }
 }
 
+/// A newcomer dials its peers, so they would accept it under a mistyped address that no router can reach.
+fn check_reachable(address: &str) -> anyhow::Result<()> {
+    let answers = |at| TcpStream::connect_timeout(&at, std::time::Duration::from_secs(5)).is_ok();
+    let is_reachable = address.to_socket_addrs().is_ok_and(|mut found| found.any(answers));
+    anyhow::ensure!(is_reachable, "nothing answers at {address}, which --members says is this node; check --listen");
+    Ok(())
+}
+
 fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeConfig {
     let mut core = waybill_node::NodeConfig::new(ReplicaConfig {
         bootstrap: config.new_group,
+        addresses: config.members.clone(),
+        replaces: config.replaces.clone(),
         log_retention_bytes: settings.log_retention_mib << 20,
         disk_reserve_bytes: settings.disk_reserve_mib << 20,
         resync_bytes_per_second: settings.resync_mib_per_s << 20,

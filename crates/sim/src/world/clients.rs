@@ -87,7 +87,7 @@ impl World {
         self.finish(&[operator], seconds(10), "forming the cluster")
     }
 
-    /// Only the real server dials these.
+    /// Of the group's founders.
     pub(crate) fn addresses(group: GroupId) -> Vec<String> {
         (1..=MEMBERS).map(|member| format!("127.0.{}.{member}:7000", group.0 as u8)).collect()
     }

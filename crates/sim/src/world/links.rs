@@ -15,6 +15,8 @@ use crate::network::Process;
 #[derive(Clone, Copy)]
 pub(super) struct Link {
     dialer: Dialer,
+    /// The node that answered.
+    host: usize,
     open_at_router: bool,
     open_at_node: bool,
 }
@@ -26,6 +28,8 @@ pub(super) struct Dialer {
     pub run: u32,
     pub worker: usize,
     pub node: usize,
+    /// Counts the addresses that the worker has wished to reach that member at.
+    pub wish: usize,
 }
 
 /// A packet with no bytes closes its link.
@@ -42,16 +46,41 @@ const DECODES: &str = "a message decodes as it was encoded";
 
 impl World {
     pub(super) fn dial(&mut self, dialer: Dialer) {
-        let Dialer { router, run, worker, node } = dialer;
+        let Dialer { router, run, worker, node, wish } = dialer;
         if !self.routers[router].is_running() || self.routers[router].machine.run != run {
             return;
         }
-        if !self.nodes[node].is_running() || !self.network.connects(Process::Router(router), Process::Node(node)) {
-            return self.agenda.after(REDIAL, Event::Dial(dialer));
+        let Some(address) =
+            self.routers[router].wishes[&(worker, node)].split_last().filter(|(_, earlier)| earlier.len() == wish)
+        else {
+            return;
+        };
+        let host = self.claimants(node).into_iter().find(|&host| self.nodes[host].address == *address.0);
+        if wish > 0 {
+            self.close_earlier_links(dialer);
         }
+        let answers = |&host: &usize| {
+            self.nodes[host].is_running() && self.network.connects(Process::Router(router), Process::Node(host))
+        };
+        let Some(host) = host.filter(answers) else { return self.agenda.after(REDIAL, Event::Dial(dialer)) };
         let link = LinkId(self.links.len() as u64);
-        self.links.push(Link { dialer, open_at_router: true, open_at_node: true });
+        self.links.push(Link { dialer, host, open_at_router: true, open_at_node: true });
         self.tell_router(router, routers::Input::LinkUp { worker, node, link });
+    }
+
+    fn close_earlier_links(&mut self, wanted: Dialer) {
+        for link in self.links_of(Process::Router(wanted.router)) {
+            let Dialer { worker, node, wish, .. } = self.links[link.0 as usize].dialer;
+            if (worker, node) == (wanted.worker, wanted.node) && wish < wanted.wish {
+                self.deliver(Packet::ToRouter { link, bytes: None });
+                self.hang_up_on_node(link);
+            }
+        }
+    }
+
+    /// Links that the router still believes in lead to the machine that they were made with.
+    pub(super) fn move_links(&mut self, from: usize, to: usize) {
+        self.links.iter_mut().filter(|link| link.host == from).for_each(|link| link.host = to);
     }
 
     pub(super) fn send(&mut self, from: Process, to: Process, packet: Packet) {
@@ -82,7 +111,7 @@ impl World {
             Packet::Peer { node, bytes } => self.tell_node(node, nodes::Input::Peer(decode(&bytes).expect(DECODES))),
             Packet::PeerLost { node, member } => self.tell_node(node, nodes::Input::PeerLost(member)),
             Packet::ToNode { link, bytes } => {
-                let Link { dialer: Dialer { node, .. }, open_at_node, .. } = self.links[link.0 as usize];
+                let Link { host: node, open_at_node, .. } = self.links[link.0 as usize];
                 match bytes {
                     Some(bytes) if open_at_node => {
                         self.tell_node(node, nodes::Input::Router(link, decode(&bytes).expect(DECODES)))
@@ -154,14 +183,14 @@ impl World {
 
     fn links_of(&self, process: Process) -> Vec<LinkId> {
         let held = |link: &Link| match process {
-            Process::Node(node) => link.open_at_node && link.dialer.node == node,
+            Process::Node(node) => link.open_at_node && link.host == node,
             Process::Router(router) => link.open_at_router && link.dialer.router == router,
         };
         (0..).map(LinkId).zip(&self.links).filter(|(_, link)| held(link)).map(|(id, _)| id).collect()
     }
 
     fn ends(&self, link: LinkId) -> (Process, Process) {
-        let Dialer { router, node, .. } = self.links[link.0 as usize].dialer;
-        (Process::Router(router), Process::Node(node))
+        let Link { dialer, host, .. } = self.links[link.0 as usize];
+        (Process::Router(dialer.router), Process::Node(host))
     }
 }

@@ -6,6 +6,7 @@
 mod clients;
 mod links;
 mod nodes;
+mod replacements;
 mod routers;
 mod watch;
 
@@ -52,7 +53,7 @@ pub(crate) struct World {
     pub dice: Dice,
     pub ledger: SharedLedger,
     pub network: Network<links::Packet>,
-    /// Group after group, and the catalog's last.
+    /// Group after group, and the catalog's last; then nodes that have been replaced.
     pub nodes: Vec<NodeHost>,
     pub routers: Vec<routers::RouterHost>,
     /// The share of clients' calls whose connection breaks.

@@ -19,6 +19,9 @@ use crate::violation::{Promise, Violation, ensure};
 pub(crate) struct NodeHost {
     pub group: GroupId,
     pub member: MemberId,
+    pub address: String,
+    /// Its predecessor's address.
+    pub replaces: Option<String>,
     pub machine: Machine,
     pub disk: Disk,
     /// While set, a sync may take this long.
@@ -45,15 +48,32 @@ pub(super) enum Input {
 
 impl NodeHost {
     pub(super) fn new(group: GroupId, member: MemberId, dice: Dice) -> Self {
-        Self { group, member, machine: Machine::default(), disk: Disk::new(dice), slow_disk: None, process: None }
+        let address = World::addresses(group).swap_remove(member.0 as usize - 1);
+        Self {
+            group,
+            member,
+            address,
+            replaces: None,
+            machine: Machine::default(),
+            disk: Disk::new(dice),
+            slow_disk: None,
+            process: None,
+        }
     }
 
     pub(crate) fn name(&self) -> String {
+        let place = self.replaces.as_ref().map(|_| format!("@{}", self.address)).unwrap_or_default();
         if self.group == GroupId::CATALOG {
-            format!("catalog-{}", self.member)
+            format!("catalog-{}{place}", self.member)
         } else {
-            format!("g{}-{}", self.group, self.member)
+            format!("g{}-{}{place}", self.group, self.member)
         }
+    }
+
+    /// A founder, or a replacement that knows that its group has accepted it.
+    pub(crate) fn is_seated(&self) -> bool {
+        let holder = self.process.as_ref().and_then(|process| process.core.roster().replacement(self.member));
+        self.replaces.is_none() || holder.is_some_and(|holder| holder.address == self.address)
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -111,6 +131,8 @@ impl World {
         let mut config = self.shape.node.clone();
         (config.replica.group, config.replica.member) = (host.group, host.member);
         (config.replica.seed, config.replica.bootstrap) = (self.dice.seed(), host.machine.run == 1);
+        (config.replica.addresses, config.replica.replaces) = (Self::addresses(host.group), host.replaces.clone());
+        config.replica.addresses[host.member.0 as usize - 1].clone_from(&host.address);
         let store = SimulatedStore::open(host.disk.clone());
         match Node::open(config, store, host.disk.clone(), host.disk.clone(), host.machine.clock.read(now)) {
             Ok(core) => host.process = Some(NodeProcess { core, inbox: Vec::new(), log_job: None, retiring: false }),
@@ -140,7 +162,9 @@ impl World {
     }
 
     pub(super) fn hang_up_on_peers(&mut self, node: usize) {
-        for peer in Self::members(node).filter(|&peer| peer != node) {
+        let seat = self.seat_of(node);
+        let peers = Self::members(seat).filter(|&peer| peer != seat).flat_map(|peer| self.claimants(peer));
+        for peer in peers.collect::<Vec<_>>() {
             let packet = Packet::PeerLost { node: peer, member: self.nodes[node].member };
             self.send(Process::Node(node), Process::Node(peer), packet);
         }
@@ -205,7 +229,13 @@ impl World {
                 self.record(&bytes, |world| {
                     format!("{} > {}: {message:?}", world.nodes[node].name(), world.nodes[peer].name())
                 });
-                self.send(Process::Node(node), Process::Node(peer), Packet::Peer { node: peer, bytes });
+                for peer in self.claimants(peer) {
+                    self.send(
+                        Process::Node(node),
+                        Process::Node(peer),
+                        Packet::Peer { node: peer, bytes: bytes.clone() },
+                    );
+                }
             }
             Effect::WriteLog(job) => {
                 let host = &mut self.nodes[node];
@@ -246,7 +276,18 @@ impl World {
 
     fn fail_node(&mut self, node: usize, fatal: &Fatal) -> Result<(), Violation> {
         let host = &self.nodes[node];
-        let excused = host.disk.drive().has_failed || host.disk.drive().full;
+        if !self.seats().contains(&node) && fatal.0.contains("has been replaced") {
+            self.ledger.borrow_mut().coverage.count(Path::PredecessorStopped);
+            // A supervisor may keep bringing it back.
+            if self.dice.chance(0.6) {
+                self.restart_later(node)
+            } else {
+                self.stop(Process::Node(node), Death::Killed)
+            }
+            return Ok(());
+        }
+        let is_refused = host.replaces.is_some() && fatal.0.contains("refuses this replacement");
+        let excused = host.disk.drive().has_failed || host.disk.drive().full || is_refused;
         ensure!(excused, Promise::KeepsRunning, "{} stopped on a sound disk: {fatal}", host.name());
         self.note(format_args!("{} stops: {fatal}", host.name()));
         self.ledger.borrow_mut().coverage.count(Path::StoppedByFault);

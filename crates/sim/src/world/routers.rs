@@ -16,6 +16,8 @@ use crate::violation::{Promise, Violation, violation};
 #[derive(Default)]
 pub(crate) struct RouterHost {
     pub machine: Machine,
+    /// For each worker and member, the addresses that it has dialled in this run. The last stands.
+    pub(super) wishes: BTreeMap<(usize, usize), Vec<String>>,
     process: Option<RouterProcess>,
 }
 
@@ -68,6 +70,7 @@ impl World {
             return;
         }
         host.machine.start_process(time, &mut self.dice);
+        host.wishes.clear();
         let (core, service) = (Router::new(self.shape.router.clone(), self.dice.seed()), Service::default());
         let threads = (0..self.shape.workers).map(|_| {
             let worker = core.worker(host.machine.clock.read(time));
@@ -166,10 +169,15 @@ impl World {
             other => result = Err(violation!(Promise::SaneReply, "router-{router} gave {other:?}")),
         });
         thread.worker.drain_effects(|effect| match effect {
-            Effect::Dial { group, .. } => {
-                for node in Self::members(self.node_index(group, MemberId(1))) {
-                    let latency = self.network.latency();
-                    self.agenda.after(latency, Event::Dial(Dialer { router, run, worker, node }));
+            Effect::Dial { group, addresses } => {
+                for (node, address) in Self::members(self.node_index(group, MemberId(1))).zip(addresses) {
+                    let wishes = self.routers[router].wishes.entry((worker, node)).or_default();
+                    if wishes.last() != Some(address) {
+                        let wish = wishes.len();
+                        wishes.push(address.clone());
+                        let latency = self.network.latency();
+                        self.agenda.after(latency, Event::Dial(Dialer { router, run, worker, node, wish }));
+                    }
                 }
             }
             Effect::Send { to, message } => {

@@ -76,6 +76,7 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
+            NodeMessage::Roster(_) => (None, None),
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {
                 Ok(Reply::Vote(Vote::Prepared { .. })) => (Some(Stage::Vote), Some(Path::Prepared)),
@@ -156,10 +157,10 @@ impl World {
     /// A write that a client has just been told of must already be synced on a majority of some group.
     pub(super) fn watch_acknowledged(&mut self) -> Result<(), Violation> {
         for write in self.ledger.borrow_mut().acknowledged.drain(..) {
-            let holders = |group: &[NodeHost]| {
-                group.iter().filter(|host| host.disk.drive().synced_writes.contains(&write)).count()
-            };
-            let copies = self.nodes.chunks(MEMBERS).map(holders).max().unwrap_or(0);
+            let has_synced = |node: usize| self.nodes[node].disk.drive().synced_writes.contains(&write);
+            let holders =
+                |first| Self::members(first).filter(|&seat| self.claimants(seat).into_iter().any(has_synced)).count();
+            let copies = self.seats().step_by(MEMBERS).map(holders).max().unwrap_or(0);
             ensure!(
                 copies > MEMBERS / 2,
                 Promise::Durable,
@@ -183,14 +184,11 @@ impl World {
     fn check_at_rest(&self) -> Result<(), Violation> {
         self.check_nothing_left()?;
         let resyncs = |host: &NodeHost| host.status()?.replica.waiting_for.filter(|what| what.starts_with("a resync"));
-        self.nodes
-            .chunks(MEMBERS)
-            .filter(|group| group.iter().find_map(resyncs).is_none())
-            .try_for_each(check_group_level)
+        self.groups().filter(|group| group.iter().find_map(resyncs).is_none()).try_for_each(check_group_level)
     }
 
     fn check_nothing_left(&self) -> Result<(), Violation> {
-        for group in self.nodes.chunks(MEMBERS) {
+        for group in self.groups() {
             let shards: Vec<_> = group.iter().filter_map(|host| host.status()?.shard).collect();
             let held = |shard: &ShardStatus| shard.prepared + shard.open + shard.outcomes + shard.locks + shard.waiting;
             let idle = matches!(&shards[..], [shard] if held(shard) == 0);
@@ -200,11 +198,11 @@ impl World {
     }
 
     fn check_level(&self) -> Result<(), Violation> {
-        self.nodes.chunks(MEMBERS).try_for_each(check_group_level)
+        self.groups().try_for_each(check_group_level)
     }
 
     fn compare_replicas(&self) -> Result<(), Violation> {
-        for group in self.nodes.chunks(MEMBERS) {
+        for group in self.groups() {
             let copies: Vec<_> =
                 group.iter().filter_map(|host| Some(rows_after_compaction(host.store()?.rows()))).collect();
             for (host, copy) in group.iter().zip(&copies).filter(|(_, copy)| **copy != copies[0]) {
@@ -238,6 +236,8 @@ impl World {
         }
         coverage.add(Path::StepDown, counters.step_downs);
         coverage.add(Path::Handover, counters.handovers);
+        coverage.add(Path::ReplacementAccepted, counters.replacements_accepted);
+        coverage.add(Path::ReplacementRefused, counters.replacements_refused);
         coverage.add(Path::Rollback, counters.rollbacks);
         coverage.add(Path::Resync, counters.resyncs);
         coverage.add(Path::ResyncResumed, counters.resync_bytes_reused.min(1));

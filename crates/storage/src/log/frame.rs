@@ -12,7 +12,7 @@
 
 use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{FORMAT_VERSION, LogIndex, Term, encode_into};
+use waybill_protocol::{FORMAT_VERSION, LogIndex, Roster, Term, encode_into};
 
 use crate::{LogPosition, Standing};
 
@@ -28,6 +28,7 @@ const STATE: u8 = 1;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct State {
     pub(super) standing: Standing,
+    pub(super) roster: Roster,
     pub(super) base: LogPosition,
     /// The first sync of the oldest live segment. Files that begin earlier are spares.
     pub(super) oldest_sync: u64,

@@ -15,7 +15,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waybill_protocol::{LogIndex, Term};
+use waybill_protocol::{LogIndex, Roster, Term};
 
 pub use self::files::{FileNumber, LogError, LogFiles, LogJob, LogStep};
 use self::frame::{ENTRY_OVERHEAD_BYTES, FRAME_HEADER_BYTES, FrameBuilder, Record, State};
@@ -31,6 +31,7 @@ pub struct Log<F> {
     files: F,
     salt: u64,
     standing: Standing,
+    roster: Roster,
     state_changed: bool,
     index: Index,
     segments: Segments,
@@ -80,7 +81,8 @@ impl<F: LogFiles> Log<F> {
         let log = Self {
             files,
             salt: recovered.salt.unwrap_or(config.salt),
-            standing: recovered.state.map(|state| state.standing).unwrap_or_default(),
+            standing: recovered.state.as_ref().map(|state| state.standing).unwrap_or_default(),
+            roster: recovered.state.map(|state| state.roster).unwrap_or_default(),
             state_changed: false,
             segments: Segments::new(config.segment_bytes, recovered.segments, &listing),
             cache: VecDeque::new(),
@@ -103,6 +105,15 @@ impl<F: LogFiles> Log<F> {
 
     pub fn set_standing(&mut self, standing: Standing) {
         self.state_changed |= std::mem::replace(&mut self.standing, standing) != standing;
+    }
+
+    /// The latest that this member has heard of. Heeding it is a promise like those in its standing.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn set_roster(&mut self, roster: Roster) {
+        (self.roster, self.state_changed) = (roster, true);
     }
 
     /// The log holds the entries after this one.
@@ -279,7 +290,12 @@ impl<F: LogFiles> Log<F> {
         let mut frame = FrameBuilder::new(frame_bytes);
         if std::mem::take(&mut self.state_changed) || frame_offset == 0 {
             let oldest_sync = self.segments.oldest_sync();
-            frame.push_state(&State { standing: self.standing, base: self.base(), oldest_sync });
+            frame.push_state(&State {
+                standing: self.standing,
+                roster: self.roster.clone(),
+                base: self.base(),
+                oldest_sync,
+            });
         }
         for (index, entry) in (first..).zip(self.cache.range(skipped..)) {
             let offset = frame.push_entry(self.position(index), entry);

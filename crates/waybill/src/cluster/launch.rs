@@ -31,7 +31,10 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
         Kind::Node { group, member } => command
             .args(["node", "--group", &GroupName(group).to_string(), "--member", &member.to_string()])
             .args(["--listen", &format!("{}:{NODE_PORT}", process.ip)])
-            .args(["--members", &layout.member_addresses(group).join(",")])
+            .args(["--members", &layout.addresses_for(process).join(",")])
+            .args(layout.predecessor(process).into_iter().flat_map(|old| ["--replaces".to_owned(), old.address()]))
+            .arg("--mark-dir")
+            .arg(layout.mark_dir(process))
             .args((start == Start::First).then_some("--new-group"))
             .arg("--data-dir")
             .arg(layout.data_dir(process)),

@@ -32,6 +32,16 @@ pub(crate) struct Layout {
     pub routers: u16,
     /// Only those that were asked for.
     pub settings: toml::Table,
+    /// Oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replacements: Vec<Replacement>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Replacement {
+    pub group: GroupId,
+    pub member: MemberId,
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +72,14 @@ impl Layout {
         Ok(Self { dir: std::path::absolute(dir)?, ..layout })
     }
 
+    /// Held by a command that changes the layout, from before it loads it. Waits for any other.
+    pub(crate) fn lock(dir: &Path) -> anyhow::Result<std::fs::File> {
+        Self::load(dir)?;
+        let lock = std::fs::File::open(dir)?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
     pub(crate) fn save(&self) -> anyhow::Result<()> {
         let draft = self.dir.join("cluster.toml.new");
         std::fs::write(&draft, toml::to_string(self)?)?;
@@ -72,10 +90,13 @@ impl Layout {
 
     /// Removes all but the logs of a cluster that has stopped.
     pub(crate) fn erase(&self) -> anyhow::Result<()> {
-        for process in self.processes() {
+        for process in self.processes_past_and_present() {
             let Kind::Node { group, member } = process.kind else { continue };
             Some(self.data_dir(&process)).filter(|dir| dir.exists()).map(std::fs::remove_dir_all).transpose()?;
-            Some(self.mark_file(group, member)).filter(|file| file.exists()).map(std::fs::remove_file).transpose()?;
+            Some(self.mark_file(&process, group, member))
+                .filter(|file| file.exists())
+                .map(std::fs::remove_file)
+                .transpose()?;
         }
         Ok(std::fs::remove_file(self.file())?)
     }
@@ -84,7 +105,8 @@ impl Layout {
         let Self { port, groups, routers, .. } = *self;
         ensure!(port > 0 && groups > 0 && routers > 0, "--port, --groups and --routers must be at least 1");
         ensure!(port.checked_add(routers - 1).is_some(), "{routers} routers do not fit above port {port}");
-        let needed = (3 * (u64::from(groups) + 1)).div_ceil(u64::from(ADDRESSES_PER_PORT) - 1);
+        let needed =
+            (3 * (u64::from(groups) + 1) + self.replacements.len() as u64).div_ceil(u64::from(ADDRESSES_PER_PORT) - 1);
         ensure!(needed <= routers.into(), "{groups} groups need the addresses of more ports: use --routers {needed}");
         Ok(())
     }
@@ -113,11 +135,47 @@ impl Layout {
     }
 
     pub(crate) fn process(&self, name: &str) -> anyhow::Result<Process> {
-        let found = self.processes().into_iter().find(|process| process.name == name);
+        let found = self.processes_past_and_present().into_iter().find(|process| process.name == name);
         found.with_context(|| format!("this cluster has no process {name:?}; `waybill cluster status` lists them"))
     }
 
+    /// With the nodes that have been replaced, which can still be started and stopped.
+    pub(crate) fn processes_past_and_present(&self) -> Vec<Process> {
+        let past = self.newcomers().filter_map(|newcomer| self.predecessor(&newcomer));
+        self.processes().into_iter().chain(past).collect()
+    }
+
     pub(crate) fn members(&self, group: GroupId) -> [Process; 3] {
+        self.founders(group)
+            .map(|founder| self.newcomers().filter(|one| one.kind == founder.kind).last().unwrap_or(founder))
+    }
+
+    /// A group's names go on from d, and then from 27. Addresses are taken from the far end of the cluster's own.
+    pub(crate) fn newcomers(&self) -> impl Iterator<Item = Process> {
+        self.replacements.iter().enumerate().map(|(place, &Replacement { group, member })| {
+            let number = 3 + self.replacements[..place].iter().filter(|earlier| earlier.group == group).count();
+            let suffix = ('a'..='z').nth(number).map_or_else(|| (number + 1).to_string(), String::from);
+            Process {
+                name: format!("{}-{suffix}", GroupName(group)),
+                ip: self.ip(u32::from(self.routers) * ADDRESSES_PER_PORT - 1 - place as u32),
+                kind: Kind::Node { group, member },
+            }
+        })
+    }
+
+    /// The node that this one replaced.
+    pub(crate) fn predecessor(&self, process: &Process) -> Option<Process> {
+        let nodes = self.founders(process.group()?).into_iter().chain(self.newcomers());
+        nodes.filter(|one| one.kind == process.kind).take_while(|one| one.name != process.name).last()
+    }
+
+    /// A node's `--members`. One that has been replaced still has its own address.
+    pub(crate) fn addresses_for(&self, node: &Process) -> Vec<String> {
+        let members = node.group().into_iter().flat_map(|group| self.members(group));
+        members.map(|member| if member.kind == node.kind { node.address() } else { member.address() }).collect()
+    }
+
+    fn founders(&self, group: GroupId) -> [Process; 3] {
         let first = u32::from(self.routers) + if group == GroupId::CATALOG { 0 } else { 3 * (group.0 + 1) };
         std::array::from_fn(|index| Process {
             name: format!("{}-{}", GroupName(group), MEMBER_LETTERS[index]),
@@ -127,7 +185,7 @@ impl Layout {
     }
 
     pub(crate) fn member_addresses(&self, group: GroupId) -> Vec<String> {
-        self.members(group).iter().map(|member| format!("{}:{NODE_PORT}", member.ip)).collect()
+        self.members(group).iter().map(Process::address).collect()
     }
 
     /// Each router's port owns the addresses 127.PORT.x. Two running clusters share no port, and so no address.
@@ -154,8 +212,16 @@ impl Layout {
         self.dir.join(&process.name)
     }
 
-    pub(crate) fn mark_file(&self, group: GroupId, member: MemberId) -> PathBuf {
-        mark_file(MARK_DIR.as_ref(), &self.name, group, member)
+    /// A replacement stands for another machine, so it does not share its predecessor's mark.
+    pub(crate) fn mark_dir(&self, process: &Process) -> PathBuf {
+        match self.predecessor(process) {
+            Some(_) => Path::new(MARK_DIR).join(format!("waybill.{}.{}", self.name, process.name)),
+            None => MARK_DIR.into(),
+        }
+    }
+
+    pub(crate) fn mark_file(&self, process: &Process, group: GroupId, member: MemberId) -> PathBuf {
+        mark_file(&self.mark_dir(process), &self.name, group, member)
     }
 
     pub(crate) fn log_file(&self, process: &Process) -> PathBuf {
@@ -168,6 +234,11 @@ impl Layout {
 }
 
 impl Process {
+    /// Where a node's peers and routers reach it.
+    pub(crate) fn address(&self) -> String {
+        format!("{}:{NODE_PORT}", self.ip)
+    }
+
     pub(crate) fn http(&self) -> SocketAddr {
         (self.ip, HTTP_PORT).into()
     }
@@ -187,7 +258,15 @@ mod tests {
     use super::*;
 
     fn layout(port: u16, groups: u32, routers: u16) -> Layout {
-        Layout { dir: PathBuf::new(), name: String::new(), port, groups, routers, settings: toml::Table::new() }
+        Layout {
+            dir: PathBuf::new(),
+            name: String::new(),
+            port,
+            groups,
+            routers,
+            settings: toml::Table::new(),
+            replacements: Vec::new(),
+        }
     }
 
     #[test]

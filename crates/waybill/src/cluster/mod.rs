@@ -4,6 +4,7 @@ pub(crate) mod launch;
 pub(crate) mod layout;
 mod register;
 mod remote;
+mod replace;
 mod sizing;
 pub(crate) mod status;
 mod table;
@@ -49,6 +50,13 @@ pub(crate) enum Command {
         /// As `status` shows it, such as g0-a or router-1
         name: String,
     },
+    /// Replace a member, dead or alive, with a new node at a new address; wait until that has caught up; print its name
+    Replace {
+        #[command(flatten)]
+        cluster: Existing,
+        /// The node, such as g0-a or catalog-c
+        name: String,
+    },
     /// Stop every process, and keep the data
     Down {
         #[command(flatten)]
@@ -86,9 +94,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             Ok(std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?)
         }
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
+        Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
         Command::Down { cluster } => {
             let layout = Layout::load(&cluster.dir)?;
-            launch::stop(&layout, &layout.processes())
+            launch::stop(&layout, &layout.processes_past_and_present())
         }
         Command::Vouch { cluster, name, accept_data_loss } => {
             ensure!(accept_data_loss, "nothing was done.\n\n{VOUCH_RISK}\n\nTo go ahead, add --accept-data-loss.");

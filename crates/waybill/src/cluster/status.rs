@@ -86,7 +86,7 @@ impl ProcessStatus {
             Kind::Node { group, member } => Detail::Node {
                 group: GroupName(group).to_string(),
                 data_dir: layout.data_dir(&process),
-                mark_file: layout.mark_file(group, member),
+                mark_file: layout.mark_file(&process, group, member),
                 status: serde_json::from_str(&answer).unwrap_or_default(),
             },
             Kind::Router { port } => {
@@ -102,6 +102,19 @@ impl ProcessStatus {
         match &self.detail {
             Detail::Node { status, .. } => Some(status),
             Detail::Router { .. } => None,
+        }
+    }
+
+    pub(crate) fn wait(&self) -> Option<String> {
+        self.node()?.wait()
+    }
+
+    /// Why it is not healthy.
+    pub(crate) fn complaint(&self) -> String {
+        match (self.pid, self.wait()) {
+            (None, _) => format!("{} is not running", self.name),
+            (_, None) => format!("{} does not answer", self.name),
+            (_, Some(wait)) => format!("{} is waiting for {wait}", self.name),
         }
     }
 

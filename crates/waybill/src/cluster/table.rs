@@ -12,7 +12,7 @@ pub(super) fn cells(node: &NodeStatus) -> Vec<String> {
         return Vec::new();
     }
     let numbers = [node.term, node.lag_entries, node.prepared, node.rolled_back_ops, node.resyncs];
-    numbers.iter().map(u64::to_string).chain(node.waiting_for.clone()).collect()
+    numbers.iter().map(u64::to_string).chain(node.wait()).collect()
 }
 
 /// A row may be shorter than the header.

@@ -63,8 +63,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         return Ok(());
     }
     eprintln!("Serving. Logs are in {}. Ctrl-C stops the cluster.", layout.dir.join("logs").display());
-    let processes = layout.processes();
-    while !interrupted.load(Ordering::Relaxed) && !launch::wait_until_gone(&layout, &processes, 2 * CHECK_EVERY) {
+    // Other commands add processes meanwhile, and a rolling restart leaves none of those that were started here.
+    let processes = || Layout::load(&layout.dir).as_ref().unwrap_or(&layout).processes_past_and_present();
+    while !interrupted.load(Ordering::Relaxed) && !launch::wait_until_gone(&layout, &processes(), 2 * CHECK_EVERY) {
         for (process, _) in children.extract_if(.., |(_, child)| !matches!(child.try_wait(), Ok(None))) {
             eprintln!(
                 "{0} has exited. `waybill cluster start --dir {1} {0}` restarts it.",
@@ -73,7 +74,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
             );
         }
     }
-    launch::stop(&layout, &processes)
+    launch::stop(&layout, &processes())
 }
 
 pub(crate) fn watch_for_interruption() -> anyhow::Result<Arc<AtomicBool>> {
@@ -145,6 +146,7 @@ fn plan(args: &Args) -> anyhow::Result<Layout> {
         port: args.port.unwrap_or(DEFAULT_PORT),
         groups: args.groups.unwrap_or(3),
         routers: args.routers.unwrap_or(2),
+        replacements: Vec::new(),
         settings: toml::Table::new(),
     };
     layout.check()?;

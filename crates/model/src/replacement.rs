@@ -1,0 +1,247 @@
+//! One member's place passing to a new node, while its predecessor runs on and never hears the news.
+//!
+//! Nodes 0 and 1 stay. Node 2 is replaced by node 3. Elections and the log are as in `group`; here a message also
+//! needs both ends to hold the same roster. The new roster may come at any moment, and spreads one node at a time.
+//!
+//! A node that stays may lose its disk. While the newcomer is catching up that makes two lost disks, so the model
+//! keeps the lost disk's log and term, and forgets only its roster: what is checked is that the predecessor stays out.
+
+use stateright::{Model, Property};
+
+const NODES: usize = 4;
+const OLD: usize = 2;
+const NEW: usize = 3;
+
+#[derive(Debug)]
+pub(crate) struct Replacement {
+    pub(crate) term_max: u8,
+    pub(crate) restarts_max: u8,
+    pub(crate) without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rule {
+    SameRoster,
+    SyncRosterBeforeAnswering,
+    HearBoth,
+    AskAgain,
+    AdoptTerm,
+    CatchUpBeforeVoting,
+}
+
+/// Bit `t` is set if the log has the entry of term `t`.
+type Log = u8;
+
+fn end(log: Log) -> u8 {
+    log.checked_ilog2().unwrap_or(0) as u8
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Node {
+    term: u8,
+    voted: bool,
+    log: Log,
+    /// It votes for nobody until its log ends here.
+    floor: u8,
+    knows_roster: bool,
+    synced_roster: bool,
+    role: Role,
+    /// At the gate, the latest answer from each other member: a term and a log end.
+    reports: [Option<(u8, u8)>; 3],
+    must_ask_again: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Role {
+    AtGate,
+    #[default]
+    Backup,
+    /// With whether a vote for it is on its way.
+    Candidate(bool),
+    /// With whether an acknowledgement of its log is on its way.
+    Primary(bool),
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(crate) struct State {
+    nodes: [Node; NODES],
+    restarts: u8,
+    has_lost_disk: bool,
+    terms_with_primary: u8,
+    acknowledged: Log,
+    two_primaries: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Action {
+    Campaign(usize),
+    Count(usize),
+    /// Whatever the first node's role has it send: a probe, a request for a vote, or its log.
+    Send(usize, usize),
+    HearOfRoster(usize),
+    /// With its mark, and so with no gate.
+    Restart(usize),
+    LoseRoster(usize),
+}
+
+fn member(node: usize) -> usize {
+    node.min(OLD)
+}
+
+impl Replacement {
+    fn holds(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn send(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
+        let (mut sender, mut receiver) = (state.nodes[from], state.nodes[to]);
+        if sender.knows_roster != receiver.knows_roster && self.holds(Rule::SameRoster) {
+            // The exchange of rosters that follows; the predecessor is deaf to it.
+            let behind = if sender.knows_roster { to } else { from };
+            return (behind != OLD).then(|| state.nodes[behind].hear_of_roster());
+        }
+        if sender.role == Role::AtGate {
+            // One that has lost its disk says so, and two lost disks wait for an operator.
+            (receiver.role != Role::AtGate).then_some(())?;
+            receiver.synced_roster |= receiver.knows_roster && self.holds(Rule::SyncRosterBeforeAnswering);
+            sender.reports[member(to)] = Some((receiver.term, end(receiver.log)));
+            self.try_gate(&mut sender, from);
+        } else {
+            (receiver.role != Role::AtGate && receiver.term <= sender.term).then_some(())?;
+            if receiver.term < sender.term {
+                (receiver.term, receiver.voted, receiver.role) = (sender.term, false, Role::Backup);
+            }
+            if matches!(sender.role, Role::Primary(_)) {
+                (receiver.log, receiver.role, sender.role) = (sender.log, Role::Backup, Role::Primary(true));
+                receiver.floor = if end(receiver.log) >= receiver.floor { 0 } else { receiver.floor };
+            } else if !receiver.voted && receiver.floor == 0 && end(sender.log) >= end(receiver.log) {
+                (receiver.voted, sender.role) = (true, Role::Candidate(true));
+            }
+        }
+        (state.nodes[from], state.nodes[to]) = (sender, receiver);
+        Some(())
+    }
+
+    fn try_gate(&self, node: &mut Node, index: usize) {
+        let reports = node.reports;
+        let reports = reports.iter().flatten();
+        if reports.clone().count() < 2 && (self.holds(Rule::HearBoth) || index != NEW) {
+            return;
+        }
+        node.reports = Default::default();
+        if std::mem::take(&mut node.must_ask_again) {
+            return;
+        }
+        if index == NEW {
+            if self.holds(Rule::AdoptTerm) {
+                (node.term, node.voted) = (reports.clone().map(|it| it.0).max().unwrap_or(0), true);
+            }
+            if self.holds(Rule::CatchUpBeforeVoting) {
+                node.floor = reports.map(|it| it.1).max().unwrap_or(0);
+            }
+        }
+        (node.role, node.synced_roster) = (Role::Backup, node.knows_roster);
+    }
+}
+
+impl Node {
+    fn hear_of_roster(&mut self) {
+        (self.knows_roster, self.reports) = (true, Default::default());
+    }
+}
+
+impl Model for Replacement {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut nodes = [Node::default(); NODES];
+        let must_ask_again = self.holds(Rule::AskAgain);
+        nodes[NEW] = Node { role: Role::AtGate, knows_roster: true, must_ask_again, ..Node::default() };
+        let (restarts, has_lost_disk, terms_with_primary, acknowledged, two_primaries) = Default::default();
+        vec![State { nodes, restarts, has_lost_disk, terms_with_primary, acknowledged, two_primaries }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for (index, node) in state.nodes.iter().enumerate() {
+            if node.role != Role::Backup {
+                let others = (0..NODES).filter(|&other| member(other) != member(index));
+                actions.extend(others.map(|other| Action::Send(index, other)));
+            }
+            if matches!(node.role, Role::Candidate(true) | Role::Primary(true)) {
+                actions.push(Action::Count(index));
+            }
+            if node.role != Role::AtGate && node.floor == 0 && node.term < self.term_max {
+                actions.push(Action::Campaign(index));
+            }
+            if index < OLD {
+                actions.extend((!node.knows_roster).then_some(Action::HearOfRoster(index)));
+                actions.extend((state.restarts < self.restarts_max).then_some(Action::Restart(index)));
+                actions.extend((!state.has_lost_disk).then_some(Action::LoseRoster(index)));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Campaign(index) => {
+                let node = &mut state.nodes[index];
+                (node.term, node.voted, node.role) = (node.term + 1, true, Role::Candidate(false));
+            }
+            Action::Count(index) => {
+                let node = &mut state.nodes[index];
+                if std::mem::replace(&mut node.role, Role::Primary(false)) == Role::Candidate(true) {
+                    node.log |= 1 << node.term;
+                    state.two_primaries |= state.terms_with_primary & 1 << node.term != 0;
+                    state.terms_with_primary |= 1 << node.term;
+                } else {
+                    state.acknowledged |= 1 << node.term;
+                }
+            }
+            Action::Send(from, to) => self.send(&mut state, from, to)?,
+            Action::HearOfRoster(index) => state.nodes[index].hear_of_roster(),
+            Action::Restart(index) => {
+                let node = &mut state.nodes[index];
+                (node.knows_roster, node.reports) = (node.synced_roster, Default::default());
+                node.role = if node.role == Role::AtGate { Role::AtGate } else { Role::Backup };
+                state.restarts += 1;
+            }
+            Action::LoseRoster(index) => {
+                let node = &mut state.nodes[index];
+                (node.knows_roster, node.synced_roster, node.role) = (false, false, Role::AtGate);
+                state.has_lost_disk = true;
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a term has one primary", |_, state: &State| !state.two_primaries),
+            Property::always("a primary holds all that was acknowledged in earlier terms", |_, state: &State| {
+                let mut primaries = state.nodes.iter().filter(|node| matches!(node.role, Role::Primary(_)));
+                primaries.all(|node| state.acknowledged & ((1 << node.term) - 1) & !node.log == 0)
+            }),
+            Property::always("nothing acknowledged is on the predecessor alone", |_, state: &State| {
+                [0, 1, NEW].iter().any(|&index| state.acknowledged & !state.nodes[index].log == 0)
+            }),
+            Property::sometimes("the newcomer leads while its predecessor thinks that it does", |_, state: &State| {
+                state.nodes[OLD..].iter().all(|node| matches!(node.role, Role::Primary(_))) && state.acknowledged > 0
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_replacement_loses_nothing() {
+    crate::report(Replacement { term_max: 2, restarts_max: 1, without: None });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    use Rule::*;
+    for rule in [SameRoster, SyncRosterBeforeAnswering, HearBoth, AskAgain, AdoptTerm, CatchUpBeforeVoting] {
+        crate::assert_breaks(Replacement { term_max: 2, restarts_max: 1, without: Some(rule) });
+    }
+}

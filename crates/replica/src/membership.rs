@@ -1,0 +1,233 @@
+//! Replacing a member with a node at a new address.
+//!
+//! Invariant: once a replacement takes part, its predecessor can never again be one of a majority.
+//!
+//! A group always has the same three members, so majorities never change. To the others, a replacement is a member
+//! that has lost its disk, and the restart gate makes it keep every promise that its predecessor may have made. What
+//! the gate takes for granted is that the predecessor has stopped making them. That is this module's job:
+//!
+//! 1. The newcomer applies to the primary, which logs a new *roster* if the other two members are well. The log puts
+//!    replacements in one order.
+//! 2. A message is heeded only between nodes with the same roster, and a member syncs its roster before it answers a
+//!    probe. A node that hears of a later roster adopts it, and leaves if it is left out.
+//! 3. The newcomer passes the gate only when both others have answered, so by then neither heeds the predecessor. It
+//!    asks twice: a member that forgets the roster after its second answer is told again by the other.
+
+use waybill_protocol::{Instant, LogIndex, MemberId, Roster, Rule, decode, encode};
+use waybill_storage::{Batch, LogFiles, MarkFile, Mutation, ReplicaStore, StoreError, Table};
+
+use crate::Replica;
+use crate::gate::Gate;
+use crate::message::{Application, Body};
+
+/// The latest roster is also a row, so that a checkpoint carries it and every primary starts with it.
+pub const ROSTER_KEY: &[u8] = b"#roster";
+
+/// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
+const REFUSAL_FINAL: f64 = 3.0;
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    /// Of `Log::roster`, which every message is checked against.
+    pub(crate) version: u32,
+    /// This node has asked to replace a member, and is not one yet.
+    pub(crate) is_applicant: bool,
+    /// It stays only until another member has synced the news. Were all others to forget it, they would wait at the
+    /// gate for this node.
+    pub(crate) is_replaced: bool,
+    /// The primary's reason, and since when it has been refusing.
+    refusal: Option<(String, Instant)>,
+    /// It has just become a member, and the answers that it is collecting are the first of two rounds.
+    pub(crate) must_ask_again: bool,
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    pub fn roster(&self) -> &Roster {
+        self.log().roster()
+    }
+
+    /// Where each member is, as far as this one knows.
+    pub fn addresses(&self) -> Vec<String> {
+        self.roster().correct(&self.config.addresses)
+    }
+
+    pub(crate) fn recall_roster(&mut self) {
+        self.membership.version = self.roster().version();
+        self.membership.is_applicant = self.config.replaces.is_some() && !self.is_named_in(self.roster());
+        if self.membership.is_applicant && !self.gate.is_lost() {
+            self.stop("this data directory has been a member's; a replacement must start on an empty one".to_owned());
+        }
+    }
+
+    fn own_address(&self) -> &str {
+        &self.config.addresses[self.config.member.0 as usize - 1]
+    }
+
+    fn is_named_in(&self, roster: &Roster) -> bool {
+        roster.replacement(self.config.member).is_some_and(|holder| holder.address == self.own_address())
+    }
+
+    /// After the store has been opened or replaced, or has taken an entry that `is_roster_entry`.
+    pub(crate) fn load_roster(&mut self) {
+        let malformed = |error| StoreError::Damaged(format!("the roster: {error}"));
+        let row = self.store.get(Table::Records, ROSTER_KEY);
+        let stored = row.and_then(|row| row.map(|row| decode(&row).map_err(malformed)).transpose());
+        if let Some(Some(roster)) = self.check(stored) {
+            self.adopt_roster(roster);
+        }
+    }
+
+    pub(crate) fn adopt_roster(&mut self, roster: Roster) {
+        let own = self.config.member;
+        if roster.version() <= self.membership.version || self.membership.is_replaced {
+            return;
+        }
+        let is_changed = |member: &MemberId| roster.replacement(*member) != self.roster().replacement(*member);
+        let changed: Vec<_> = self.config.members.iter().copied().filter(is_changed).collect();
+        if changed.contains(&own) {
+            if self.is_named_in(&roster) && self.gate.is_closed() {
+                self.gate = Gate::Closed { lost: Some("new".to_owned()) };
+                (self.membership.is_applicant, self.membership.refusal) = (false, None);
+                self.membership.must_ask_again = true;
+            } else if !self.membership.is_applicant && Rule::ShutOutPredecessor.holds() {
+                self.withdraw();
+            }
+        }
+        self.membership.version = roster.version();
+        self.log_mut().set_roster(roster);
+        tracing::info!(members = self.addresses().join(","), "a member has been replaced");
+        self.discard_reports();
+        for member in changed.into_iter().filter(|member| *member != own) {
+            self.peer_mut(member).forget_run();
+            self.forget_progress(member);
+            self.suspect_primary(member);
+        }
+        self.send_to_all(&Body::Roster(self.roster().clone()));
+    }
+
+    /// From now on it neither writes to its disk nor promises anything.
+    fn withdraw(&mut self) {
+        self.become_follower(self.term());
+        self.membership.is_replaced = true;
+        (self.gate, self.outbox) = (Gate::Closed { lost: Some("retired".to_owned()) }, Default::default());
+    }
+
+    pub(crate) fn is_member(&self) -> bool {
+        !self.membership.is_applicant && !self.membership.is_replaced
+    }
+
+    pub(crate) fn handle_farewell(&mut self, from: MemberId, roster: Roster) {
+        let version = roster.version();
+        self.adopt_roster(roster);
+        if !self.gate.is_lost() {
+            self.send_once_durable(from, Body::Dismissal { version });
+        }
+    }
+
+    pub(crate) fn handle_dismissal(&mut self, version: u32) {
+        if self.membership.is_replaced && version >= self.membership.version {
+            self.stop(format!("{}. Its data directory may be deleted", self.epitaph()));
+        }
+    }
+
+    fn epitaph(&self) -> String {
+        let own = self.config.member;
+        format!("this node has been replaced: member {own} is now at {}", self.addresses()[own.0 as usize - 1])
+    }
+
+    /// Every tick, while it is not a member.
+    pub(crate) fn ask_to_join_or_leave(&mut self) {
+        if self.membership.is_replaced {
+            return self.send_to_all(&Body::Farewell(self.roster().clone()));
+        }
+        let Some(replaces) = self.config.replaces.clone() else { return };
+        let application = Application { member: self.config.member, replaces, address: self.own_address().to_owned() };
+        self.send_to_all(&Body::Apply(application));
+    }
+
+    pub(crate) fn handle_refusal(&mut self, application: &Application, reason: String) {
+        if !self.membership.is_applicant || application.address != self.own_address() {
+            return;
+        }
+        let since = self.membership.refusal.as_ref().map_or(self.now, |(_, since)| *since);
+        if self.now - since > self.election_timeouts(REFUSAL_FINAL) {
+            self.stop(format!("the group refuses this replacement: {reason}"));
+        }
+        self.membership.refusal = Some((reason, since));
+    }
+
+    pub(crate) fn membership_waits_for(&self) -> Option<String> {
+        if self.membership.is_replaced {
+            return Some(format!("another member to let it stop, because {}", self.epitaph()));
+        }
+        self.membership.is_applicant.then(|| match &self.membership.refusal {
+            Some((reason, _)) => format!("the primary to accept it as a member; so far it refuses: {reason}"),
+            None => "a primary to accept it as a member, which takes both of the other members".to_owned(),
+        })
+    }
+
+    pub(crate) fn handle_application(&mut self, from: MemberId, application: Application) {
+        let member = application.member;
+        let is_seated = self.roster().replacement(member).is_some_and(|holder| holder.address == application.address);
+        if is_seated || !self.gate.is_open() || !self.config.members.contains(&member) {
+            return;
+        }
+        if !self.is_primary() {
+            // An applicant has no link with its predecessor.
+            if from == member && self.primary() == Some(member) && self.mistake_in(&application).is_none() {
+                self.send(member, Body::Apply(application));
+            }
+        } else if member == self.config.member {
+            // Its successor decides, and can answer.
+            self.give_way(None);
+        } else if let Some(reason) = self.mistake_in(&application).or_else(|| self.danger_in_replacing(member)) {
+            self.counters.replacements_refused += 1;
+            self.send(member, Body::Refusal { application, reason });
+        } else if self.may_propose() && !self.is_replacing() {
+            self.propose_roster(&self.roster().replacing(member, application.address));
+        }
+    }
+
+    fn mistake_in(&self, Application { member, replaces, address }: &Application) -> Option<String> {
+        let (addresses, place) = (self.addresses(), member.0 as usize - 1);
+        // This member's own configuration may have been brought up to date ahead of the replacement.
+        let is_expected = self.roster().replacement(*member).is_none() && addresses[place] == *address;
+        if addresses[place] != *replaces && !is_expected {
+            return Some(format!("member {member} is at {}, not at {replaces}", addresses[place]));
+        }
+        let other = addresses.iter().position(|taken| taken == address).filter(|other| *other != place)?;
+        Some(format!("{address} is the address of member {}", other + 1))
+    }
+
+    /// Until the newcomer has caught up, the other two are the only majority.
+    fn danger_in_replacing(&self, member: MemberId) -> Option<String> {
+        let backups = self.leading.as_ref()?.backups.iter();
+        let unfit = backups.filter(|backup| backup.member != member).find(|backup| !backup.is_fit());
+        let unfit = if self.has_disk_trouble() { self.config.member } else { unfit?.member };
+        Some(format!(
+            "a majority needs member {member}, because member {unfit} is down, catching up or has disk trouble; \
+             bring that one back or replace it first"
+        ))
+    }
+
+    fn is_replacing(&self) -> bool {
+        self.leading.as_ref().is_some_and(|leading| leading.roster_entry > self.applied())
+    }
+
+    fn propose_roster(&mut self, roster: &Roster) {
+        let mut batch = Batch::default();
+        batch.push(Mutation::Put { table: Table::Records, key: ROSTER_KEY, value: &encode(roster) });
+        let index: LogIndex = self.propose(batch.into_entry());
+        self.leading.iter_mut().for_each(|leading| leading.roster_entry = index);
+        self.counters.replacements_accepted += 1;
+    }
+}
+
+/// A roster has an entry to itself, with no operations, so ordinary entries are told apart by their first four bytes.
+pub(crate) fn is_roster_entry(entry: &[u8]) -> bool {
+    Batch::operations(entry) == 0
+        && matches!(
+            Batch::mutations(entry).next(),
+            Some(Ok(Mutation::Put { table: Table::Records, key: ROSTER_KEY, .. }))
+        )
+}

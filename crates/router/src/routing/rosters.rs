@@ -1,0 +1,59 @@
+//! Following members to new addresses.
+//!
+//! A group decides who its members are, and any of them tells any router. So one good address is enough to find the
+//! rest, for the catalog as for the others. Routers copy the news into the catalog, for those that start later.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use bson::{RawArrayBuf, rawdoc};
+use waybill_catalog::{GroupEntry, SystemCollection};
+use waybill_protocol::{GroupId, Roster};
+
+use crate::Worker;
+use crate::runtime::lock;
+use crate::worker::Chore;
+
+/// The latest heard from each group that has replaced a member.
+#[derive(Default)]
+pub(crate) struct Rosters(Mutex<BTreeMap<GroupId, Roster>>);
+
+impl Worker {
+    pub(crate) fn handle_roster(&self, group: GroupId, roster: Roster) {
+        let process = self.process();
+        {
+            let mut rosters = lock(&process.rosters.0);
+            let known = rosters.entry(group).or_default();
+            if roster.version() <= known.version() {
+                return;
+            }
+            process.directory.correct(group, &roster);
+            *known = roster;
+        }
+        self.dial_new_groups();
+    }
+
+    pub(crate) fn catalog_addresses(&self) -> Vec<String> {
+        self.current_addresses(GroupId::CATALOG, &self.process().config.catalog)
+    }
+
+    /// An operator's list, with the replacements that this router has heard of.
+    pub(crate) fn current_addresses(&self, group: GroupId, given: &[String]) -> Vec<String> {
+        lock(&self.process().rosters.0).get(&group).map_or_else(|| given.to_vec(), |roster| roster.correct(given))
+    }
+
+    /// If the catalog is behind, mends this entry, and sets about mending the catalog.
+    pub(super) fn correct_addresses(&self, entry: &mut GroupEntry) {
+        let roster = lock(&self.process().rosters.0).get(&entry.id).cloned();
+        let Some(roster) = roster.filter(|roster| roster.version() > entry.roster_version) else { return };
+        (entry.addresses, entry.roster_version) = (roster.correct(&entry.addresses), roster.version());
+
+        let (mut addresses, version) = (RawArrayBuf::new(), i64::from(entry.roster_version));
+        entry.addresses.iter().for_each(|address| addresses.push(address.as_str()));
+        let filter = rawdoc! { "_id": i64::from(entry.id.0), "roster_version": { "$lt": version } };
+        let update = rawdoc! { "$set": { "addresses": addresses, "roster_version": version } };
+        self.start_chore(Chore::RecordRoster(entry.id), async |worker| {
+            worker.replace_in_catalog(SystemCollection::Groups, filter, update).await.map(drop)
+        });
+    }
+}

@@ -1,0 +1,55 @@
+//! Nodes that take each other's places.
+//!
+//! `World::nodes` begins with the node that the operator means to be each member. Those that they replace, or have
+//! asked to, come after, on machines of their own: they may be running, and may still be the member.
+
+use std::ops::Range;
+
+use super::{Death, MEMBERS, NodeHost, World};
+use crate::network::Process;
+
+impl World {
+    /// The indexes of the intended members, group after group.
+    pub(crate) fn seats(&self) -> Range<usize> {
+        0..(self.shape.groups as usize + 1) * MEMBERS
+    }
+
+    pub(crate) fn groups(&self) -> impl Iterator<Item = &[NodeHost]> {
+        self.nodes[self.seats()].chunks(MEMBERS)
+    }
+
+    /// The node itself, or the one that is to replace it.
+    pub(crate) fn seat_of(&self, node: usize) -> usize {
+        self.node_index(self.nodes[node].group, self.nodes[node].member)
+    }
+
+    /// The intended member, and all its predecessors.
+    pub(crate) fn claimants(&self, seat: usize) -> Vec<usize> {
+        let predecessors = (self.seats().end..self.nodes.len()).filter(|&node| self.seat_of(node) == seat);
+        std::iter::once(seat).chain(predecessors).collect()
+    }
+
+    /// Routers restart with the founders' addresses, so each group keeps one founder for them to find.
+    pub(crate) fn may_replace(&self, seat: usize) -> bool {
+        let keeps_founder = Self::members(seat).any(|peer| peer != seat && self.nodes[peer].replaces.is_none());
+        keeps_founder && Self::members(seat).all(|member| self.nodes[member].is_seated())
+    }
+
+    /// Stops the node, and puts one with an empty disk and a new address in its place. Returns the old one's new index.
+    pub(crate) fn replace(&mut self, seat: usize, death: Death) -> usize {
+        self.stop(Process::Node(seat), death);
+        let old = &self.nodes[seat];
+        let mut new = NodeHost::new(old.group, old.member, self.dice.fork());
+        (new.address, new.replaces) = (format!("127.1.0.{}:7000", self.nodes.len()), Some(old.address.clone()));
+        // Events that are on their way name the seat and a run of its machine, and must find that run over.
+        new.machine.run = old.machine.run + 1;
+        let old = std::mem::replace(&mut self.nodes[seat], new);
+        self.nodes.push(old);
+        let old = self.nodes.len() - 1;
+        self.move_links(seat, old);
+        self.nodes[old].machine.wake_at = None;
+        self.agenda.after(Default::default(), super::Event::Upkeep { node: old });
+        self.note(format_args!("{} is to replace {}", self.nodes[seat].name(), self.nodes[old].name()));
+        old
+    }
+}

@@ -1,0 +1,104 @@
+//! `waybill cluster replace`: starts a node with `--replaces`, and watches it.
+//!
+//! The newcomer and its group do the work, so this command may be interrupted at any point, and repeated.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+
+use super::layout::{Kind, Layout, Process, Replacement};
+use super::status::ProcessStatus;
+use super::{launch, up};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// How a newcomer that its group would not have ends its log.
+const REFUSAL: &str = "refuses this replacement: ";
+
+pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
+    let interrupted = up::watch_for_interruption()?;
+    let (layout, old, new) = begin(dir, name)?;
+    let mut reported_at: Option<Instant> = None;
+    loop {
+        let status = ProcessStatus::ask(&layout, new.clone());
+        if status.pid.is_none() {
+            return give_up(&layout, &old, &new);
+        }
+        if status.is_healthy() {
+            break;
+        }
+        if let Some(wait) = status.wait().filter(|_| reported_at.is_none_or(|at| at.elapsed() >= REPORT_EVERY)) {
+            eprintln!("{} is waiting for {wait}", new.name);
+            reported_at = Some(Instant::now());
+        }
+        ensure!(
+            !interrupted.load(Ordering::Relaxed),
+            "interrupted. {} carries on by itself; repeat this command to watch it",
+            new.name
+        );
+        std::thread::sleep(CHECK_EVERY);
+    }
+    // It stops by itself on hearing the news, but it may be paused or cut off.
+    launch::stop(&layout, std::slice::from_ref(&old))?;
+    let old_data = layout.data_dir(&old);
+    eprintln!("{} has replaced {name}, and has caught up. {} may be deleted.", new.name, old_data.display());
+    println!("{}", new.name);
+    Ok(())
+}
+
+/// Returns with the newcomer recorded and running.
+fn begin(dir: &std::path::Path, name: &str) -> anyhow::Result<(Layout, Process, Process)> {
+    let _lock = Layout::lock(dir)?;
+    let mut layout = Layout::load(dir)?;
+    let old = layout.process(name)?;
+    let Kind::Node { group, member } = old.kind else {
+        bail!("{name} is a router, and has nothing to replace; `waybill cluster start` starts it again")
+    };
+    let holder = |layout: &Layout| layout.members(group)[member.0 as usize - 1].clone();
+    if holder(&layout).name == name {
+        check_majority(&layout, &old)?;
+        layout.replacements.push(Replacement { group, member });
+        layout.check()?;
+        layout.save()?;
+    }
+    let new = holder(&layout);
+    if launch::pid(&layout, &new).is_none() {
+        launch::start(&layout, &new, launch::Start::Again)?;
+    }
+    Ok((layout, old, new))
+}
+
+/// The primary has the last word, but a group without a majority has no primary to say so.
+fn check_majority(layout: &Layout, old: &Process) -> anyhow::Result<()> {
+    let others = old.group().into_iter().flat_map(|group| layout.members(group)).filter(|one| one.name != old.name);
+    for other in others {
+        let status = ProcessStatus::ask(layout, other);
+        ensure!(
+            status.is_healthy(),
+            "nothing was done. Without {}, a majority needs both other members, and {}. Bring that one back first{}",
+            old.name,
+            status.complaint(),
+            if status.pid.is_none() { ", or replace it" } else { "" }
+        );
+    }
+    Ok(())
+}
+
+fn give_up(layout: &Layout, old: &Process, new: &Process) -> anyhow::Result<()> {
+    let last_words = launch::last_words(layout, new);
+    let Some((_, reason)) = last_words.lines().last().and_then(|line| line.split_once(REFUSAL)) else {
+        bail!("{last_words}\nRepeat this command to start it again.");
+    };
+    let _lock = Layout::lock(&layout.dir)?;
+    let mut latest = Layout::load(&layout.dir)?;
+    // Later ones take their names and addresses from their places in the list.
+    if latest.replacements.len() == layout.replacements.len()
+        && latest.newcomers().last().is_some_and(|last| last.name == new.name)
+    {
+        latest.replacements.pop();
+        latest.save()?;
+        std::fs::remove_dir_all(layout.data_dir(new))?;
+    }
+    bail!("{} was not replaced: {reason}", old.name)
+}
