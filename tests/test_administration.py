@@ -58,7 +58,6 @@ def test_unknown_commands_and_fields_are_named(db):
 UNSUPPORTED = {
     "collation": lambda db: db.things.find_one(collation=Collation("nb")),
     "tailable": lambda db: db.things.find_one(cursor_type=CursorType.TAILABLE),
-    "let": lambda db: db.things.update_one({}, {"$set": {"a": 1}}, let={"x": 1}),
     "capped": lambda db: db.create_collection("log", capped=True),
     "timeseries": lambda db: db.create_collection("readings", timeseries={"timeField": "at"}),
     "text": lambda db: db.things.create_index([("notes", "text")]),

@@ -26,7 +26,7 @@ mod work;
 
 pub use error::{Code, Error, Result};
 pub use filter::Filter;
-pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, plan};
+pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
 pub use pipeline::{Access, Pipeline, Source, namespaces};
 pub use projection::Projection;
 pub use sort::Sort;

@@ -61,3 +61,10 @@ pub struct Placement {
     /// What the group now holds.
     pub collection: Collection,
 }
+
+/// The bytes that a collection takes in one group's store, with the versions that are still kept. An estimate.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Footprint {
+    pub documents: u64,
+    pub indexes: Vec<(IndexId, u64)>,
+}

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, InDoubt, IndexId, Install, LiveSession, MemberId, Page,
+    Attempt, CollectionId, CollectionRef, Decision, Footprint, InDoubt, IndexId, Install, LiveSession, MemberId, Page,
     Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage, Stall, StatementResult,
     Term, Timestamp, TransactionId, Vote, Write, Written,
 };
@@ -65,6 +65,8 @@ pub enum Request {
     AwaitIndex { collection: CollectionId, index: IndexId },
     /// Answered with `WallClock`.
     WallClock,
+    /// Answered with `Footprint`.
+    Measure(CollectionId),
 }
 
 impl Request {
@@ -123,6 +125,7 @@ pub enum Reply {
     Placement(Placement),
     Done,
     WallClock(Timestamp),
+    Footprint(Footprint),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

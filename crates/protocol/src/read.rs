@@ -9,7 +9,7 @@ use crate::{CollectionRef, Document, Participation, Timestamp};
 pub struct Query {
     pub filter: Document,
     pub sort: Option<Document>,
-    /// `{hint: <index name or key pattern>}`.
+    /// `{hint: <index name or key pattern>, min?, max?}`.
     pub hint: Option<Document>,
 }
 
@@ -50,6 +50,8 @@ pub enum Yield {
     Ids,
     /// Nothing but `Page::matched`.
     Count,
+    /// As `Count`, and the page has one document: `{plan: <stages>, keys: <examined>, bytes: <of the matches>}`.
+    Plan,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,8 +74,9 @@ pub struct Page {
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not
     /// shown this page yet does better to `Change::Lock` the document, and read again.
     pub contended: bool,
-    /// For `explain`.
+    /// Tells plans apart: the index that was scanned, or a digest of several.
     pub index: Option<crate::IndexId>,
+    /// For `explain`.
     pub examined: u32,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
-use rust_rocksdb::{ReadTier, WriteBatch};
+use rust_rocksdb::{Range, ReadTier, SizeApproximationFlags as Sizes, WriteBatch};
 use waybill_protocol::{LogIndex, encode};
 use waybill_storage::{CheckpointFile, LogPosition, ReplicaStore, Rows, Scan, Store, StoreError, Table};
 
@@ -112,6 +112,13 @@ impl Store for RocksStore {
             Ok(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
             Err(error) => Box::new(FailedRows(error)),
         }
+    }
+
+    fn estimate_bytes(&self, scan: Scan<'_>) -> Result<u64, StoreError> {
+        let (database, range) = (self.database()?, [Range::new(scan.start, scan.end)]);
+        let all = Sizes::INCLUDE_MEMTABLE | Sizes::INCLUDE_FILES | Sizes::INCLUDE_BLOB_FILES;
+        let sizes = database.rocks.get_approximate_sizes_cf_with_flags(database.family(scan.table), all, &range);
+        Ok(sizes.map_err(store_error)?.into_iter().sum())
     }
 }
 

@@ -37,7 +37,7 @@ impl Shard {
     /// Votes and decisions never wait for a break: others are waiting for their locks.
     pub(crate) fn run_or_defer(&mut self, store: &dyn Store, task: Task) -> Result<(), StoreError> {
         if (self.break_is_due() || self.waiting.has_backlog())
-            && matches!(task.request, Request::Read(_) | Request::Write(_))
+            && matches!(task.request, Request::Read(_) | Request::Write(_) | Request::Measure(_))
         {
             self.counters.backlogged += 1;
             let rank = self.rank(&task);

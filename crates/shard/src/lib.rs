@@ -13,6 +13,7 @@ mod config;
 mod contention;
 mod define;
 mod delta;
+mod describe;
 mod documents;
 mod edit;
 mod effort;

@@ -8,6 +8,7 @@ use waybill_protocol::{Document, Page, Pin, Read, ReadTime, Timestamp, Yield, de
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
+use crate::describe::plan_page;
 use crate::effort::{ROWS_PER_STATEMENT, rows_in};
 use crate::halt::{Result, fail};
 use crate::open::aborted;
@@ -97,6 +98,7 @@ impl Shard {
         let top = search.sort.as_ref().filter(|_| !ordered && read.limit.is_some());
         let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
         let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
+        let mut bytes_matched = 0;
         let projection = match &read.yields {
             Yield::Projected(projection) => Some(Projection::parse(trusted(projection))?),
             _ => None,
@@ -118,7 +120,8 @@ impl Shard {
         let searched = search.run(source, bookmark.as_ref(), &mut |key, body| {
             page.matched += 1;
             last_match = Some(key);
-            if !matches!(read.yields, Yield::Count) {
+            bytes_matched += body.len();
+            if !matches!(read.yields, Yield::Count | Yield::Plan) {
                 // A projection may be far larger than its document, so it is the projection that fills the page.
                 let body = if top.is_some() { body } else { shape(body)? };
                 bytes += body.len();
@@ -144,6 +147,9 @@ impl Shard {
             found = keyed.into_iter().take(limit as usize).map(|(_, body)| body).collect();
         }
         page.documents = if top.is_some() { found.into_iter().map(shape).collect::<Result<_>>()? } else { found };
+        if matches!(read.yields, Yield::Plan) {
+            page.documents = vec![plan_page(search, &searched, bytes_matched)];
+        }
         page.examined = searched.documents;
         page.unchanged_since = page.unchanged_since.max(searched.changed_at);
         if let Some(stop) = searched.stopped_at.filter(|_| !(ordered && page.matched >= limit)) {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-use waybill_document::{Candidate, Code, Filter, KeyRange, Plan, Sort, WorkMeter, field, plan, trusted};
+use smallvec::{SmallVec, smallvec};
+use waybill_document::{
+    Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, WorkMeter, field, plan, trusted,
+};
 use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
 use waybill_storage::{Scan, Table, versions_end};
 
@@ -42,7 +44,18 @@ type Considered = SmallVec<[(IndexId, bool); 4]>;
 
 enum Access {
     Point(DocumentKey),
-    Ranges { plan: Plan, index: Option<Index> },
+    /// One leg, or one for each branch of the union.
+    Ranges {
+        legs: SmallVec<[Leg; 1]>,
+        union: Option<Union>,
+        hints_id: bool,
+    },
+}
+
+pub(crate) struct Leg {
+    pub(crate) plan: Plan,
+    /// Without one, the scan is of the documents, by `_id`.
+    pub(crate) index: Option<Index>,
 }
 
 /// Where a search goes on from. Indexes may change between pages, so it carries what is needed to plan alike.
@@ -58,6 +71,7 @@ pub(crate) struct Bookmark {
 /// How far a search has got.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stop {
+    legs_done: usize,
     ranges_done: usize,
     /// The last row examined in the next range.
     after: Option<Bytes>,
@@ -79,6 +93,10 @@ pub(crate) struct Searched {
     /// The time of the latest change to anything examined, whether or not it matched.
     pub(crate) changed_at: Timestamp,
     pub(crate) documents: u32,
+    /// How many of those were reached by no index entry.
+    pub(crate) documents_by_id: u32,
+    /// Live index entries examined.
+    pub(crate) keys: u32,
     /// Its effort: a large document counts as many.
     pub(crate) rows: usize,
     /// A document examined that the transaction is incrementing along with others.
@@ -96,7 +114,7 @@ impl Search {
     ) -> Result<Self> {
         let filter = Filter::parse(trusted(&query.filter))?;
         let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
-        let hint = query.hint.as_ref().and_then(|hint| field(trusted(hint), "hint"));
+        let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let usable: SmallVec<[(&Index, bool); 4]> = match bookmark {
             Some(bookmark) => bookmark
                 .considered
@@ -112,11 +130,28 @@ impl Search {
         };
         let candidates: SmallVec<[_; 4]> =
             usable.iter().map(|&(index, multikey)| Candidate { spec: &index.spec, multikey }).collect();
-        let plan = plan(&filter, sort.as_ref(), hint, &candidates)?;
+        let mut plan = plan(&filter, sort.as_ref(), hint, &candidates)?;
+        if min.is_some() || max.is_some() {
+            let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
+            plan.confine(spec.pattern(), min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
+        }
         let considered = usable.iter().map(|&(index, multikey)| (index.id, multikey)).collect();
         let access = match &plan.point {
             Some(id) => Access::Point(DocumentKey::new(collection.id(), id)),
-            None => Access::Ranges { index: plan.index.map(|chosen| usable[chosen].0.clone()), plan },
+            None => {
+                let leg = |plan: Plan| Leg { index: plan.index.map(|chosen| usable[chosen].0.clone()), plan };
+                let is_natural =
+                    |hint: bson::RawBsonRef| hint.as_document().is_some_and(|it| field(it, "$natural").is_some());
+                let hints_id = plan.index.is_none() && hint.is_some_and(|hint| !is_natural(hint));
+                let union =
+                    (hint.is_none() && !plan.narrowed).then(|| Union::plan(&filter, sort.as_ref(), &candidates));
+                match union.flatten() {
+                    Some((union, plans)) => {
+                        Access::Ranges { legs: plans.into_iter().map(leg).collect(), union: Some(union), hints_id }
+                    }
+                    None => Access::Ranges { legs: smallvec![leg(plan)], union: None, hints_id },
+                }
+            }
         };
         drop((candidates, usable));
         let search = Self { collection, filter, filter_bytes: query.filter.clone(), sort, access, considered };
@@ -139,12 +174,30 @@ impl Search {
         })
     }
 
+    /// As in `Page::index`.
     pub(crate) fn index(&self) -> Option<IndexId> {
-        match &self.access {
-            Access::Point(_) => Some(IndexId::PRIMARY),
-            Access::Ranges { index: Some(index), .. } => Some(index.id),
-            Access::Ranges { plan, .. } => is_narrowed(&plan.ranges).then_some(IndexId::PRIMARY),
+        let id = |leg: &Leg| leg.index.as_ref().map_or(IndexId::PRIMARY, |index| index.id);
+        match self.legs() {
+            [] => Some(IndexId::PRIMARY),
+            [leg] => (leg.index.is_some() || leg.plan.narrowed).then(|| id(leg)),
+            legs => Some(IndexId(legs.iter().fold(1_u32, |sum, leg| sum.wrapping_mul(65_599) ^ id(leg).0) | 1 << 31)),
         }
+    }
+
+    /// None for a point.
+    pub(crate) fn legs(&self) -> &[Leg] {
+        match &self.access {
+            Access::Point(_) => &[],
+            Access::Ranges { legs, .. } => legs,
+        }
+    }
+
+    /// Whether it relies on documents being stored by `_id`, which tells a use of that index from a scan of the
+    /// collection.
+    pub(crate) fn uses_id_index(&self) -> bool {
+        let Access::Ranges { legs, hints_id, .. } = &self.access else { return true };
+        let is_sorted = self.sort.as_ref().is_some_and(|sort| sort.paths().next().is_some());
+        *hints_id || legs.iter().any(|leg| leg.index.is_none() && (leg.plan.narrowed || is_sorted && leg.plan.ordered))
     }
 
     /// The only document that can match, if the filter fixes its `_id`.
@@ -156,10 +209,7 @@ impl Search {
     }
 
     pub(crate) fn is_ordered(&self) -> bool {
-        match &self.access {
-            Access::Point(_) => true,
-            Access::Ranges { plan, .. } => plan.ordered,
-        }
+        self.legs().iter().all(|leg| leg.plan.ordered)
     }
 
     pub(crate) fn bookmark(&self, stop: Stop, rows: usize) -> Bookmark {
@@ -192,66 +242,26 @@ impl Search {
     /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
     pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
         let searched = Searched { rows: rows_in(self.filter_bytes.len()), ..Searched::default() };
-        let mut run = Run { search: self, rows_max: source.rows_max as usize, source, visit, searched, ranges_done: 0 };
-        let (plan, index) = match &self.access {
-            Access::Point(key) => {
-                let version = run.fetch(key)?;
-                // There is nothing after it, so whether the visitor wants more does not matter.
-                let _ = run.offer(key.clone(), version, |_| Ok(true))?;
-                return Ok(run.searched);
-            }
-            Access::Ranges { plan, index } => (plan, index),
-        };
-        if let Some(Build::Ready(at)) = index.as_ref().map(|index| &index.state.build) {
-            run.searched.changed_at = *at;
+        let rows_max = source.rows_max as usize;
+        let mut run = Run { search: self, rows_max, source, visit, searched, legs_done: 0, ranges_done: 0 };
+        if let Access::Point(key) = &self.access {
+            let version = run.fetch(key)?;
+            // There is nothing after it, so whether the visitor wants more does not matter.
+            let _ = run.offer(key.clone(), version, |_| Ok(true))?;
+            return Ok(run.searched);
         }
-        let prefix = match index {
-            Some(index) => index_prefix(self.collection.id(), index.id).to_vec(),
-            None => collection_prefix(self.collection.id()).to_vec(),
-        };
         // Every page parses and plans the query again, which must not outweigh the rest.
-        run.rows_max = run.searched.rows + run.rows_max.max(plan.ranges.len() / PAGES_OF_RANGES_MAX);
-        let after = bookmark.and_then(|bookmark| bookmark.stop.after.as_deref());
-        let ranges = in_direction(plan.ranges.iter(), plan.reverse).enumerate();
-        for (ranges_done, range) in ranges.skip(bookmark.map_or(0, |bookmark| bookmark.stop.ranges_done)) {
-            if run.searched.rows >= run.rows_max {
-                run.searched.stopped_at = Some(Stop { ranges_done, after: None });
+        let ranges: usize = self.legs().iter().map(|leg| leg.plan.ranges.len()).sum();
+        run.rows_max = run.searched.rows + rows_max.max(ranges / PAGES_OF_RANGES_MAX);
+        let mut stop = bookmark.map(|bookmark| &bookmark.stop);
+        for (legs_done, leg) in self.legs().iter().enumerate().skip(stop.map_or(0, |stop| stop.legs_done)) {
+            run.legs_done = legs_done;
+            if run.leg(leg, stop.take())?.is_break() {
                 break;
             }
-            run.ranges_done = ranges_done;
-            let rows_before = run.searched.rows;
-            let (mut start, mut end) = ([&prefix[..], &range.start].concat(), [&prefix[..], &range.end].concat());
-            match after {
-                Some(after) if plan.reverse => end = end.min(after.to_vec()),
-                Some(after) => start = start.max(versions_end(after)),
-                None => {}
-            }
-            let flow = match index {
-                _ if start >= end => continue,
-                Some(index) => run.entries(plan, index, &start, &end)?,
-                None if plan.listed && *range == KeyRange::prefixed(range.start.clone()) => {
-                    run.document(DocumentKey::new(self.collection.id(), &range.start), &start, &end)?
-                }
-                None => run.documents(plan.reverse, start, end)?,
-            };
-            if flow.is_break() {
-                break;
-            }
-            // An empty range still cost a seek.
-            run.searched.rows = run.searched.rows.max(rows_before + 1);
         }
         Ok(run.searched)
     }
-}
-
-/// Whether ranges of `_id` leave anything out, which tells a use of that index from a scan of the collection.
-fn is_narrowed(ranges: &[KeyRange]) -> bool {
-    let encoded = |value| {
-        let mut key = Vec::new();
-        waybill_document::key::encode(value, &mut key);
-        key
-    };
-    !matches!(ranges, [only] if [bson::RawBsonRef::MinKey, bson::RawBsonRef::MaxKey].into_iter().all(|end| only.contains(&encoded(end))))
 }
 
 fn is_within(ranges: &[KeyRange], key: &[u8]) -> bool {
@@ -282,10 +292,51 @@ struct Run<'a, 'b, 'c> {
     visit: Visit<'c>,
     searched: Searched,
     rows_max: usize,
+    legs_done: usize,
     ranges_done: usize,
 }
 
 impl Run<'_, '_, '_> {
+    fn leg(&mut self, Leg { plan, index }: &Leg, stop: Option<&Stop>) -> Result<ControlFlow<()>> {
+        if let Some(Build::Ready(at)) = index.as_ref().map(|index| &index.state.build) {
+            self.searched.changed_at = self.searched.changed_at.max(*at);
+        }
+        let prefix = match index {
+            Some(index) => index_prefix(self.search.collection.id(), index.id).to_vec(),
+            None => collection_prefix(self.search.collection.id()).to_vec(),
+        };
+        let after = stop.and_then(|stop| stop.after.as_deref());
+        let ranges = in_direction(plan.ranges.iter(), plan.reverse).enumerate();
+        for (ranges_done, range) in ranges.skip(stop.map_or(0, |stop| stop.ranges_done)) {
+            if self.searched.rows >= self.rows_max {
+                self.searched.stopped_at = Some(Stop { legs_done: self.legs_done, ranges_done, after: None });
+                return Ok(ControlFlow::Break(()));
+            }
+            self.ranges_done = ranges_done;
+            let rows_before = self.searched.rows;
+            let (mut start, mut end) = ([&prefix[..], &range.start].concat(), [&prefix[..], &range.end].concat());
+            match after {
+                Some(after) if plan.reverse => end = end.min(after.to_vec()),
+                Some(after) => start = start.max(versions_end(after)),
+                None => {}
+            }
+            let flow = match index {
+                _ if start >= end => continue,
+                Some(index) => self.entries(plan, index, &start, &end)?,
+                None if plan.listed && *range == KeyRange::prefixed(range.start.clone()) => {
+                    self.document(DocumentKey::new(self.search.collection.id(), &range.start), &start, &end)?
+                }
+                None => self.documents(plan.reverse, start, end)?,
+            };
+            if flow.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            // An empty range still cost a seek.
+            self.searched.rows = self.searched.rows.max(rows_before + 1);
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
     /// One of a list of `_id`s. Unlike a scan, this can use the cache and the store's filters.
     fn document(&mut self, key: DocumentKey, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
         let row = key.bytes().clone();
@@ -344,6 +395,7 @@ impl Run<'_, '_, '_> {
                     ControlFlow::Continue(())
                 }
                 _ => {
+                    self.searched.keys += 1;
                     let key = entry.document();
                     let version = self.fetch(&key)?;
                     // A document is offered once, at the first of its keys in range, and only if it has this one now.
@@ -385,18 +437,27 @@ impl Run<'_, '_, '_> {
             return Ok(ControlFlow::Continue(()));
         };
         self.searched.documents += 1;
+        let leg = self.search.legs().get(self.legs_done);
+        self.searched.documents_by_id += u32::from(leg.is_none_or(|leg| leg.index.is_none()));
         let (meter, bytes) = (WorkMeter::start(), body.len());
-        let matches = self.search.filter.matches(trusted(&body))? && belongs_here(&body)?;
+        let matches =
+            self.search.filter.matches(trusted(&body))? && belongs_here(&body)? && self.is_of_this_leg(&body)?;
         let flow = if matches { (self.visit)(key, body)? } else { ControlFlow::Continue(()) };
         self.searched.rows += rows_in(bytes + meter.read());
         Ok(flow)
+    }
+
+    fn is_of_this_leg(&self, body: &Document) -> Result<bool> {
+        let Access::Ranges { union: Some(union), .. } = &self.search.access else { return Ok(true) };
+        Ok(union.assigns(&self.search.filter, trusted(body), self.legs_done)?)
     }
 
     fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {
         self.searched.rows += 1;
         let stops = flow.is_break() || self.searched.rows >= self.rows_max;
         if stops {
-            self.searched.stopped_at = Some(Stop { ranges_done: self.ranges_done, after: Some(row.clone()) });
+            self.searched.stopped_at =
+                Some(Stop { legs_done: self.legs_done, ranges_done: self.ranges_done, after: Some(row.clone()) });
         }
         stops
     }

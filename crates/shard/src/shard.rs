@@ -383,6 +383,7 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::Measure(id) => (Reply::Footprint(self.measure(store, *id)?), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),
             Request::AwaitIndex { collection, index } => {
                 self.await_index(*collection, *index)?;

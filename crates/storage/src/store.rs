@@ -45,6 +45,11 @@ pub trait Store {
 
     /// Starts before the first row; the rows do not change while the scan is open.
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a>;
+
+    /// About how much room these rows take, found without reading them. Zero if the store cannot tell.
+    fn estimate_bytes(&self, _: Scan<'_>) -> Result<u64, StoreError> {
+        Ok(0)
+    }
 }
 
 pub trait Rows {

@@ -28,8 +28,6 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "encryptedFields",
     "expireAfterSeconds",
     "indexOptionDefaults",
-    "max",
-    "min",
     "pipeline",
     "returnKey",
     "showRecordId",

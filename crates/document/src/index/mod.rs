@@ -10,12 +10,14 @@ mod plan;
 mod range;
 mod spec;
 mod tuples;
+mod union;
 
 pub use self::{
     pattern::KeyPattern,
     plan::{Candidate, Plan, plan},
     range::KeyRange,
     spec::{IndexKeys, IndexSpec},
+    union::Union,
 };
 pub(crate) use self::{
     pattern::{Field, Order},

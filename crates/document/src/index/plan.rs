@@ -1,10 +1,10 @@
 //! Choosing how to scan. The choice follows from the query and the indexes alone, with no statistics, so that every
 //! page of a scan chooses alike on whichever node is primary.
 
-use bson::RawBsonRef;
+use bson::{RawBsonRef, RawDocument};
 
 use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan};
-use crate::{Filter, Result, Sort, key, value::Value};
+use crate::{Filter, Result, Sort, filter::Condition, key, value::Value};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<'a> {
@@ -27,6 +27,24 @@ pub struct Plan {
     pub point: Option<Vec<u8>>,
     /// Whether the filter lists the values of every field scanned, as `$in` does.
     pub listed: bool,
+    /// Whether it is likely to read less than the whole collection.
+    pub narrowed: bool,
+}
+
+impl Plan {
+    /// `min` and `max`: scans the keys from one up to the other, whatever the filter. `key` is that of the plan's index.
+    pub fn confine(&mut self, key: &KeyPattern, min: Option<&RawDocument>, max: Option<&RawDocument>) -> Result<()> {
+        let encode = |bound: &RawDocument| {
+            let fits = key.paths().eq(Value::from(bound).fields().map(|(path, _)| path));
+            ensure!(fits, 51174, "The index chosen is not compatible with min/max");
+            key.encode_bound(bound)
+        };
+        let full = KeyRange::full();
+        let range = KeyRange { start: min.map_or(Ok(full.start), encode)?, end: max.map_or(Ok(full.end), encode)? };
+        ensure!(range.start < range.end, 51175, "The value provided for min() does not come before that for max()");
+        (self.ranges, self.point, self.listed, self.narrowed) = (vec![range], None, false, true);
+        Ok(())
+    }
 }
 
 /// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
@@ -37,8 +55,17 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
     {
         let point = key::of(id.view());
         let ranges = vec![KeyRange::prefixed(point.clone())];
-        return Ok(Plan { index: None, ranges, reverse: false, ordered: true, point: Some(point), listed: true });
+        return Ok(Plan {
+            index: None,
+            ranges,
+            reverse: false,
+            ordered: true,
+            point: Some(point),
+            listed: true,
+            narrowed: true,
+        });
     }
+    let filter = &filter.root;
     let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
     let natural = sort.and_then(|sort| sort.natural);
     Ok(match (hint, natural) {
@@ -49,12 +76,15 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
             Plan { reverse: order == Order::Descending, ..by_id().1 }
         }
         (Some(_), None) => by_id().1,
-        (None, None) => {
-            let usable = candidates.iter().enumerate().filter(|(_, c)| c.spec.holds_all(&filter.root, c.multikey));
-            let options = usable.map(|(index, candidate)| consider(filter, sort, Some(index), *candidate));
-            options.fold(by_id(), |best, option| if option.0 > best.0 { option } else { best }).1
-        }
+        (None, None) => best(filter, sort, candidates),
     })
+}
+
+pub(super) fn best(filter: &Condition, sort: Option<&Sort>, candidates: &[Candidate]) -> Plan {
+    let by_id = consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
+    let usable = candidates.iter().enumerate().filter(|(_, c)| c.spec.holds_all(filter, c.multikey));
+    let options = usable.map(|(index, candidate)| consider(filter, sort, Some(index), *candidate));
+    options.fold(by_id, |best, option| if option.0 > best.0 { option } else { best }).1
 }
 
 /// Greater is better. Ties go to `_id`, which needs no second read, and then to the earlier index.
@@ -67,23 +97,35 @@ struct Merit {
     bounded: bool,
     ordered: bool,
     fixed: usize,
+    /// A sparse or partial index that holds every match has left other documents out.
+    is_subset: bool,
 }
 
-fn consider(filter: &Filter, sort: Option<&Sort>, index: Option<usize>, candidate: Candidate) -> (Merit, Plan) {
+fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candidate: Candidate) -> (Merit, Plan) {
     let fields = &candidate.spec.pattern().fields;
-    let Scan { ranges, listed, fixed, bounded } = Scan::new(fields, &filter.root, candidate.multikey);
+    let Scan { ranges, listed, fixed, bounded } = Scan::new(fields, filter, candidate.multikey);
     let reverse = sort.map_or(Some(false), |sort| direction(filter, sort, candidate));
     let is_unique = (index.is_none() || candidate.spec.is_unique()) && listed == fields.len();
     let ordered = reverse.is_some();
-    let merit = Merit { is_empty: ranges.is_empty(), is_unique, listed, bounded, ordered, fixed };
+    let is_subset = candidate.spec.is_sparse() || candidate.spec.partial_filter().is_some();
+    let merit = Merit { is_empty: ranges.is_empty(), is_unique, listed, bounded, ordered, fixed, is_subset };
+    let narrowed = listed > 0 || bounded || is_subset;
     (
         merit,
-        Plan { index, ranges, reverse: reverse.unwrap_or(false), ordered, point: None, listed: listed == fields.len() },
+        Plan {
+            index,
+            ranges,
+            reverse: reverse.unwrap_or(false),
+            ordered,
+            point: None,
+            listed: listed == fields.len(),
+            narrowed,
+        },
     )
 }
 
 /// Whether to scan backwards to get the sort's order, or nothing if neither way does.
-fn direction(filter: &Filter, sort: &Sort, candidate: Candidate) -> Option<bool> {
+fn direction(filter: &Condition, sort: &Sort, candidate: Candidate) -> Option<bool> {
     // An array sorts by its least item, which need not be the one that the ranges hold.
     if candidate.multikey && !sort.fields.is_empty() {
         return None;
@@ -91,7 +133,7 @@ fn direction(filter: &Filter, sort: &Sort, candidate: Candidate) -> Option<bool>
     let fields = &candidate.spec.pattern().fields;
     let is_constant = |path: &str| {
         fields.iter().any(|field| *field.path == *path)
-            && bounds::intervals(&filter.root, path, false).is_some_and(|all| matches!(&all[..], [one] if one.is_point))
+            && bounds::intervals(filter, path, false).is_some_and(|all| matches!(&all[..], [one] if one.is_point))
     };
     // Entries with equal keys lie in `_id` order.
     let scanned = fields.iter().chain(&IndexSpec::primary().pattern().fields);

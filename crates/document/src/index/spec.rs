@@ -157,6 +157,10 @@ impl IndexSpec {
         self.unique
     }
 
+    pub fn is_sparse(&self) -> bool {
+        self.sparse
+    }
+
     /// A hidden index is kept and enforced, but serves no query.
     pub fn is_hidden(&self) -> bool {
         self.hidden

@@ -99,7 +99,7 @@ impl Worker {
     }
 
     /// The collection's route, fresh from the catalog, if it exists.
-    pub(super) async fn load_ready(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
+    pub(crate) async fn load_ready(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
         Ok(self.load_finished(namespace).await?.filter(|route| route.entry().stage == Stage::Ready))
     }
 

@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, Document, IndexId};
+use waybill_protocol::{CollectionId, Document, GroupId, IndexId};
 
 use crate::error::Cause;
 use crate::operation::perform;
@@ -18,6 +18,8 @@ pub struct CollectionInfo {
     pub options: Document,
     /// As `listIndexes` shows them, `_id_` first.
     pub indexes: Vec<Document>,
+    pub(crate) index_ids: Vec<IndexId>,
+    pub(crate) groups: Vec<GroupId>,
     /// One range with empty bounds, if it is not sharded.
     pub ranges: Vec<RangeInfo>,
 }
@@ -31,7 +33,8 @@ pub struct RangeInfo {
 
 impl CollectionInfo {
     pub(super) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
-        let built = entry.indexes.iter().filter(|index| !index.building).map(|index| index.spec.clone());
+        let built = entry.indexes.iter().filter(|index| !index.building).map(|index| index.id);
+        let index_ids: Vec<_> = std::iter::once(IndexId::PRIMARY).chain(built).collect();
         let ranges = entry.layout.ranges.iter().enumerate().map(|(place, range)| {
             let max = entry.layout.max_of(place)?;
             Ok(RangeInfo { min: range.min.clone(), max, group: GroupEntry::name_of(range.group) })
@@ -41,7 +44,9 @@ impl CollectionInfo {
             id: entry.id,
             shard_key: entry.layout.shard_key.clone(),
             options: entry.options.clone(),
-            indexes: entry.spec_of(IndexId::PRIMARY).into_iter().chain(built).collect(),
+            indexes: index_ids.iter().filter_map(|&id| entry.spec_of(id)).collect(),
+            index_ids,
+            groups: entry.layout.groups(),
             ranges: ranges.collect::<Result<_, Cause>>()?,
         })
     }

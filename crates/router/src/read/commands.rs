@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
-use waybill_catalog::GroupEntry;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Filter, Pipeline, Projection, Sort, field, key, trusted};
 use waybill_protocol::{Document, Query, Yield};
 
@@ -21,15 +20,6 @@ pub struct Find {
     pub skip: u64,
     /// Never zero: MongoDB's `limit: 0` is `None`.
     pub limit: Option<u64>,
-}
-
-#[derive(Clone, Debug)]
-pub struct GroupPlan {
-    pub group: String,
-    /// The specification of the index used; none for a scan of the collection.
-    pub index: Option<Document>,
-    pub examined: u64,
-    pub matched: u64,
 }
 
 impl Operation {
@@ -84,25 +74,6 @@ impl Operation {
                 }
             }
             Ok(values.by_key.into_values().collect())
-        })
-    }
-
-    /// Runs the query in each group that it would go to.
-    pub async fn explain(&mut self, namespace: &str, query: Query) -> Result<Vec<GroupPlan>> {
-        perform!(self, async {
-            let Some(mut scan) = self.scan(namespace, ScanPlan::whole(query, Yield::Count)).await? else {
-                return Ok(Vec::new());
-            };
-            scan.next(self).await?;
-            // Not the scan's own route, which may be from before the index that it used.
-            let route = self.route(namespace, false).await?;
-            let plans = scan.streams.iter().map(|stream| GroupPlan {
-                group: GroupEntry::name_of(stream.group),
-                index: stream.index.and_then(|id| route.as_ref()?.entry().spec_of(id)),
-                examined: stream.examined,
-                matched: stream.matched,
-            });
-            Ok(plans.collect())
         })
     }
 

@@ -8,7 +8,7 @@ mod pins;
 mod results;
 mod scan;
 
-pub use commands::{Find, GroupPlan};
+pub use commands::Find;
 pub(crate) use cursor::Cursors;
 pub use cursor::{Batch, Batching, CursorId};
 pub(crate) use pins::Pins;

@@ -18,7 +18,7 @@ struct Times {
 }
 
 /// Held by a scan that has pages to come.
-pub(super) struct Pin(Arc<Mutex<Times>>, Timestamp);
+pub(crate) struct Pin(Arc<Mutex<Times>>, Timestamp);
 
 impl Pins {
     pub(crate) fn oldest(&self) -> Option<Timestamp> {
@@ -31,7 +31,7 @@ impl Pins {
         lock(&self.0).oldest_transaction = Some(snapshot).filter(|&snapshot| snapshot != Timestamp::MAX);
     }
 
-    pub(super) fn pin(&self, time: Timestamp) -> Pin {
+    pub(crate) fn pin(&self, time: Timestamp) -> Pin {
         *lock(&self.0).scans.entry(time).or_default() += 1;
         Pin(self.0.clone(), time)
     }

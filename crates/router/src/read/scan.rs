@@ -53,7 +53,6 @@ pub(super) struct Stream {
     limit: Option<u64>,
     ordered: bool,
     pub(super) matched: u64,
-    pub(super) examined: u64,
     pub(super) index: Option<IndexId>,
 }
 
@@ -244,7 +243,7 @@ impl Scan {
 impl Stream {
     fn new(group: GroupId, limit: Option<u64>) -> Self {
         let documents = VecDeque::new();
-        Self { group, documents, head: None, resume: None, limit, ordered: true, matched: 0, examined: 0, index: None }
+        Self { group, documents, head: None, resume: None, limit, ordered: true, matched: 0, index: None }
     }
 
     fn needs_page(&self) -> bool {
@@ -260,7 +259,6 @@ impl Stream {
         self.documents = page.documents.into();
         self.ordered = page.ordered;
         self.matched += page.matched;
-        self.examined += u64::from(page.examined);
         self.index = page.index;
     }
 }

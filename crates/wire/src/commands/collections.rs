@@ -8,6 +8,7 @@ use waybill_protocol::Document;
 use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result};
 
 use super::reads::listing_cursor_option;
+use super::statistics::database_entry;
 use crate::arguments::Arguments;
 use crate::call::{Call, check_database, writable};
 use crate::reply;
@@ -131,7 +132,6 @@ pub(super) fn uuid(collection: &CollectionInfo) -> Binary {
     Binary::from_uuid(Uuid::from_bytes(u128::from(collection.id.0).to_be_bytes()))
 }
 
-/// Routers do not know what databases weigh. Drivers and shells insist on the sizes, so they are given as zero.
 pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
     let name_only = call.arguments.flag("nameOnly")?;
@@ -145,16 +145,19 @@ pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operatio
             user.may_on_cluster(Action::ListDatabases) || user.roles.iter().any(|role| role.database == *name)
         })
     });
-    let entries = names.into_iter().map(|name| {
-        if name_only {
+    let mut entries = Vec::new();
+    for name in names {
+        entries.push(if name_only {
             rawdoc! { "name": name }
         } else {
-            rawdoc! { "name": name, "sizeOnDisk": 0_i64, "empty": false }
-        }
-    });
-    call.reply.array("databases", matching(entries, &filter)?.iter().map(|entry| &entry[..]), Writer::document);
+            database_entry(operation, &name).await?
+        });
+    }
+    let entries = matching(entries, &filter)?;
+    call.reply.array("databases", entries.iter().map(|entry| &entry[..]), Writer::document);
     if !name_only {
-        call.reply.long("totalSize", 0).long("totalSizeMb", 0);
+        let bytes: i64 = entries.iter().filter_map(|entry| trusted(entry).get_i64("sizeOnDisk").ok()).sum();
+        call.reply.long("totalSize", bytes).long("totalSizeMb", bytes >> 20);
     }
     Ok(())
 }

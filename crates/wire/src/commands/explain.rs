@@ -1,10 +1,10 @@
 //! `explain`, in the shape that a mongos gives: which groups a query goes to, and the index that serves it in each.
 //!
-//! Groups choose indexes as they run a query, so it is run at every verbosity, to its end whatever its limit. A write
-//! is explained by its query, and changes nothing.
+//! The plans and the figures are the groups' own, from running the query. A write is explained by its query, and
+//! changes nothing. A pipeline is explained by the query that feeds it.
 
-use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, Pipeline, Variables, field, trusted};
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Error, Pipeline, Variables, trusted};
 use waybill_protocol::{Document, Query};
 use waybill_router::{GroupPlan, Operation, Result, WriteOp};
 
@@ -43,33 +43,56 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
     variables::bind_filter(&variables, &mut query.filter)?;
     call.finish_arguments()?;
     let filter = query.filter.clone();
-    let plans = operation.explain(&namespace, query).await?;
+    let (needed, began) = (limit.map(|limit| limit.saturating_add(skip)), call.worker().now().instant);
+    let plans = operation.explain(&namespace, query, needed, with_statistics).await?;
+    let millis = (call.worker().now().instant - began).as_millis() as i64;
 
-    let stage = if plans.len() > 1 { "SHARD_MERGE" } else { "SINGLE_SHARD" };
-    let for_each_group =
-        |describe: fn(&GroupPlan) -> RawDocumentBuf| plans.iter().map(describe).collect::<RawArrayBuf>();
-    let shards = for_each_group(|plan| rawdoc! { "shardName": plan.group.as_str(), "winningPlan": stages(plan) });
+    let stage = match plans.len() {
+        0 => "EOF",
+        1 => "SINGLE_SHARD",
+        _ => "SHARD_MERGE",
+    };
+    let stages = |plan: &GroupPlan| match needed {
+        Some(limit) => rawdoc! { "stage": "LIMIT", "limitAmount": limit as i64, "inputStage": plan.stages.clone() },
+        None => plan.stages.clone(),
+    };
+    let shards = plans.iter().map(|plan| {
+        rawdoc! { "shardName": plan.group.as_str(), "winningPlan": stages(plan), "rejectedPlans": [] }
+    });
     call.reply.fields(&rawdoc! {
+        "explainVersion": "1",
         "queryPlanner": {
             "namespace": namespace,
             "parsedQuery": trusted(&filter).to_owned(),
-            "winningPlan": { "stage": stage, "shards": shards },
+            "winningPlan": { "stage": stage, "shards": shards.collect::<RawArrayBuf>() },
+            "rejectedPlans": [],
         },
     });
-    if with_statistics {
-        let matched: u64 = plans.iter().map(|plan| plan.matched).sum();
-        let shards = for_each_group(|plan| {
-            let (matched, examined) = (plan.matched as i64, plan.examined as i64);
-            rawdoc! { "shardName": plan.group.as_str(), "nReturned": matched, "totalDocsExamined": examined }
-        });
-        call.reply.fields(&rawdoc! {
-            "executionStats": {
-                "nReturned": matched.saturating_sub(skip).min(limit.unwrap_or(u64::MAX)) as i64,
-                "totalDocsExamined": plans.iter().map(|plan| plan.examined as i64).sum::<i64>(),
-                "executionStages": { "stage": stage, "shards": shards },
-            },
-        });
+    if !with_statistics {
+        return Ok(());
     }
+    let shards = plans.iter().map(|plan| {
+        rawdoc! {
+            "shardName": plan.group.as_str(),
+            "executionSuccess": true,
+            "nReturned": plan.matched.min(needed.unwrap_or(u64::MAX)) as i64,
+            "totalKeysExamined": plan.keys_examined as i64,
+            "totalDocsExamined": plan.examined as i64,
+            "executionStages": stages(plan),
+        }
+    });
+    let total = |figure: fn(&GroupPlan) -> u64| plans.iter().map(figure).sum::<u64>();
+    let returned = total(|plan| plan.matched).saturating_sub(skip).min(limit.unwrap_or(u64::MAX)) as i64;
+    call.reply.fields(&rawdoc! {
+        "executionStats": {
+            "executionSuccess": true,
+            "nReturned": returned,
+            "executionTimeMillis": millis,
+            "totalKeysExamined": total(|plan| plan.keys_examined) as i64,
+            "totalDocsExamined": total(|plan| plan.examined) as i64,
+            "executionStages": { "stage": stage, "nReturned": returned, "shards": shards.collect::<RawArrayBuf>() },
+        },
+    });
     Ok(())
 }
 
@@ -112,16 +135,4 @@ fn only_statement(arguments: &mut Arguments, name: &str) -> Result<Document, Err
         Ok([statement]) => Ok(statement),
         Err(_) => Err(Error::new(Code::InvalidLength, "explained write batches must be of size 1")),
     }
-}
-
-fn stages(plan: &GroupPlan) -> RawDocumentBuf {
-    let Some(index) = &plan.index else { return rawdoc! { "stage": "COLLSCAN" } };
-    let mut scan = rawdoc! { "stage": "IXSCAN" };
-    for (from, to) in [("name", cstr!("indexName")), ("key", cstr!("keyPattern"))] {
-        if let Some(value) = field(trusted(index), from) {
-            scan.append(to, value);
-        }
-    }
-    scan.append(cstr!("isPartial"), field(trusted(index), "partialFilterExpression").is_some());
-    rawdoc! { "stage": "FETCH", "inputStage": scan }
 }

@@ -12,6 +12,7 @@ mod login;
 mod reads;
 mod sessions;
 mod sharding;
+mod statistics;
 mod testing;
 mod users;
 mod variables;
@@ -112,6 +113,9 @@ commands! {
     "collMod": Other, any, operation(collections::modify);
     "listCollections": Other, any, operation(collections::list_collections);
     "listDatabases": Other, admin, operation(collections::list_databases);
+    "dbStats" | "dbstats": Other, any, operation(statistics::db_stats);
+    "collStats" | "collstats": Other, any, operation(statistics::coll_stats);
+    "validate": Other, any, operation(statistics::validate);
 
     "createIndexes": Create, any, operation(indexes::create_indexes);
     "dropIndexes" | "deleteIndexes": Other, any, operation(indexes::drop_indexes);

@@ -31,7 +31,7 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
 pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), Error> {
     let filter = arguments.document_or_empty("filter")?;
     let find = Find {
-        query: Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? },
+        query: Query { filter, sort: arguments.nonempty("sort")?, hint: confined_hint(arguments)? },
         projection: arguments.nonempty("projection")?,
         skip: arguments.optional("skip")?.unwrap_or(0),
         limit: arguments.optional("limit")?.filter(|limit| *limit > 0),
@@ -162,6 +162,20 @@ pub(super) fn hint(arguments: &mut Arguments) -> Result<Option<Document>, Error>
         }
         Some(_) => Err(Error::new(Code::FailedToParse, "a hint must be an index's name or its key pattern")),
     }
+}
+
+/// The hint, with the `min` and `max` that bound the scan of its index.
+fn confined_hint(arguments: &mut Arguments) -> Result<Option<Document>, Error> {
+    let (hint, min, max) = (hint(arguments)?, arguments.nonempty("min")?, arguments.nonempty("max")?);
+    if min.is_none() && max.is_none() {
+        return Ok(hint);
+    }
+    let hint = hint.ok_or_else(|| Error::new(Code(51173), "When using min()/max() a hint must be provided"))?;
+    let mut confined = trusted(&hint).to_owned();
+    for (name, bound) in [(cstr!("min"), min), (cstr!("max"), max)] {
+        bound.into_iter().for_each(|bound| confined.append(name, trusted(&bound)));
+    }
+    Ok(Some(confined.into_bytes().into()))
 }
 
 /// `cursor: {batchSize}`, as commands other than `find` give it.

@@ -1,0 +1,193 @@
+//! Looking at a query or a collection group by group: `explain`, sizes, and `validate`.
+
+use std::sync::Arc;
+
+use bson::{RawDocumentBuf, rawdoc};
+use futures::future::try_join_all;
+use waybill_catalog::{GroupEntry, Route};
+use waybill_document::{Code, Filter, IndexSpec, Sort, Validator, trusted};
+use waybill_protocol::{Document, GroupId, Query, Read, ReadTime, Reply, Request, Yield};
+
+use crate::error::{Cause, Fault, unexpected_reply};
+use crate::operation::{Scope, perform};
+use crate::read::{Scan, ScanPlan};
+use crate::{CollectionInfo, Operation, Result};
+
+/// How one group ran a query.
+#[derive(Clone, Debug, Default)]
+pub struct GroupPlan {
+    pub group: String,
+    /// The tree of stages, as `explain` shows it.
+    pub stages: RawDocumentBuf,
+    pub keys_examined: u64,
+    pub examined: u64,
+    pub matched: u64,
+    pub bytes_matched: u64,
+}
+
+/// What a collection takes in one group's store, with the versions that are still kept.
+#[derive(Clone, Debug, Default)]
+pub struct GroupSize {
+    pub group: String,
+    pub documents: u64,
+    /// By name. The index on `_id` is the order of the documents themselves, and takes nothing.
+    pub indexes: Vec<(String, u64)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Validation {
+    pub documents: u64,
+    /// Those that break the collection's validator.
+    pub noncompliant: u64,
+    /// How many keys the documents have in each index.
+    pub keys: Vec<(String, u64)>,
+    pub errors: Vec<String>,
+    pub warnings: Vec<String>,
+}
+
+const ERRORS_MAX: usize = 100;
+
+impl Operation {
+    /// Runs the query in each group that it would go to, as far as `limit` would take it there. Unless `to_the_end`,
+    /// each group only starts it, which is enough to learn its plan.
+    pub async fn explain(
+        &mut self,
+        namespace: &str,
+        query: Query,
+        limit: Option<u64>,
+        to_the_end: bool,
+    ) -> Result<Vec<GroupPlan>> {
+        perform!(self, async {
+            while let Some(route) = self.route(namespace, false).await? {
+                let targets = route.targets(trusted(&query.filter))?;
+                let plans = targets.iter().map(|&group| self.explain_in(&route, group, &query, limit, to_the_end));
+                if let Some(plans) = Fault::unless_moved(try_join_all(plans).await)? {
+                    return Ok(plans);
+                }
+            }
+            Filter::parse(trusted(&query.filter))?;
+            query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
+            Ok(Vec::new())
+        })
+    }
+
+    /// Quick whatever the collection's size: these are the stores' own estimates.
+    pub async fn measure(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
+        let groups = collection.groups.iter();
+        perform!(self, try_join_all(groups.map(|&group| self.measure_in(collection, group))))
+    }
+
+    /// Reads every document and every index at one snapshot, and checks them against each other. `None` if there is
+    /// no such collection.
+    pub async fn validate(&mut self, namespace: &str) -> Result<Option<Validation>> {
+        perform!(self, async {
+            while let Some(route) = self.worker.load_ready(namespace).await? {
+                if let Some(found) = Fault::unless_moved(self.worker.operation(Scope::Plain).check_all(route).await)? {
+                    return Ok(Some(found));
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    async fn explain_in(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        query: &Query,
+        limit: Option<u64>,
+        to_the_end: bool,
+    ) -> Result<GroupPlan, Fault> {
+        let mut read = Read {
+            collection: route.reference(),
+            query: query.clone(),
+            time: ReadTime::Fresh { floor: self.worker.floor() },
+            transaction: None,
+            yields: Yield::Plan,
+            limit,
+            page_documents_max: if to_the_end { u32::MAX } else { 1 },
+            resume: None,
+        };
+        let (mut plan, mut pin) = (GroupPlan { group: GroupEntry::name_of(group), ..GroupPlan::default() }, None);
+        loop {
+            let page = self.ask_read(route, group, read.clone()).await?;
+            plan.add(page.documents.first().ok_or_else(unexpected_reply)?)?;
+            plan.examined += u64::from(page.examined);
+            plan.matched += page.matched;
+            if page.resume.is_none() || !to_the_end {
+                return Ok(plan);
+            }
+            pin.get_or_insert_with(|| self.worker.process().pins.pin(page.time));
+            let limit = read.limit.map(|limit| limit.saturating_sub(if page.ordered { page.matched } else { 0 }));
+            read = Read { time: ReadTime::At(page.time), limit, resume: page.resume, ..read };
+        }
+    }
+
+    async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
+        self.worker.find_groups(&[group]).await?;
+        let Reply::Footprint(footprint) =
+            self.worker.call(group, Request::Measure(collection.id), None).await.reply()?
+        else {
+            return Err(unexpected_reply());
+        };
+        let indexes = collection.indexes.iter().zip(&collection.index_ids).map(|(spec, id)| {
+            let bytes = footprint.indexes.iter().find(|(index, _)| index == id).map_or(0, |(_, bytes)| *bytes);
+            Ok((trusted(spec).get_str("name")?.to_owned(), bytes))
+        });
+        let indexes = indexes.collect::<Result<_, Cause>>()?;
+        Ok(GroupSize { group: GroupEntry::name_of(group), documents: footprint.documents, indexes })
+    }
+
+    async fn check_all(&mut self, route: Arc<Route>) -> Result<Validation, Fault> {
+        let built = route.entry().indexes.iter().filter(|index| !index.building);
+        let specs = built.map(|index| IndexSpec::parse(trusted(&index.spec))).collect::<Result<Vec<_>, _>>()?;
+        let validator = Validator::parse(trusted(&route.entry().options))?;
+        let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
+        let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
+        let _pin = self.worker.process().pins.pin(self.read_time);
+
+        let mut found = Validation::default();
+        // For each index, the documents that it should hold, and their keys.
+        let mut expected = vec![(0, 0); specs.len()];
+        while let Some((group, document)) = scan.next(self).await? {
+            let document = trusted(&document);
+            found.documents += 1;
+            found.noncompliant += u64::from(validator.as_ref().is_some_and(|it| !it.accepts(document)));
+            if route.owner(document) != Ok(group) && found.errors.len() < ERRORS_MAX {
+                found.errors.push(format!("{} has a document outside its ranges", GroupEntry::name_of(group)));
+            }
+            for (spec, (documents, keys)) in specs.iter().zip(&mut expected) {
+                let listed = spec.keys(document)?.keys.len() as u64;
+                (*documents, *keys) = (*documents + listed.min(1), *keys + listed);
+            }
+        }
+
+        found.keys.push((IndexSpec::primary().name().to_owned(), found.documents));
+        self.scope = Scope::Snapshot(Some(self.read_time));
+        for (spec, (documents, keys)) in specs.iter().zip(expected) {
+            let name = spec.name();
+            found.keys.push((name.to_owned(), keys));
+            // A scan gives a document only at the entry for its first key, so it counts those that are not missing.
+            let query = Query { hint: Some(rawdoc! { "hint": name }.into_bytes().into()), ..everything.clone() };
+            match self.count(&route.entry().namespace, query, 0, None).await {
+                Ok(count) if count == documents => {}
+                Ok(count) => found.errors.push(format!("the index {name} holds {count} documents of {documents}")),
+                Err(error) if error.cause.code == Code::BadValue => {
+                    found.warnings.push(format!("the index {name} is hidden or gone, and was not checked"));
+                }
+                Err(error) => return Err(error.cause.into()),
+            }
+        }
+        Ok(found)
+    }
+}
+
+impl GroupPlan {
+    fn add(&mut self, page: &Document) -> Result<(), Cause> {
+        let page = trusted(page);
+        self.stages = page.get_document("plan")?.to_owned();
+        self.keys_examined += page.get_i64("keys")? as u64;
+        self.bytes_matched += page.get_i64("bytes")? as u64;
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! How large collections and databases are, and whether they are sound.
+//!
+//! Counts and data sizes are exact, since they come from reading the documents. Storage sizes are the stores' own
+//! estimates, and cost next to nothing.
+
+use bson::raw::CString;
+use bson::{RawArrayBuf, RawBson, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Error};
+use waybill_protocol::Query;
+use waybill_router::{CollectionInfo, Operation, Result};
+
+use crate::arguments::{Arguments, EMPTY_DOCUMENT};
+use crate::call::{Call, check_database};
+
+/// Of a collection or a database, in one group or in several.
+#[derive(Clone, Default)]
+struct Figures {
+    count: u64,
+    data: u64,
+    storage: u64,
+    indexes: Vec<(String, u64)>,
+}
+
+pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    let scale = read_scale(&mut call.arguments)?;
+    call.arguments.ignore(&["verbose"]);
+    call.finish_arguments()?;
+    let collection = operation.describe_collection(&namespace).await?;
+    let groups = match &collection {
+        Some(collection) => figures(operation, collection).await?,
+        None => Vec::new(),
+    };
+    let shards = by_name(groups.iter().map(|(group, figures)| (group, figures.storage_stats(scale))));
+    call.reply
+        .string("ns", &namespace)
+        .boolean("sharded", collection.as_ref().is_some_and(|it| it.shard_key.is_some()));
+    call.reply.fields(&groups.iter().fold(Figures::default(), |sum, (_, part)| sum.plus(part)).storage_stats(scale));
+    call.reply
+        .count("nchunks", collection.map_or(0, |it| it.ranges.len() as u64))
+        .document("shards", shards.as_bytes());
+    Ok(())
+}
+
+pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    check_database(call.database)?;
+    let scale = read_scale(&mut call.arguments)?;
+    call.arguments.ignore(&["freeStorage"]);
+    call.finish_arguments()?;
+    let collections = operation.list_collections(Some(call.database)).await?;
+    let mut total = Figures::default();
+    for collection in &collections {
+        total = figures(operation, collection).await?.iter().fold(total, |sum, (_, part)| sum.plus(part));
+    }
+    let scaled = |bytes: u64| bytes as f64 / scale as f64;
+    call.reply.fields(&rawdoc! {
+        "db": call.database,
+        "collections": number(collections.len() as u64),
+        "views": 0,
+        "objects": number(total.count),
+        "avgObjSize": total.data as f64 / total.count.max(1) as f64,
+        "dataSize": scaled(total.data),
+        "storageSize": scaled(total.storage),
+        "indexes": number(collections.iter().map(|collection| collection.indexes.len() as u64).sum()),
+        "indexSize": scaled(total.index_bytes()),
+        "totalSize": scaled(total.storage + total.index_bytes()),
+        "scaleFactor": number(scale),
+    });
+    Ok(())
+}
+
+/// A database's entry in `listDatabases`.
+pub(super) async fn database_entry(operation: &mut Operation, name: &str) -> Result<RawDocumentBuf> {
+    let mut by_group = Vec::new();
+    for collection in operation.list_collections(Some(name)).await? {
+        for size in operation.measure(&collection).await? {
+            add_to(&mut by_group, &size.group, size.documents + size.indexes.iter().map(|(_, it)| it).sum::<u64>());
+        }
+    }
+    let bytes: u64 = by_group.iter().map(|(_, bytes)| bytes).sum();
+    let shards = by_name(by_group.iter().map(|(group, bytes)| (group, *bytes as i64)));
+    Ok(rawdoc! { "name": name, "sizeOnDisk": bytes as i64, "empty": bytes == 0, "shards": shards })
+}
+
+pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = call.namespace()?;
+    if call.arguments.flag("repair")? {
+        return Err(Error::unsupported("validate with repair; a member mends damage by itself").into());
+    }
+    // It always reads everything, and never blocks anyone.
+    call.arguments.ignore(&["full", "scandata", "background", "checkBSONConformance"]);
+    call.finish_arguments()?;
+    let mut found = operation.validate(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+    if found.noncompliant > 0 {
+        found.warnings.push("Detected one or more documents not compliant with the collection's schema.".to_owned());
+    }
+    call.reply.fields(&rawdoc! {
+        "ns": namespace,
+        "nrecords": number(found.documents),
+        "nNonCompliantDocuments": number(found.noncompliant),
+        "nIndexes": number(found.keys.len() as u64),
+        "keysPerIndex": by_name(found.keys.iter().map(|(index, keys)| (index, number(*keys)))),
+        "valid": found.errors.is_empty(),
+        "warnings": found.warnings.into_iter().collect::<RawArrayBuf>(),
+        "errors": found.errors.into_iter().collect::<RawArrayBuf>(),
+    });
+    Ok(())
+}
+
+/// For each of the collection's groups.
+async fn figures(operation: &mut Operation, collection: &CollectionInfo) -> Result<Vec<(String, Figures)>> {
+    let everything = Query { filter: EMPTY_DOCUMENT, sort: None, hint: None };
+    let scans = operation.explain(&collection.namespace, everything, None, true).await?;
+    let mut sizes = operation.measure(collection).await?;
+    let figures = scans.into_iter().map(|scan| {
+        let size = sizes.iter_mut().find(|size| size.group == scan.group).map(std::mem::take).unwrap_or_default();
+        let (count, data) = (scan.matched, scan.bytes_matched);
+        (scan.group, Figures { count, data, storage: size.documents, indexes: size.indexes })
+    });
+    Ok(figures.collect())
+}
+
+impl Figures {
+    fn plus(mut self, other: &Self) -> Self {
+        self.count += other.count;
+        self.data += other.data;
+        self.storage += other.storage;
+        other.indexes.iter().for_each(|(name, bytes)| add_to(&mut self.indexes, name, *bytes));
+        self
+    }
+
+    fn index_bytes(&self) -> u64 {
+        self.indexes.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    fn storage_stats(&self, scale: u64) -> RawDocumentBuf {
+        rawdoc! {
+            "size": number(self.data / scale),
+            "count": number(self.count),
+            "avgObjSize": number(self.data / self.count.max(1)),
+            "numOrphanDocs": 0,
+            "storageSize": number(self.storage / scale),
+            "capped": false,
+            "nindexes": number(self.indexes.len() as u64),
+            "totalIndexSize": number(self.index_bytes() / scale),
+            "indexSizes": by_name(self.indexes.iter().map(|(name, bytes)| (name, number(bytes / scale)))),
+            "totalSize": number((self.storage + self.index_bytes()) / scale),
+            "scaleFactor": number(scale),
+        }
+    }
+}
+
+fn add_to(sums: &mut Vec<(String, u64)>, name: &str, bytes: u64) {
+    match sums.iter_mut().find(|(other, _)| other == name) {
+        Some((_, sum)) => *sum += bytes,
+        None => sums.push((name.to_owned(), bytes)),
+    }
+}
+
+fn by_name<'a, T: Into<RawBson>>(entries: impl Iterator<Item = (&'a String, T)>) -> RawDocumentBuf {
+    entries.filter_map(|(name, value)| Some((CString::try_from(name.clone()).ok()?, value.into()))).collect()
+}
+
+/// In the narrower integer type if it fits, as MongoDB gives figures.
+fn number(value: u64) -> RawBson {
+    i32::try_from(value).map_or(RawBson::Int64(value as i64), RawBson::Int32)
+}
+
+fn read_scale(arguments: &mut Arguments) -> Result<u64, Error> {
+    let scale = Some(arguments.optional("scale")?.unwrap_or(1)).filter(|scale| *scale > 0);
+    scale.ok_or_else(|| Error::new(Code::BadValue, "scale has to be >= 1"))
+}
+
+fn not_found(namespace: &str) -> Error {
+    Error::new(Code::NamespaceNotFound, format!("Collection [{namespace}] not found."))
+}

@@ -1,0 +1,163 @@
+"""What tools and object mappers do to collections: renames, validators, expiry and figures."""
+
+import threading
+from datetime import datetime, timedelta, timezone
+
+import bson
+import pytest
+from harness import eventually, fails, ids, shard
+from pymongo import InsertOne
+
+SCHEMA = {"$jsonSchema": {"required": ["crates"], "properties": {"crates": {"bsonType": "int", "minimum": 0}}}}
+
+
+def test_a_rename_keeps_documents_indexes_and_validator(db, collection):
+    collection.insert_many({"_id": key, "crates": key} for key in range(50))
+    collection.create_index("crates")
+    db.command("collMod", collection.name, validator=SCHEMA)
+    db.taken.insert_one({})
+    with fails(48):
+        collection.rename("taken")
+    collection.rename("taken", dropTarget=True)
+    assert db.list_collection_names() == ["taken"] and collection.count_documents({}) == 0
+    assert ids(db.taken.find({"crates": {"$gte": 49}}, hint="crates_1")) == [49]
+    with fails(121):
+        db.taken.insert_one({})
+    with fails(26):
+        collection.rename("other")
+    with fails(20):
+        db.taken.rename("taken")
+
+
+def test_readers_never_find_the_target_of_a_rename_missing_or_older(cluster, db):
+    shard(db.prices).insert_many({"edition": 0} for _ in range(20))
+    seen, done = [], threading.Event()
+
+    def read():
+        with cluster.router(0) as first, cluster.router(1) as second:
+            while not done.is_set():
+                seen.extend([it["edition"] for it in router[db.name].prices.find()] for router in (first, second))
+
+    reader = threading.Thread(target=read)
+    reader.start()
+    for edition in range(1, 16):
+        (shard(db.draft) if edition % 2 else db.draft).insert_many({"edition": edition} for _ in range(20))
+        db.draft.rename("prices", dropTarget=True)
+    assert reader.is_alive()
+    done.set()
+    reader.join()
+    assert seen and all(editions == editions[:1] * 20 != [] for editions in seen) and seen == sorted(seen)
+
+
+def test_a_validator_checks_every_kind_of_write(client, db, collection):
+    collection.insert_one({"_id": 1, "site": "oslo", "crates": 1})
+    db.command("collMod", collection.name, validator=SCHEMA)
+    writes = [
+        lambda **options: collection.insert_one({"crates": -1}, **options),
+        lambda **options: collection.update_one({"site": "riga"}, {"$set": {"crates": "x"}}, upsert=True, **options),
+        lambda **options: collection.update_one({"site": "oslo"}, {"$inc": {"crates": -2}}, **options),
+        lambda **options: collection.update_many({}, {"$unset": {"crates": 1}}, **options),
+        lambda **options: collection.replace_one({"_id": 1}, {}, **options),
+    ]
+    for write in writes:
+        with fails(121):
+            write()
+        with fails(121), client.start_session() as session, session.start_transaction():
+            write(session=session)
+    with fails(121):
+        collection.find_one_and_update({"_id": 1}, {"$set": {"crates": -1}})
+    assert list(collection.find()) == [{"_id": 1, "site": "oslo", "crates": 1}]
+    for write in writes:
+        write(bypass_document_validation=True)
+    collection.bulk_write([InsertOne({})], bypass_document_validation=True)
+    assert collection.count_documents({"crates": None}) == 4
+
+
+def test_a_refusal_names_the_broken_rules(db):
+    stock = db.create_collection("stock", validator=SCHEMA)
+    with fails(121) as caught:
+        stock.insert_one({"_id": 7, "crates": -1})
+    info = caught.value.details["errInfo"]
+    [rule] = info["details"]["schemaRulesNotSatisfied"]
+    [broken] = rule["propertiesNotSatisfied"]
+    assert (info["failingDocumentId"], broken["propertyName"]) == (7, "crates")
+    assert [detail["operatorName"] for detail in broken["details"]] == ["minimum"]
+
+
+def test_validation_levels_and_actions(db):
+    stock = db.create_collection("stock", validator=SCHEMA, validationAction="warn")
+    assert stock.options()["validator"] == SCHEMA
+    stock.insert_many([{"_id": "bad"}, {"_id": "good", "crates": 1}])
+    db.command("collMod", "stock", validationAction="error", validationLevel="moderate")
+    stock.update_one({"_id": "bad"}, {"$set": {"crates": -1}})
+    with fails(121):
+        stock.update_one({"_id": "good"}, {"$set": {"crates": -1}})
+    db.command("collMod", "stock", validationLevel="off")
+    stock.insert_one({})
+    with fails(2):
+        db.command("collMod", "stock", validationLevel="lenient")
+    with fails(48):
+        db.command("create", "stock", validator={"other": 1})
+    with fails(26):
+        db.command("collMod", "missing", validator={})
+
+
+def test_concurrent_increments_cannot_slip_past_a_validator(client, db):
+    stock = db.create_collection("stock", validator=SCHEMA)
+    stock.insert_one({"_id": 1, "crates": 10})
+
+    def take(session):
+        stock.update_one({"_id": 1}, {"$inc": {"crates": -1}}, session=session)
+
+    def take_all():
+        with fails(121), client.start_session() as session:
+            for _ in range(11):
+                session.with_transaction(take)
+
+    takers = [threading.Thread(target=take_all) for _ in range(6)]
+    for step in (threading.Thread.start, threading.Thread.join):
+        list(map(step, takers))
+    assert stock.find_one()["crates"] == 0
+
+
+@pytest.mark.waybill_only
+def test_documents_expire_by_their_earliest_date(db, sharded):
+    now = datetime.now(timezone.utc)
+    old, recent = now - timedelta(hours=2), now - timedelta(minutes=30)
+    kept = [{"at": recent}, {"at": "1999"}, {"at": 1}, {}, {"at": old, "temporary": False}]
+    sharded.insert_many({"temporary": True, **document} for document in [*kept, {"at": [now, old]}, *[{"at": old}] * 300])
+    sharded.create_index("at", expireAfterSeconds=3600, partialFilterExpression={"temporary": True})
+    eventually(lambda: sharded.count_documents({}) <= len(kept), "the old documents expire")
+    assert sharded.count_documents({}) == len(kept)
+    with fails(85):
+        sharded.create_index("at", expireAfterSeconds=60, partialFilterExpression={"temporary": True})
+    with fails(67):
+        sharded.create_index([("at", 1), ("other", 1)], expireAfterSeconds=60)
+    reply = db.command("collMod", sharded.name, index={"keyPattern": {"at": 1}, "expireAfterSeconds": 60})
+    assert (reply["expireAfterSeconds_old"], reply["expireAfterSeconds_new"]) == (3600, 60)
+    eventually(lambda: sharded.count_documents({}) == len(kept) - 1, "the new lifetime takes effect")
+
+
+def test_figures_are_real(client, db, collection):
+    documents = [{"_id": key, "label": f"{key:0300}"} for key in range(2000)]
+    collection.insert_many(documents)
+    collection.delete_many({"_id": {"$lt": 500}})
+    collection.create_index("label")
+    size = 1500 * len(bson.encode(documents[0]))
+
+    stats = db.command("collStats", collection.name)
+    assert (stats["count"], stats["size"], stats["avgObjSize"]) == (1500, size, size // 1500)
+    assert stats["storageSize"] > 0 and stats["indexSizes"]["label_1"] > 0
+    stats = db.command("dbStats", scale=1024)
+    assert (stats["collections"], stats["objects"], int(stats["dataSize"])) == (1, 1500, size // 1024)
+    [listed] = client.list_databases(filter={"name": db.name})
+    assert size / 100 < listed["sizeOnDisk"] < size * 10 and not listed["empty"]
+
+
+def test_validate_counts_documents_and_keys(db, collection):
+    collection.insert_many({"tags": list(range(key % 3))} for key in range(30))
+    collection.create_index("tags")
+    reply = db.validate_collection(collection)
+    assert (reply["valid"], reply["nrecords"], reply["keysPerIndex"]["tags_1"]) == (True, 30, 40)
+    with fails(26):
+        db.command("validate", "missing")
