@@ -54,14 +54,6 @@ def test_writes_without_the_shard_key_find_their_document(db):
     assert sorted(ids(stock.find({"n": 1}))) == [17, 39]
 
 
-def test_a_changed_shard_key_never_strands_a_document(db):
-    stock = shard(db.stock, {"warehouse": "hashed"})
-    stock.insert_one({"_id": 1, "warehouse": "oslo"})
-    with fails(238, mentioning="shard key"):
-        stock.update_one({"warehouse": "oslo"}, {"$set": {"warehouse": "riga"}})
-    assert ids(stock.find({"warehouse": "oslo"})) == [1]
-
-
 def test_a_router_notices_what_another_has_changed(cluster, db):
     with cluster.router(0) as first, cluster.router(1) as second:
         here, there = first[db.name].things, second[db.name].things

@@ -98,6 +98,43 @@ impl Accumulator {
         Ok(0)
     }
 
+    /// A form that `merge` takes. Most results will do as they are.
+    pub(crate) fn save(self) -> ValueBuf {
+        let list = |parts: &[ValueBuf]| ValueBuf::array(parts.iter().map(ValueBuf::view));
+        match self {
+            Self::Sum(sum) => sum.save(),
+            Self::Average(sum, count) => list(&[sum.save(), count.into()]),
+            Self::Deviation { count, mean, squares, .. } => list(&[count.into(), mean.into(), squares.into()]),
+            other => other.finish(),
+        }
+    }
+
+    /// Takes in the summary of values that came later. Returns by how many bytes it grew.
+    pub(crate) fn merge(&mut self, saved: Value) -> Result<isize> {
+        match self {
+            Self::Sum(sum) => sum.merge(saved),
+            Self::Average(sum, count) => {
+                sum.merge(saved.item(0));
+                *count += saved.item(1).integer().unwrap_or(0);
+            }
+            Self::Deviation { count, mean, squares, .. } => {
+                let [more, their_mean, their_squares] =
+                    [0, 1, 2].map(|n| saved.item(n).number().map_or(0.0, Number::to_double));
+                if *count == 0.0 {
+                    (*count, *mean, *squares) = (more, their_mean, their_squares);
+                } else if more > 0.0 {
+                    // Chan's formula.
+                    let (distance, total) = (their_mean - *mean, *count + more);
+                    *squares += their_squares + distance * distance * (*count * more / total);
+                    (*mean, *count) = (*mean + distance * (more / total), total);
+                }
+            }
+            Self::Push(_) | Self::Set(_) => return saved.items().map(|item| self.add(item)).sum(),
+            _ => return self.add(saved),
+        }
+        Ok(0)
+    }
+
     pub(crate) fn finish(self) -> ValueBuf {
         match self {
             Self::Sum(sum) => sum.total().into(),

@@ -12,11 +12,13 @@ mod filter;
 mod index;
 mod item_order;
 pub mod key;
+mod memory;
 mod path;
 mod pipeline;
 mod projection;
 mod regex;
 mod sort;
+mod sorter;
 mod update;
 mod validate;
 mod validator;
@@ -27,9 +29,13 @@ mod work;
 pub use error::{Code, Error, Result};
 pub use filter::Filter;
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
-pub use pipeline::{Access, Pipeline, Source, namespaces};
+pub use memory::{Reservation, Resources, Scratch, ScratchFile};
+pub use pipeline::{
+    Access, Destination, Environment, Feed, Host, Merge, Partial, Pipeline, Source, Task, Unmatched, namespaces,
+};
 pub use projection::Projection;
 pub use sort::Sort;
+pub use sorter::Sorter;
 pub use update::{Update, UpdateContext};
 pub use validate::{DOCUMENT_BYTES_MAX, storable, trusted, validate};
 pub use validator::Validator;

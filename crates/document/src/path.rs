@@ -1,6 +1,12 @@
 //! Dotted paths, such as `stops.0.site`.
 
-use crate::{Result, validate::DEPTH_MAX, value::Value};
+use bson::RawDocumentBuf;
+
+use crate::{
+    Result,
+    validate::DEPTH_MAX,
+    value::{Value, Writer},
+};
 
 /// The first name, and the rest if there is any.
 #[inline]
@@ -65,4 +71,32 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
     ensure!(!name.contains('\0'), 16411, "FieldPath field names may not contain '\\0'.");
     ensure!(!name.contains('.'), 16412, "FieldPath field names may not contain '.'.");
     Ok(())
+}
+
+/// The document with `value` at that path, replacing anything on the way that is not a document.
+pub(crate) fn with(document: Value, path: &str, value: Value) -> RawDocumentBuf {
+    let (name, rest) = split(path);
+    let document = if document.is_document() { document } else { Value::EMPTY_DOCUMENT };
+    let inner = rest.map(|rest| with(document.get(name), rest, value));
+    let mut new = Some(inner.as_ref().map_or(value, Value::from));
+    let mut out = Writer::new();
+    for element in document.elements() {
+        match new.take_if(|_| element.name == name.as_bytes()) {
+            Some(new) => out.field(name, new),
+            None => out.raw(element.raw),
+        }
+    }
+    out.field(name, new.unwrap_or(Value::MISSING));
+    out.finish()
+}
+
+/// Visits the values that a join uses. An array stands for its items, unless the path picks one by its number.
+pub(crate) fn each_value<'a>(value: Value<'a>, path: Option<&str>, visit: &mut dyn FnMut(Value<'a>)) {
+    match path.map(split) {
+        None => value.items_or_self().filter(|item| !item.is_missing()).for_each(visit),
+        Some((name, _)) if value.is_array() && index(name).is_none() => {
+            value.items().filter(|item| item.is_document()).for_each(|item| each_value(item, path, visit))
+        }
+        Some((name, rest)) => each_value(value.get(name), rest, visit),
+    }
 }

@@ -9,7 +9,7 @@ use bson::{DateTime, RawDocument, RawDocumentBuf};
 
 use crate::{
     Result,
-    expression::{Expression, check_variable_name, follow},
+    expression::{Expression, Scope, check_variable_name, follow},
     path,
     validate::check_computed_depth,
     value::{Kind, Value, ValueBuf, Writer},
@@ -72,6 +72,20 @@ impl Variables {
 
     pub fn bind_stage(&self, stage: &RawDocument) -> Result<Option<RawDocumentBuf>> {
         self.bind_if_named(stage, Role::Stages)
+    }
+
+    pub(crate) fn bind_pipeline(&self, stages: Value) -> Result<ValueBuf> {
+        Ok(ValueBuf::new(Kind::Array, &[self.bind(stages, Role::Stages)?.as_bytes()]))
+    }
+
+    /// What `$$name.path` stands for, if it is one of these.
+    pub(crate) fn value(&self, reference: &str) -> Option<ValueBuf> {
+        let (name, path) = path::split(reference.strip_prefix("$$")?);
+        Some(follow(self.values.iter().rfind(|(known, _)| **known == *name)?.1.as_ref()?.view(), path))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.written.get() + self.values.len() * size_of::<(Box<str>, ValueBuf)>()
     }
 
     fn define(&mut self, name: &str, value: Option<ValueBuf>) -> Result<()> {
@@ -187,5 +201,29 @@ fn declared<'a>(operator: &str, arguments: Value<'a>, argument: &str) -> Vec<&'a
         ("$lookup", "pipeline") => names("let").collect(),
         ("$merge", "whenMatched") => names("let").chain(["new"]).collect(),
         _ => Vec::new(),
+    }
+}
+
+/// A stage's `let`: variables whose values come from each document.
+pub(crate) struct Definitions(Vec<(Box<str>, Expression)>);
+
+impl Definitions {
+    pub(crate) fn parse(definitions: Value) -> Result<Self> {
+        let definition = |(name, value): (&str, Value)| Ok((name.into(), Expression::parse(value)?));
+        definitions.fields().map(definition).collect::<Result<_>>().map(Self)
+    }
+
+    /// Without a document, the variables serve only to check what uses them.
+    pub(crate) fn evaluate(&self, document: Option<Value>) -> Result<Variables> {
+        let (mut variables, work) = (Variables::default(), Cell::new(0));
+        for (name, expression) in &self.0 {
+            let value = document.map(|document| expression.evaluate(&Scope::new(document, None).metered(&work)));
+            variables.define(name, value.transpose()?)?;
+        }
+        Ok(variables)
+    }
+
+    pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        self.0.iter().all(|(_, expression)| expression.paths(visit))
     }
 }

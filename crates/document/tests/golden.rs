@@ -3,10 +3,12 @@
 //!
 //! `oracle/record.py` writes the files; set `WAYBILL_CASES` to a directory of them to replay a larger run.
 
+mod memory_host;
+
 use std::{fs, path::PathBuf};
 
 use bson::{Bson, DateTime, Document, RawDocument, RawDocumentBuf, Timestamp, doc, oid::ObjectId, rawdoc};
-use waybill_document::{Filter, IndexSpec, Pipeline, Projection, Result, Sort, Update, UpdateContext};
+use waybill_document::{Filter, IndexSpec, Result, Update, UpdateContext};
 
 #[test]
 fn answers_match_mongodb() {
@@ -55,7 +57,7 @@ fn replay(case: &RawDocument, input: &[RawDocumentBuf]) -> Result<Vec<Bson>> {
     } else if let Some(expression) = part("expression") {
         aggregate(&rawdoc! { "pipeline": [{ "$replaceWith": { "v": expression.to_owned() } }] }, input)?
     } else if let Some(filter) = part("filter") {
-        let found = find(filter, part("sort"), part("projection"), input)?;
+        let found = memory_host::find(filter, part("sort"), part("projection"), input)?;
         if part("projection").is_none() {
             return Ok(found.iter().map(|document| document.get_i32("_id").unwrap().into()).collect());
         }
@@ -69,25 +71,6 @@ fn replay(case: &RawDocument, input: &[RawDocumentBuf]) -> Result<Vec<Bson>> {
     Ok(results.iter().map(decode).collect())
 }
 
-fn find(
-    filter: &RawDocument,
-    sort: Option<&RawDocument>,
-    projection: Option<&RawDocument>,
-    input: &[RawDocumentBuf],
-) -> Result<Vec<RawDocumentBuf>> {
-    let filter = Filter::parse(filter)?;
-    let sort = Sort::parse(sort.unwrap_or(&rawdoc! {}))?;
-    let projection = Projection::parse(projection.unwrap_or(&rawdoc! {}))?;
-    let mut found = Vec::new();
-    for document in input {
-        if filter.matches(document)? {
-            found.push((sort.key(document)?, projection.apply(document, &filter)?));
-        }
-    }
-    found.sort_by(|a, b| a.0.cmp(&b.0));
-    Ok(found.into_iter().map(|(_, document)| document).collect())
-}
-
 fn update(statement: &RawDocument, document: &RawDocument) -> Result<RawDocumentBuf> {
     let context = UpdateContext { now: DateTime::from_millis(0), timestamp: Timestamp { time: 1, increment: 1 } };
     let (update, filter) = (Update::parse(statement)?, Filter::parse(statement.get_document("q")?)?);
@@ -97,21 +80,19 @@ fn update(statement: &RawDocument, document: &RawDocument) -> Result<RawDocument
     if filter.matches(document)? { update.apply(document, &filter, &context) } else { Ok(document.to_owned()) }
 }
 
-/// Runs the source as a caller would, projection included, so that a field wrongly left out of it shows.
+/// Spilling, even of every document, must change nothing.
 fn aggregate(case: &RawDocument, input: &[RawDocumentBuf]) -> Result<Vec<RawDocumentBuf>> {
-    let mut pipeline = Pipeline::parse(case.get_array("pipeline")?, DateTime::from_millis(0))?;
-    let source = pipeline.source().clone();
-    let found = find(&source.filter, source.sort.as_deref(), source.projection.as_deref(), input)?;
-    let mut results = Vec::new();
-    for document in
-        found.iter().skip(source.skip as usize).take(source.limit.map_or(usize::MAX, |limit| limit as usize))
-    {
-        if pipeline.push(document, &mut results)?.is_break() {
-            break;
+    let run = |stage_bytes_max| memory_host::aggregate(case.get_array("pipeline")?, input, stage_bytes_max);
+    let [results, spilled @ ..] = [usize::MAX, 500, 0].map(run);
+    let decode =
+        |results: &[RawDocumentBuf]| results.iter().map(|result| Document::try_from(result).unwrap()).collect();
+    for spilled in spilled {
+        match (&results, &spilled) {
+            (Ok(a), Ok(b)) => assert!(same(&decode(a), &decode(b)), "{case:?}: {a:?} became {b:?}"),
+            _ => assert_eq!(results, spilled),
         }
     }
-    pipeline.finish(&mut results)?;
-    Ok(results)
+    results
 }
 
 /// Identical, but for a NaN's payload and a double's last bits, which depend on the maths library.

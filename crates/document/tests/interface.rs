@@ -9,8 +9,8 @@ const NEW_ID: ObjectId = ObjectId::from_bytes([9; 12]);
 const CONTEXT: UpdateContext =
     UpdateContext { now: DateTime::from_millis(5), timestamp: Timestamp { time: 6, increment: 7 } };
 
-fn pipeline(command: RawDocumentBuf) -> Result<Pipeline> {
-    Pipeline::parse(command.get_array("pipeline").unwrap(), CONTEXT.now)
+fn pipeline(command: RawDocumentBuf) -> Result<Source> {
+    Source::of("d.c", command.get_array("pipeline").unwrap())
 }
 
 #[test]
@@ -95,35 +95,41 @@ fn a_pipeline_hands_its_leading_stages_to_the_caller() {
         { "$match": { "a": 1 } }, { "$sort": { "b.c": 1 } }, { "$match": { "d": 1 } }, { "$limit": 10 }, { "$skip": 3 },
         { "$group": { "_id": "$e.f", "total": { "$sum": "$g" } } },
     ] });
-    let source = grouping.unwrap().source().clone();
+    let source = grouping.unwrap();
     assert_eq!(source.filter, rawdoc! { "$and": [{ "a": 1 }, { "d": 1 }] });
     assert_eq!((source.sort, source.skip, source.limit), (Some(rawdoc! { "b.c": 1 }), 3, Some(7)));
     assert_eq!(source.projection, Some(rawdoc! { "_id": 1, "b": 1, "e": 1, "g": 1 }));
-
-    let mut due =
-        pipeline(rawdoc! { "pipeline": [{ "$match": { "$expr": { "$lt": ["$due", "$$NOW"] } } }, { "$limit": 1 }] })
-            .unwrap();
-    assert!(due.source().filter.is_empty() && due.source().limit.is_none());
-    let (mut out, early) = (Vec::new(), rawdoc! { "due": DateTime::from_millis(4) });
-    assert!(due.push(&rawdoc! { "due": CONTEXT.now }, &mut out).unwrap().is_continue());
-    assert!(due.push(&early, &mut out).unwrap().is_break());
-    assert_eq!(out, [early]);
 }
 
 #[test]
-fn a_sample_depends_on_the_time_alone() {
-    let sample = |millis| {
-        let command = rawdoc! { "pipeline": [{ "$sample": { "size": 5 } }] };
-        let mut pipeline =
-            Pipeline::parse(command.get_array("pipeline").unwrap(), DateTime::from_millis(millis)).unwrap();
-        let mut out = Vec::new();
-        (0..100).for_each(|id| assert!(pipeline.push(&rawdoc! { "_id": id }, &mut out).unwrap().is_continue()));
-        pipeline.finish(&mut out).unwrap();
-        out
+fn filters_groups_and_short_sorts_are_handed_to_the_groups() {
+    let (set, group) = (rawdoc! { "$set": { "a": 1 } }, rawdoc! { "$group": { "_id": "$a" } });
+    let (sort, limit, filter) = (rawdoc! { "$sort": { "a": 1 } }, rawdoc! { "$limit": 5 }, rawdoc! { "$match": {} });
+    let handed = |stages: &[&RawDocumentBuf]| {
+        let source = Source::of("d.c", &stages.iter().map(|&stage| stage.clone()).collect::<bson::RawArrayBuf>());
+        source.unwrap().partial.map_or(0, |partial| partial.get_array("stages").unwrap().into_iter().count())
     };
-    assert_eq!(sample(1).len(), 5);
-    assert_eq!(sample(1), sample(1));
-    assert_ne!(sample(1), sample(2));
+    assert_eq!(handed(&[&filter, &set, &group, &sort]), 2);
+    assert_eq!(handed(&[&set, &sort, &limit, &group]), 3);
+    assert_eq!(handed(&[&set, &filter, &set, &sort]), 2);
+    assert_eq!(handed(&[&set, &sort]), 0);
+    assert_eq!(handed(&[&sort, &group]), 0);
+}
+
+#[test]
+fn every_collection_that_a_pipeline_names_is_listed() {
+    let union = rawdoc! { "$unionWith": { "coll": "u", "pipeline": [{ "$graphLookup": { "from": "g" } }] } };
+    let facet = rawdoc! { "$facet": { "f": [{ "$lookup": { "from": "l", "pipeline": [union] } }] } };
+    let merge = rawdoc! { "$merge": { "into": { "db": "e", "coll": "m" } } };
+    let listed = namespaces("d", [&*facet, &merge, &rawdoc! { "$out": "o" }]);
+    let expected = [
+        ("d.g", Access::Read),
+        ("d.l", Access::Read),
+        ("d.o", Access::Replace),
+        ("d.u", Access::Read),
+        ("e.m", Access::Merge),
+    ];
+    assert_eq!(listed, expected.map(|(namespace, access)| (namespace.to_owned(), access)));
 }
 
 #[test]
@@ -137,7 +143,7 @@ fn what_is_missing_is_refused_by_name() {
         ("text", IndexSpec::parse(&rawdoc! { "key": { "a": "text" } }).err()),
         ("weights", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "weights": {} }).err()),
         ("collation", IndexSpec::parse(&rawdoc! { "key": { "a": 1 }, "collation": { "locale": "nb" } }).err()),
-        ("$lookup", pipeline(rawdoc! { "pipeline": [{ "$lookup": {} }] }).err()),
+        ("$geoNear", pipeline(rawdoc! { "pipeline": [{ "$geoNear": {} }] }).err()),
     ];
     for (name, error) in refusals {
         let error = error.unwrap();

@@ -52,6 +52,9 @@ pub enum Yield {
     Count,
     /// As `Count`, and the page has one document: `{plan: <stages>, keys: <examined>, bytes: <of the matches>}`.
     Plan,
+    /// In place of the documents, what these leading stages of a pipeline make of the whole page: see `Partial` in the
+    /// document crate. Not with a sort or a limit.
+    Partial(Document),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

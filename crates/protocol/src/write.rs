@@ -116,8 +116,12 @@ pub enum StatementResult {
     /// routers report as an unknown outcome.
     Failed(Error),
     /// Finding the target would hold the group up. Nothing was done, and no later statement ran: the router must
-    /// find the document with a `Read`, and name it in `Target::only`.
+    /// find the document with a `Read`, and name it in `Target::only`. Outside a transaction this is also the answer
+    /// to a statement that would change a shard key, which the router must then run in one.
     SearchTooLong,
+    /// In a transaction, the statement made a document with a shard key that may belong elsewhere. Any older version
+    /// has been deleted here. The router must insert it at its owner, and may then give `result`.
+    Departed { document: Document, result: Box<StatementResult> },
 }
 
 impl StatementResult {

@@ -37,6 +37,13 @@ impl From<Cause> for Error {
     }
 }
 
+/// For a command that is made of others, and gives its own advice.
+impl From<Error> for Cause {
+    fn from(error: Error) -> Self {
+        error.cause
+    }
+}
+
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.cause.fmt(f)

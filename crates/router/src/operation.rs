@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_document::Code;
+use waybill_document::{Code, Resources};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
 use crate::error::{Cause, is_outage, is_transient};
@@ -27,6 +27,8 @@ pub struct Operation {
     pub(crate) sent_after: Option<Timestamp>,
     /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
     pub unvalidated: bool,
+    /// `allowDiskUse`.
+    pub may_spill: bool,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -120,6 +122,7 @@ impl Worker {
             read_only: true,
             sent_after: None,
             unvalidated: false,
+            may_spill: true,
         }
     }
 }
@@ -136,6 +139,11 @@ impl Operation {
     /// The time that the last read was at, for a snapshot read's `atClusterTime`.
     pub fn read_time(&self) -> Timestamp {
         self.read_time
+    }
+
+    pub(crate) fn resources(&self) -> Resources {
+        let resources = self.worker.process().config.resources.clone();
+        if self.may_spill { resources } else { resources.without_disk() }
     }
 
     pub(crate) fn transaction(&self) -> Option<&Transaction> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
+use waybill_document::Resources;
 use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
@@ -31,8 +32,8 @@ pub struct Config {
     pub transaction_lifetime: Duration,
     pub cursor_idle_limit: Duration,
     pub session_idle_limit: Duration,
-    /// What one query may hold in order to sort without an index.
-    pub sort_bytes_max: usize,
+    /// The memory and the disk that sorts, pipelines and cursors share.
+    pub resources: Resources,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,7 +85,7 @@ impl Config {
             transaction_lifetime: Duration::from_secs(60),
             cursor_idle_limit: Duration::from_secs(10 * 60),
             session_idle_limit: Duration::from_secs(30 * 60),
-            sort_bytes_max: 100 << 20,
+            resources: Resources::default(),
         }
     }
 }

@@ -18,6 +18,8 @@ pub struct Settings {
     pub election_timeout_ms: u64,
     pub router_threads: usize,
     pub connections_max: usize,
+    pub query_memory_mib: u64,
+    pub query_disk_mib: u64,
     pub log_format: LogFormat,
     pub slow_command_ms: u64,
     pub test_commands: bool,
@@ -44,6 +46,8 @@ impl Default for Settings {
             // Those beyond the first are used only as clients multiply.
             router_threads: (cores / 8).clamp(1, 4),
             connections_max: 65_536,
+            query_memory_mib: 1024,
+            query_disk_mib: 8192,
             log_format: LogFormat::Text,
             slow_command_ms: 100,
             test_commands: false,
@@ -64,6 +68,8 @@ resync_mib_per_s     the pace of copying a store to another member [64]
 election_timeout_ms  silence after which a backup stands for election [1000]
 router_threads       the most threads that serve a router's clients [one for each 8 cores, from 1 to 4]
 connections_max      clients of one router [65536]
+query_memory_mib     a router's memory for all its sorts, pipelines and cursors together [1024]
+query_disk_mib       a router's disk, under TMPDIR, for the sorts and groups that do not fit there [8192]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 slow_command_ms      a router logs commands that take this long, without their values [100]
 auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
@@ -90,6 +96,8 @@ test_commands        allow fail points; never in production [false]";
             ("resync_mib_per_s", settings.resync_mib_per_s, 1..=1 << 24),
             ("election_timeout_ms", settings.election_timeout_ms, 300..=60_000),
             ("router_threads", settings.router_threads as u64, 1..=256),
+            ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
+            ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),
             ("connections_max", settings.connections_max as u64, 1..=1 << 24),
         ];
         for (name, value, range) in ranges {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
-use waybill_document::{Code, Projection, field, trusted};
+use waybill_document::{Code, Partial, Projection, field, trusted};
 use waybill_protocol::{Document, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
 use waybill_storage::Store;
 
@@ -103,6 +103,13 @@ impl Shard {
             Yield::Projected(projection) => Some(Projection::parse(trusted(projection))?),
             _ => None,
         };
+        let mut partial = match &read.yields {
+            Yield::Partial(stages) => {
+                self.effort += rows_in(stages.len());
+                Some(Partial::parse(trusted(stages))?)
+            }
+            _ => None,
+        };
         let shape = |body: Document| -> Result<Document> {
             Ok(match &projection {
                 Some(projection) => projection.apply(trusted(&body), &search.filter)?.into_bytes().into(),
@@ -121,7 +128,10 @@ impl Shard {
             page.matched += 1;
             last_match = Some(key);
             bytes_matched += body.len();
-            if !matches!(read.yields, Yield::Count | Yield::Plan) {
+            if let Some(partial) = &mut partial {
+                partial.add(trusted(&body))?;
+                bytes = partial.bytes();
+            } else if !matches!(read.yields, Yield::Count | Yield::Plan) {
                 // A projection may be far larger than its document, so it is the projection that fills the page.
                 let body = if top.is_some() { body } else { shape(body)? };
                 bytes += body.len();
@@ -135,6 +145,7 @@ impl Shard {
         })?;
         self.effort += ROWS_PER_STATEMENT + searched.rows + rows_in(bytes);
         self.check_unshared(&searched)?;
+        found.extend(partial.map(Partial::finish).transpose()?.into_iter().flatten().map(Document::from));
         // When any one match will do, the answer stands for as long as that document does.
         let any_one = last_match.as_ref().filter(|_| limit == 1 && search.sort.is_none() && bookmark.is_none());
         if let (ReadTime::At(_), Some(key)) = (read.time, search.point().or(any_one)) {

@@ -116,8 +116,11 @@ impl Shard {
                 let modified = new != old;
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
                 let edit = if modified {
-                    check_same_shard_key(context.collection, &old, &new)?;
                     context.validate(Some(&old), &new)?;
+                    if changes_shard_key(context.collection, &old, &new)? {
+                        let deletion = self.checked_edit(context, key, before, None)?;
+                        return Ok(depart(context, new, done(true, true, image), Some(deletion)));
+                    }
                     Some(self.checked_edit(context, key, before, Some(new))?)
                 } else {
                     unchanged = Some(key);
@@ -140,10 +143,13 @@ impl Shard {
             (Located::Nothing, Change::Update { upsert: Some(new_id), image, .. }, Some(update)) => {
                 let new = update.upsert(&search.filter, &self.update_context(), ObjectId::from_bytes(*new_id))?;
                 let new = Document::from(new.into_bytes());
-                check_routed_here(context.collection, &search.filter, &new)?;
                 let image = (*image == Some(Image::After)).then(|| new.clone());
                 let result =
                     StatementResult::Done { matched: false, modified: false, upserted_id: Some(id_of(&new)), image };
+                if !is_routed_here(context.collection, &search.filter, &new)? {
+                    context.validate(None, &new)?;
+                    return Ok(depart(context, new, result, None));
+                }
                 (result, Some(self.insert(context, new)?))
             }
             (Located::Nothing, ..) => (done(false, false, None), None),
@@ -321,27 +327,24 @@ fn key_of(collection: &CollectionState, document: &[u8]) -> Result<DocumentKey, 
     DocumentKey::for_id(collection.id(), id)
 }
 
-fn check_same_shard_key(collection: &CollectionState, old: &[u8], new: &[u8]) -> Result<(), Error> {
-    match &collection.shard_key {
-        Some(pattern)
-            if pattern.paths().any(|path| path != "_id")
-                && pattern.shard_key(trusted(old))? != pattern.shard_key(trusted(new))? =>
-        {
-            Err(Error::unsupported(
-                "an update that changes a document's shard key; delete and insert it in a transaction",
-            ))
-        }
-        _ => Ok(()),
-    }
+/// Only a transaction can take a document from one group to another.
+fn depart(context: Context<'_>, document: Document, result: StatementResult, deletion: Option<Edit>) -> Executed {
+    let (result, edit) = match context.attempt {
+        Some(_) => (StatementResult::Departed { document, result: Box::new(result) }, deletion),
+        None => (StatementResult::SearchTooLong, None),
+    };
+    Executed { result, edit, unchanged: None }
 }
 
-/// An upsert is routed by its filter, so the document that it makes must have a shard key that the filter allows.
-fn check_routed_here(collection: &CollectionState, filter: &Filter, new: &[u8]) -> Result<(), Error> {
-    let Some(pattern) = &collection.shard_key else { return Ok(()) };
+fn changes_shard_key(collection: &CollectionState, old: &[u8], new: &[u8]) -> Result<bool, Error> {
+    let Some(pattern) = &collection.shard_key else { return Ok(false) };
+    Ok(pattern.paths().any(|path| path != "_id")
+        && pattern.shard_key(trusted(old))? != pattern.shard_key(trusted(new))?)
+}
+
+/// An upsert is routed by its filter, so its document belongs here if it has a shard key that the filter allows.
+fn is_routed_here(collection: &CollectionState, filter: &Filter, new: &[u8]) -> Result<bool, Error> {
+    let Some(pattern) = &collection.shard_key else { return Ok(true) };
     let key = pattern.shard_key(trusted(new))?;
-    if pattern.ranges(filter).iter().any(|range| range.contains(&key)) {
-        Ok(())
-    } else {
-        Err(Error::unsupported("an upsert that gives its document a shard key other than the one in its filter"))
-    }
+    Ok(pattern.ranges(filter).iter().any(|range| range.contains(&key)))
 }

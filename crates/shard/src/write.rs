@@ -124,7 +124,7 @@ impl Shard {
             let (logged, stops) = match &result {
                 StatementResult::Done { .. } => (true, false),
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
-                StatementResult::SearchTooLong => (false, true),
+                StatementResult::SearchTooLong | StatementResult::Departed { .. } => (false, true),
             };
             if logged {
                 receipts.push((statement.number, result.clone()));
@@ -241,14 +241,19 @@ impl Shard {
             if let Some(edit) = edit {
                 open.writes.insert(edit);
             }
-            if open.writes.bytes > self.config.transaction_bytes_max {
+            let departed = |result: &StatementResult| match result {
+                StatementResult::Departed { document, .. } => document.len(),
+                _ => 0,
+            };
+            let in_reply = if departed(&result) > 0 { open.partial.iter().map(departed).sum() } else { 0 };
+            if open.writes.bytes.max(in_reply) > self.config.transaction_bytes_max {
                 let message = format!(
                     "A transaction may write at most {} MiB in one group",
                     self.config.transaction_bytes_max >> 20
                 );
                 return Err(fail(Code::TransactionTooLarge, message));
             }
-            let stops = !matches!(result, StatementResult::Done { .. });
+            let stops = matches!(result, StatementResult::Failed(_) | StatementResult::SearchTooLong);
             open.partial.push(result);
             if stops {
                 break;

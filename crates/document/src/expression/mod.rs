@@ -175,6 +175,21 @@ impl Expression {
         self.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None)).map(Some)
     }
 
+    /// Values such that the expression is true only if the document has one of them at that path, outside any array.
+    pub(crate) fn required_values(&self, path: &str) -> Option<Vec<Value<'_>>> {
+        let Self::Call(operator, arguments) = self else { return None };
+        let is_it = |argument: &Self| matches!(argument, Self::Path(Variable::Root, Some(read)) if **read == *path);
+        let values = match (operator.name, &arguments[..]) {
+            ("$and", all) => return all.iter().find_map(|argument| argument.required_values(path)),
+            ("$eq", [read, Self::Constant(value)] | [Self::Constant(value), read]) if is_it(read) => vec![value.view()],
+            ("$in", [read, Self::Constant(list)]) if is_it(read) && list.view().is_array() => {
+                list.view().items().collect()
+            }
+            _ => return None,
+        };
+        values.iter().all(|value| !value.is_array() && !value.is_nullish()).then_some(values)
+    }
+
     /// Calls `visit` with each path read from the document. Returns false if the expression may read all of it.
     pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
         match self {

@@ -119,6 +119,9 @@ fn of_condition(condition: &Condition, wanted: &str, multikey: bool) -> Option<V
             let each = conditions.iter().map(|condition| of_condition(condition, wanted, multikey));
             Some(union(each.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect()))
         }
+        Condition::Expression(expression) => {
+            Some(union(expression.required_values(wanted)?.into_iter().map(Interval::point).collect()))
+        }
         Condition::Path(path, test) if **path == *wanted => of_test(test, multikey),
         Condition::Path(path, Test::ItemMatches(inner)) => of_condition(inner, path::beneath(wanted, path)?, multikey),
         _ => None,

@@ -1,27 +1,34 @@
 //! `$facet`: several pipelines over the same input, whose results make one document.
 
-use std::ops::ControlFlow;
+use bson::RawDocumentBuf;
 
-use super::{CONTINUE, Flow, Memory, Next, Reads, Stage, stages};
+use super::{
+    Context, Host, Task,
+    chain::{Chain, Reads, Stage, Step},
+    stages,
+};
 use crate::{
-    Result, path,
+    Reservation, Result,
+    memory::RESULT_BYTES_MAX,
+    path,
     value::{ArrayWriter, Value, Writer},
 };
 
 pub(super) struct Facet {
     branches: Vec<Branch>,
-    memory: Memory,
+    /// The document that the branches get next. Without one, they are ended.
+    input: Option<RawDocumentBuf>,
+    memory: Reservation,
 }
 
 struct Branch {
     name: String,
-    stages: Vec<Box<dyn Stage>>,
+    chain: Chain,
     results: ArrayWriter,
-    flow: ControlFlow<()>,
 }
 
 impl Facet {
-    pub(super) fn parse(operand: Value) -> Result<Self> {
+    pub(super) fn parse(operand: Value, context: &Context) -> Result<Self> {
         ensure!(
             operand.is_document() && !operand.is_empty(),
             40169,
@@ -37,48 +44,59 @@ impl Facet {
             );
             ensure!(!pipeline.is_empty(), BadValue, "sub-pipeline in $facet stage cannot be empty");
             let specs = stages::split(pipeline)?;
-            ensure!(
-                specs.iter().all(|(name, _)| *name != "$facet"),
-                40600,
-                "$facet is not allowed to be used within a $facet stage"
-            );
-            let (stages, results) = (stages::parse(&specs)?, ArrayWriter::new());
-            Ok(Branch { name: name.to_owned(), stages, results, flow: ControlFlow::Continue(()) })
+            stages::forbid(&specs, &["$facet", "$out", "$merge", "$documents"], "$facet", 40600)?;
+            let chain = Chain::new(stages::parse(&specs, context)?);
+            Ok(Branch { name: name.to_owned(), chain, results: ArrayWriter::new() })
         };
-        Ok(Self { branches: operand.fields().map(branch).collect::<Result<_>>()?, memory: Memory::default() })
-    }
-}
-
-impl Branch {
-    fn run<T>(&mut self, memory: &mut Memory, outer: &Next, step: impl FnOnce(Next) -> T) -> T {
-        let mut sink = |document: Value| {
-            self.results.push(document);
-            memory.grow("$facet", document.bytes.len() as isize)
-        };
-        step(Next { stages: &mut self.stages, sink: &mut sink, now: outer.now })
+        let branches = operand.fields().map(branch).collect::<Result<_>>()?;
+        Ok(Self { branches, input: None, memory: context.reserve() })
     }
 }
 
 impl Stage for Facet {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        for branch in self.branches.iter_mut().filter(|branch| branch.flow.is_continue()) {
-            branch.flow = branch.run(&mut self.memory, next, |mut inner| inner.push(document))?;
-        }
-        if self.branches.iter().any(|branch| branch.flow.is_continue()) { CONTINUE } else { Ok(ControlFlow::Break(())) }
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        self.input = Some(document);
+        Ok(None)
     }
 
-    fn finish(&mut self, next: &mut Next) -> Result<()> {
-        let mut document = Writer::new();
-        for mut branch in self.branches.drain(..) {
-            branch.run(&mut self.memory, next, |inner| inner.finish())?;
-            document.field(&branch.name, branch.results.finish().view());
+    fn pull(&mut self, ended: bool) -> Result<Step> {
+        if self.branches.iter().any(|branch| !branch.chain.has_ended()) {
+            return Ok(if self.input.is_some() || ended { Step::Fetch } else { Step::Hungry });
         }
-        next.push_all([super::bounded(document.finish())]).map(drop)
+        if self.branches.is_empty() {
+            return Ok(Step::End);
+        }
+        let mut document = Writer::new();
+        self.branches.drain(..).for_each(|branch| document.field(&branch.name, branch.results.finish().view()));
+        super::bounded(document.finish()).map(Step::Document)
+    }
+
+    fn fetch<'a>(&'a mut self, host: &'a mut dyn Host) -> Task<'a, ()> {
+        Box::pin(async move {
+            let input = self.input.take();
+            for branch in self.branches.iter_mut().filter(|branch| !branch.chain.has_ended()) {
+                match &input {
+                    Some(document) => branch.chain.push(document.clone()),
+                    None => branch.chain.end(),
+                }
+                while let Step::Document(result) = branch.chain.pull(host).await? {
+                    self.memory.grow(result.as_bytes().len() as isize + 8)?;
+                    let fits = self.memory.bytes() <= RESULT_BYTES_MAX;
+                    ensure!(
+                        fits,
+                        4031700,
+                        "document constructed by $facet exceeds the limit of {RESULT_BYTES_MAX} bytes"
+                    );
+                    branch.results.push((&result).into());
+                }
+            }
+            Ok(())
+        })
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
         let mut is_known = |branch: &'a Branch| {
-            branch.stages.iter().map(|stage| stage.reads(visit)).find(|reads| *reads != Reads::AtLeast)
+            branch.chain.stages().iter().map(|stage| stage.reads(visit)).find(|reads| *reads != Reads::AtLeast)
                 == Some(Reads::Only)
         };
         Reads::Only.if_known(self.branches.iter().all(&mut is_known))

@@ -1,25 +1,48 @@
 //! `$group`, and the stages that are groupings under other names. Results come in the order of their `_id`.
+//!
+//! A group can be saved as a *partial*, an array of its `_id` and its outputs' states, and merged with another. That
+//! is how groups come from the nodes that hold the documents, and how they go to the disk and back.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
+
+use bson::RawDocumentBuf;
 
 use super::{
-    CONTINUE, Flow, Memory, Next, Reads, Stage,
+    Context,
+    chain::{Locality, Reads, Stage, Step},
     output::{Output, State},
 };
 use crate::{
-    Result,
+    Reservation, Result, Sorter,
     accumulator::ENTRY_BYTES,
-    expression::{Expression, Names, OPTIONAL},
+    expression::{Expression, Names, OPTIONAL, Scope},
     key,
-    value::{Value, ValueBuf, Writer},
+    memory::RESULT_BYTES_MAX,
+    value::{ArrayWriter, Value, ValueBuf, Writer},
 };
 
 pub(super) struct Group {
     id: Expression,
     buckets: Option<Buckets>,
     outputs: Vec<Output>,
-    groups: BTreeMap<Vec<u8>, (ValueBuf, Vec<State>)>,
-    memory: Memory,
+    groups: BTreeMap<Vec<u8>, Gathered>,
+    memory: Reservation,
+    spilled: Sorter,
+    phase: Phase,
+}
+
+struct Gathered {
+    id: ValueBuf,
+    states: Vec<State>,
+    bytes: usize,
+}
+
+#[derive(PartialEq, Eq)]
+enum Phase {
+    Gathering,
+    Spilling,
+    /// Reading partials back. The first group is complete once there is a second.
+    Merging,
 }
 
 struct Buckets {
@@ -28,7 +51,7 @@ struct Buckets {
 }
 
 impl Group {
-    pub(super) fn parse(operand: Value) -> Result<Self> {
+    pub(super) fn parse(operand: Value, context: &Context) -> Result<Self> {
         ensure!(operand.is_document(), 15947, "a group's fields must be specified in an object");
         let outputs = operand.fields().filter(|(name, _)| *name != "_id").map(Output::parse).collect::<Result<_>>()?;
         let id =
@@ -37,11 +60,11 @@ impl Group {
             && !id.is_operator()
             && id.items().any(|item| item.number().is_some() || item.boolean().is_some());
         ensure!(!includes, 17390, "$group does not support inclusion-style expressions");
-        Ok(Self::new(Expression::parse(id)?, None, outputs))
+        Ok(Self::new(Expression::parse(id)?, None, outputs, context))
     }
 
     /// The grouping that `$sortByCount` sorts.
-    pub(super) fn parse_count_by(operand: Value) -> Result<Self> {
+    pub(super) fn parse_count_by(operand: Value, context: &Context) -> Result<Self> {
         let code = if operand.is_document() {
             40147
         } else if operand.str().is_some() {
@@ -50,10 +73,10 @@ impl Group {
             40149
         };
         ensure!(is_computed(operand), { code }, "the sortByCount field must be a $-prefixed path or an expression");
-        Ok(Self::new(Expression::parse(operand)?, None, vec![Output::count("count")]))
+        Ok(Self::new(Expression::parse(operand)?, None, vec![Output::count("count")], context))
     }
 
-    pub(super) fn parse_bucket(operand: Value) -> Result<Self> {
+    pub(super) fn parse_bucket(operand: Value, context: &Context) -> Result<Self> {
         const NAMES: Names = Names::new(
             &[("groupBy", 40198), ("boundaries", 40198), ("default", OPTIONAL), ("output", OPTIONAL)],
             40201,
@@ -67,11 +90,67 @@ impl Group {
             output if output.is_document() => output.fields().map(Output::parse).collect::<Result<_>>()?,
             _ => bail!(40196, "The $bucket 'output' field must be an object"),
         };
-        Ok(Self::new(Expression::parse(given[0])?, Some(buckets), outputs))
+        Ok(Self::new(Expression::parse(given[0])?, Some(buckets), outputs, context))
     }
 
-    fn new(id: Expression, buckets: Option<Buckets>, outputs: Vec<Output>) -> Self {
-        Self { id, buckets, outputs, groups: BTreeMap::new(), memory: Memory::default() }
+    fn new(id: Expression, buckets: Option<Buckets>, outputs: Vec<Output>, context: &Context) -> Self {
+        let (memory, spilled) = (context.reserve(), Sorter::new(None, &context.environment.resources));
+        Self { id, buckets, outputs, groups: BTreeMap::new(), memory, spilled, phase: Phase::Gathering }
+    }
+
+    /// `add` changes one output's state, and says by how many bytes it grew.
+    fn update(&mut self, id: Value, mut add: impl FnMut(&Output, &mut State) -> Result<isize>) -> Result<()> {
+        let mut growth = 0;
+        let group = self.groups.entry(key::of(id)).or_insert_with(|| {
+            growth = 2 * (id.bytes.len() + ENTRY_BYTES) + self.outputs.len() * size_of::<State>();
+            Gathered { id: id.into(), states: self.outputs.iter().map(Output::start).collect(), bytes: growth }
+        });
+        self.memory.grow(growth as isize)?;
+        for (output, state) in self.outputs.iter().zip(&mut group.states) {
+            let growth = add(output, state)?;
+            group.bytes = group.bytes.saturating_add_signed(growth);
+            ensure!(
+                group.bytes <= RESULT_BYTES_MAX,
+                ExceededMemoryLimit,
+                "one group holds over {RESULT_BYTES_MAX} bytes in '{}', and a single group cannot spill to disk",
+                output.name
+            );
+            self.memory.grow(growth)?;
+        }
+        Ok(())
+    }
+
+    fn take_first(&mut self) -> Result<Option<(Vec<u8>, Gathered)>> {
+        let first = self.groups.pop_first();
+        self.memory.grow(first.as_ref().map_or(0, |(_, group)| -(group.bytes as isize))).map(|()| first)
+    }
+
+    fn spill_first(&mut self) -> Result<()> {
+        if let Some((key, group)) = self.take_first()? {
+            self.phase = Phase::Spilling;
+            return self.spilled.append(&key, group.save().as_bytes());
+        }
+        self.phase = Phase::Gathering;
+        self.spilled.end_run()
+    }
+
+    fn finish_first(&mut self) -> Result<Step> {
+        let Some((_, group)) = self.take_first()? else { return Ok(Step::End) };
+        let mut document = Writer::new();
+        document.field("_id", group.id.view());
+        for (output, state) in self.outputs.iter().zip(group.states) {
+            document.field(&output.name, state.finish().view().or_null());
+        }
+        super::bounded(document.finish()).map(Step::Document)
+    }
+}
+
+impl Gathered {
+    fn save(self) -> RawDocumentBuf {
+        let mut partial = ArrayWriter::new();
+        partial.push(self.id.view());
+        self.states.into_iter().for_each(|state| partial.push(state.save().view()));
+        partial.into_document()
     }
 }
 
@@ -122,8 +201,9 @@ impl Buckets {
 }
 
 impl Stage for Group {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        let scope = next.scope(document);
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        let work = Cell::new(0);
+        let scope = Scope::new((&document).into(), None).metered(&work);
         let id = match (&self.id, self.id.evaluate(&scope)?) {
             // MongoDB groups an `_id` of one field by that field alone, so that its absence counts as null.
             (Expression::Document(fields), id) if fields.len() == 1 && id.view().is_empty() => {
@@ -132,28 +212,39 @@ impl Stage for Group {
             (_, id) => id,
         };
         let id = self.buckets.as_ref().map_or(Ok(id.view().or_null()), |buckets| buckets.of(id.view()))?;
-        let mut growth = 0;
-        let (_, states) = self.groups.entry(key::of(id)).or_insert_with(|| {
-            growth = (2 * id.bytes.len() + ENTRY_BYTES + self.outputs.len() * size_of::<State>()) as isize;
-            (id.into(), self.outputs.iter().map(Output::start).collect())
-        });
-        self.memory.grow("$group", growth)?;
-        for (output, state) in self.outputs.iter().zip(states) {
-            self.memory.grow("$group", output.add(state, &scope)?)?;
-        }
-        CONTINUE
+        let id = ValueBuf::from(id);
+        self.update(id.view(), |output, state| output.add(state, &scope)).map(|()| None)
     }
 
-    fn finish(&mut self, next: &mut Next) -> Result<()> {
-        let result = |(id, states): (ValueBuf, Vec<State>)| {
-            let mut document = Writer::new();
-            document.field("_id", id.view());
-            for (output, state) in self.outputs.iter().zip(states) {
-                document.field(&output.name, state.finish().view().or_null());
-            }
-            super::bounded(document.finish())
-        };
-        next.push_all(std::mem::take(&mut self.groups).into_values().map(result)).map(drop)
+    fn pull(&mut self, ended: bool) -> Result<Step> {
+        let is_last_run = ended && self.spilled.has_spilled() && !self.groups.is_empty();
+        match self.phase {
+            Phase::Spilling => self.spill_first()?,
+            Phase::Gathering if is_last_run || !ended && self.memory.must_spill() => self.spill_first()?,
+            Phase::Gathering if !ended => return Ok(Step::Hungry),
+            Phase::Gathering => self.phase = Phase::Merging,
+            Phase::Merging if self.groups.len() > 1 => return self.finish_first(),
+            Phase::Merging => match self.spilled.pop()? {
+                Some((_, partial)) => self.merge(RawDocumentBuf::from_bytes(partial)?)?,
+                None => return self.finish_first(),
+            },
+        }
+        Ok(Step::Again)
+    }
+
+    fn locality(&self) -> Locality {
+        Locality::Mergeable
+    }
+
+    fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {
+        self.memory.resize(0)?;
+        Ok(std::mem::take(&mut self.groups).into_values().map(Gathered::save).collect())
+    }
+
+    fn merge(&mut self, partial: RawDocumentBuf) -> Result<()> {
+        let mut parts = Value::from(&partial).items();
+        let id = parts.next().unwrap_or(Value::NULL);
+        self.update(id, |_, state| state.merge(parts.next().unwrap_or(Value::MISSING)))
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

@@ -1,167 +1,229 @@
-//! Aggregation pipelines. The caller pushes documents in, and each stage pushes its results to the next.
+//! Aggregation pipelines. The caller pulls results out, and is the `Host` through which collections are read.
 //!
-//! Invariant: memory is bounded. A stage that must hold documents fails once it holds `MEMORY_BYTES_MAX`, and so does
-//! a single call that produces more than a few times that.
+//! Invariants: all that a stage keeps is counted against the process's `Resources`, and no step handles more than one
+//! document, so the host is asked often whether to pause. Between two results a pipeline is plain data, which any
+//! thread can carry on with.
 
+mod chain;
+mod destination;
 mod facet;
+mod graph;
 mod group;
+mod join_key;
+mod lookup;
 mod namespaces;
 mod output;
+mod partial;
 mod reshape;
 mod sort;
 mod source;
 mod stages;
+mod union;
 mod unwind;
 
-use std::ops::ControlFlow;
+use std::{
+    any::Any,
+    collections::BTreeMap,
+    pin::Pin,
+    sync::{Arc, atomic::AtomicU64},
+};
 
-use bson::{DateTime, RawArray, RawDocument, RawDocumentBuf};
+use bson::{RawArray, RawDocumentBuf};
 
 pub(crate) use self::reshape::Reshape;
+use self::{
+    chain::{Chain, Step},
+    stages::Spec,
+};
 pub use self::{
+    destination::{Destination, Merge, Unmatched},
     namespaces::{Access, namespaces},
+    partial::Partial,
     source::Source,
 };
-use crate::{DOCUMENT_BYTES_MAX, Result, expression::Scope, value::Value};
+use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, value::Value};
 
 pub struct Pipeline {
-    source: Source,
-    stages: Vec<Box<dyn Stage>>,
-    now: DateTime,
+    input: Input,
+    chain: Chain,
+    destination: Option<Destination>,
+    /// For the parsed stages themselves.
+    _memory: Reservation,
+}
+
+/// What a pipeline shares with those nested in it.
+#[derive(Default)]
+pub struct Environment {
+    /// Where the collections that stages name are.
+    pub database: String,
+    pub resources: Resources,
+    /// For `$sample`.
+    pub seed: AtomicU64,
+    /// Collections that the caller has made in memory, by namespace. The host is never asked for these.
+    pub given: BTreeMap<String, Arc<Vec<RawDocumentBuf>>>,
+}
+
+/// Reads collections for a pipeline, all at one time.
+pub trait Host {
+    fn open<'a>(&'a mut self, namespace: &'a str, source: &'a Source) -> Task<'a, Feed>;
+
+    /// A document, or for a source with a `partial`, one of the outputs of that.
+    fn next<'a>(&'a mut self, feed: &'a mut Feed) -> Task<'a, Option<Vec<u8>>>;
+
+    /// A pause for other work, if one is due.
+    fn pause(&mut self) -> Option<Task<'_, ()>>;
+}
+
+/// The host's own state for one source.
+pub type Feed = Box<dyn Any + Send>;
+pub type Task<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + 'a>>;
+
+enum Input {
+    Unopened(String, Box<Source>),
+    /// With how many stages the groups have run already.
+    Open(Feed, usize),
+    /// The documents at these places.
+    Given(Arc<Vec<RawDocumentBuf>>, std::vec::IntoIter<usize>),
+    Ended,
+}
+
+/// Where in a command some stages lie.
+#[derive(Clone)]
+struct Context {
+    environment: Arc<Environment>,
+    depth: usize,
 }
 
 const STAGES_MAX: usize = 1000;
-const MEMORY_BYTES_MAX: usize = 100 << 20;
-const OUTPUT_BYTES_MAX: usize = 4 * MEMORY_BYTES_MAX;
+const NESTING_MAX: usize = 20;
+/// A parsed stage is about this many times the size of its BSON.
+const PARSED_GROWTH: usize = 8;
 
 impl Pipeline {
-    /// `now` is the value of `$$NOW`, and the seed for `$sample`.
-    pub fn parse(stages: &RawArray, now: DateTime) -> Result<Self> {
-        let specs = stages::split(stages.into())?;
-        let mut stages = stages::parse(&specs)?;
-        let source = Source::take(&specs, &mut stages);
-        Ok(Self { source, stages, now })
+    /// Without a namespace, the first stage must be `$documents`. Variables must have been bound.
+    pub fn parse(namespace: Option<&str>, stages: &RawArray, environment: Environment) -> Result<Self> {
+        let context = Context { environment: Arc::new(environment), depth: 0 };
+        let mut specs = stages::split(stages.into())?;
+        let last = specs.pop_if(|(name, _)| matches!(*name, "$out" | "$merge"));
+        let pipeline = Self::on_collection(namespace, &specs, &context)?;
+        let destination = last.map(|last| Destination::parse(last, &context.environment.database)).transpose()?;
+        Ok(Self { destination, ..pipeline })
     }
 
-    /// The leading stages, which the caller runs as a find. They are not run again here.
-    pub fn source(&self) -> &Source {
-        &self.source
+    /// The leading stages, which the host runs as a find. Absent if no collection is read, or once it has been opened.
+    pub fn source(&self) -> Option<&Source> {
+        match &self.input {
+            Input::Unopened(_, source) => Some(source),
+            _ => None,
+        }
     }
 
-    /// Takes the source's next document. `Break` means that no more can change the result.
-    pub fn push(&mut self, document: &RawDocument, out: &mut Vec<RawDocumentBuf>) -> Result<ControlFlow<()>> {
-        Next { stages: &mut self.stages, sink: &mut sink(out), now: self.now }.push(document.into())
+    /// Where the caller must write the results, in place of returning them.
+    pub fn take_destination(&mut self) -> Option<Destination> {
+        self.destination.take()
     }
 
-    /// Ends the input, even after a `Break`.
-    pub fn finish(&mut self, out: &mut Vec<RawDocumentBuf>) -> Result<()> {
-        Next { stages: &mut self.stages, sink: &mut sink(out), now: self.now }.finish()
+    /// Fixes what the pipeline reads, which `next` would otherwise do.
+    pub async fn open(&mut self, host: &mut dyn Host) -> Result<()> {
+        if let Input::Unopened(namespace, source) = &self.input {
+            self.input = Input::Open(host.open(namespace, source).await?, source.partial_stages);
+        }
+        Ok(())
     }
-}
 
-fn sink(out: &mut Vec<RawDocumentBuf>) -> impl FnMut(Value) -> Result<()> {
-    let mut bytes = 0;
-    move |document| {
-        let size = document.bytes.len();
+    pub async fn next(&mut self, host: &mut dyn Host) -> Result<Option<RawDocumentBuf>> {
+        let result = self.pull(host).await?;
+        let size = result.as_ref().map_or(0, |document| document.as_bytes().len());
         ensure!(
             size <= DOCUMENT_BYTES_MAX,
             BSONObjectTooLarge,
             "a result of {size} bytes exceeds the maximum document size"
         );
-        bytes += size;
-        ensure!(
-            bytes <= OUTPUT_BYTES_MAX,
-            ExceededMemoryLimit,
-            "the pipeline produced over {OUTPUT_BYTES_MAX} bytes in one step"
-        );
-        out.push(crate::trusted(document.bytes).to_owned());
-        Ok(())
-    }
-}
-
-type Flow = Result<ControlFlow<()>>;
-
-const CONTINUE: Flow = Ok(ControlFlow::Continue(()));
-
-trait Stage: Send {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow;
-
-    /// Passes on whatever the stage has held back.
-    fn finish(&mut self, _next: &mut Next) -> Result<()> {
-        Ok(())
+        Ok(result)
     }
 
-    /// Calls `visit` with each path that the stage reads.
-    fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads;
-}
-
-#[derive(PartialEq, Eq)]
-enum Reads {
-    /// The stage needs the paths visited, and passes no others on.
-    Only,
-    /// It needs the paths visited, and later stages may need more.
-    AtLeast,
-    Anything,
-}
-
-impl Reads {
-    fn if_known(self, known: bool) -> Self {
-        if known { self } else { Self::Anything }
-    }
-}
-
-/// The rest of a pipeline.
-struct Next<'a> {
-    stages: &'a mut [Box<dyn Stage>],
-    sink: &'a mut dyn FnMut(Value) -> Result<()>,
-    now: DateTime,
-}
-
-impl Next<'_> {
-    fn push(&mut self, document: Value) -> Flow {
-        match self.stages.split_first_mut() {
-            Some((stage, stages)) => stage.push(document, &mut Next { stages, sink: self.sink, now: self.now }),
-            None => (self.sink)(document).map(ControlFlow::Continue),
+    fn on_collection(namespace: Option<&str>, specs: &[Spec], context: &Context) -> Result<Self> {
+        let given = match (namespace, specs) {
+            (None, [("$documents", operand), rest @ ..]) => Some((Arc::new(stages::documents(*operand)?), rest)),
+            _ => namespace.and_then(|namespace| context.environment.given.get(namespace)).map(|it| (it.clone(), specs)),
+        };
+        if let Some((documents, specs)) = given {
+            return Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context);
         }
+        let mut stages = stages::parse(specs, context)?;
+        let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
+        let source = Source::take(specs, &mut stages);
+        Self::new(Input::Unopened(namespace.to_owned(), Box::new(source)), Chain::new(stages), specs, context)
     }
 
-    /// Pushes documents for as long as they are wanted.
-    fn push_all(&mut self, documents: impl IntoIterator<Item = Result<RawDocumentBuf>>) -> Flow {
-        for document in documents {
-            if self.push((&document?).into())?.is_break() {
-                return Ok(ControlFlow::Break(()));
+    fn on_documents(
+        places: Vec<usize>,
+        documents: Arc<Vec<RawDocumentBuf>>,
+        specs: &[Spec],
+        context: &Context,
+    ) -> Result<Self> {
+        let chain = Chain::new(stages::parse(specs, context)?);
+        Self::new(Input::Given(documents, places.into_iter()), chain, specs, context)
+    }
+
+    fn new(input: Input, chain: Chain, specs: &[Spec], context: &Context) -> Result<Self> {
+        let bytes = specs.iter().map(|(_, operand)| operand.bytes.len() + 64).sum::<usize>() * PARSED_GROWTH;
+        crate::work::count(bytes);
+        let mut memory = context.reserve();
+        memory.resize(bytes)?;
+        Ok(Self { input, chain, destination: None, _memory: memory })
+    }
+
+    /// As `next`, for a pipeline within another, whose documents may be larger than a client's.
+    async fn pull(&mut self, host: &mut dyn Host) -> Result<Option<RawDocumentBuf>> {
+        loop {
+            let step = self.chain.pull(host).await?;
+            if self.chain.has_ended() {
+                self.input = Input::Ended;
+            }
+            match step {
+                Step::Document(document) => return Ok(Some(document)),
+                Step::End => return Ok(None),
+                _ => self.feed_chain(host).await?,
             }
         }
-        CONTINUE
     }
 
-    fn finish(self) -> Result<()> {
-        let mut remaining = self.stages;
-        while let Some((stage, stages)) = remaining.split_first_mut() {
-            stage.finish(&mut Next { stages, sink: self.sink, now: self.now })?;
-            remaining = stages;
+    async fn feed_chain(&mut self, host: &mut dyn Host) -> Result<()> {
+        match &mut self.input {
+            Input::Unopened(..) => self.open(host).await?,
+            Input::Open(feed, stages_run) => match host.next(feed).await? {
+                Some(output) if *stages_run > 0 => partial::receive(output, *stages_run, &mut self.chain)?,
+                Some(document) => self.chain.push(RawDocumentBuf::from_bytes(document)?),
+                None => self.input = Input::Ended,
+            },
+            Input::Given(documents, places) => match places.next() {
+                Some(place) => self.chain.push(documents[place].clone()),
+                None => self.input = Input::Ended,
+            },
+            Input::Ended => self.chain.end(),
         }
         Ok(())
     }
-
-    fn scope<'a>(&self, document: Value<'a>) -> Scope<'a> {
-        Scope::new(document, Some(self.now))
-    }
 }
 
-/// The bytes that a stage holds.
-#[derive(Default)]
-struct Memory(usize);
-
-impl Memory {
-    fn grow(&mut self, stage: &str, bytes: isize) -> Result<()> {
-        self.0 = self.0.saturating_add_signed(bytes);
+impl Context {
+    fn nested(&self) -> Result<Self> {
         ensure!(
-            self.0 <= MEMORY_BYTES_MAX,
-            QueryExceededMemoryLimitNoDiskUseAllowed,
-            "{stage} exceeded its memory limit of {MEMORY_BYTES_MAX} bytes, and Waybill does not spill to disk"
+            self.depth < NESTING_MAX,
+            232,
+            "Maximum number of nested sub-pipelines exceeded. Limit is {NESTING_MAX}."
         );
-        Ok(())
+        Ok(Self { environment: self.environment.clone(), depth: self.depth + 1 })
+    }
+
+    fn reserve(&self) -> Reservation {
+        self.environment.resources.reserve()
+    }
+
+    /// A plain search of another collection.
+    fn find(&self, namespace: &str, filter: Value) -> Result<Pipeline> {
+        Pipeline::on_collection(Some(namespace), &[("$match", filter)], self)
     }
 }
 

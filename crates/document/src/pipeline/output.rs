@@ -7,7 +7,7 @@ use crate::{
     accumulator::{Accumulator, ENTRY_BYTES},
     expression::{Expression, Names, Scope},
     key,
-    value::{Value, ValueBuf},
+    value::{ArrayWriter, Value, ValueBuf},
 };
 
 pub(super) struct Output {
@@ -151,6 +151,31 @@ impl Ranking {
 }
 
 impl State {
+    /// A form that `merge` takes.
+    pub(super) fn save(self) -> ValueBuf {
+        match self {
+            Self::Summary(accumulator) => accumulator.save(),
+            Self::Ranking(ranking) => {
+                let mut saved = ArrayWriter::new();
+                for (key, value) in ranking.entries {
+                    saved.push(ValueBuf::array([ValueBuf::binary(&key).view(), value.view()]).view());
+                }
+                saved.finish()
+            }
+        }
+    }
+
+    /// Takes in the state of documents that came later. Returns by how many bytes this one grew.
+    pub(super) fn merge(&mut self, saved: Value) -> Result<isize> {
+        match self {
+            Self::Summary(accumulator) => accumulator.merge(saved),
+            Self::Ranking(ranking) => {
+                let entry = |pair: Value| (pair.item(0).binary().unwrap_or_default().1.to_vec(), pair.item(1).into());
+                Ok(saved.items().map(|pair| ranking.add(entry(pair))).sum())
+            }
+        }
+    }
+
     pub(super) fn finish(self) -> ValueBuf {
         match self {
             Self::Summary(accumulator) => accumulator.finish(),

@@ -2,7 +2,11 @@
 
 use bson::RawDocumentBuf;
 
-use super::{Flow, Next, Reads, Stage, stages};
+use super::{
+    Context,
+    chain::{Locality, Reads, Stage},
+    stages,
+};
 use crate::{
     Filter, Projection, Result,
     expression::{Expression, Scope},
@@ -59,7 +63,9 @@ impl Reshape {
         let stage = |(name, operand)| match Self::parse(name, operand)? {
             Some(stage) => Ok(stage),
             None => {
-                stages::parse(&[(name, operand)])?;
+                if !matches!(name, "$out" | "$merge") {
+                    stages::parse(&[(name, operand)], &Context { environment: Default::default(), depth: 0 })?;
+                }
                 bail!(InvalidOptions, "{name} is not allowed to be used within an update")
             }
         };
@@ -91,8 +97,12 @@ fn exclusions(paths: Value) -> Result<ValueBuf> {
 }
 
 impl Stage for Reshape {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        next.push((&self.apply(&next.scope(document))?).into())
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        self.apply(&Scope::new((&document).into(), None)).map(Some)
+    }
+
+    fn locality(&self) -> Locality {
+        Locality::Anywhere
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use bson::RawDocumentBuf;
+use bson::{RawArray, RawDocumentBuf};
 
 use super::{
-    Reads, Stage,
+    Environment, Pipeline,
+    chain::{Locality, Reads, Stage},
     stages::{self, Spec},
 };
 use crate::{
-    path,
+    Result, path,
     value::{Value, ValueBuf, Writer},
 };
 
@@ -21,9 +22,18 @@ pub struct Source {
     pub limit: Option<u64>,
     /// The fields that the sort and later stages need, if known. It is only a saving: whole documents do as well.
     pub projection: Option<RawDocumentBuf>,
+    /// Further stages that the groups must run, for `Partial::parse`. There is then no sort, skip, limit or projection.
+    pub partial: Option<RawDocumentBuf>,
+    pub(super) partial_stages: usize,
 }
 
 impl Source {
+    /// What a pipeline on this collection would ask of it.
+    pub fn of(namespace: &str, stages: &RawArray) -> Result<Self> {
+        let environment = Environment { database: path::split(namespace).0.to_owned(), ..Environment::default() };
+        Ok(Pipeline::parse(Some(namespace), stages, environment)?.source().cloned().unwrap_or_default())
+    }
+
     /// Removes the leading stages that it can stand for.
     pub(super) fn take(specs: &[Spec], stages: &mut Vec<Box<dyn Stage>>) -> Self {
         let mut source = Self::default();
@@ -40,15 +50,19 @@ impl Source {
                 all.finish()
             }
         };
-        source.projection = source.needed_fields(stages);
+        if source.sort.is_none() && source.skip == 0 && source.limit.is_none() {
+            source.delegate(&specs[taken..], stages);
+        }
+        if source.partial.is_none() {
+            source.projection = source.needed_fields(stages);
+        }
         source
     }
 
     fn absorb<'a>(&mut self, name: &str, operand: Value<'a>, filters: &mut Vec<Value<'a>>) -> Option<()> {
         let is_whole = self.skip == 0 && self.limit.is_none();
         match name {
-            // A find has no `$$NOW`.
-            "$match" if is_whole && !operand.bytes.windows(5).any(|text| text == b"$$NOW") => filters.push(operand),
+            "$match" if is_whole => filters.push(operand),
             "$sort" if is_whole && self.sort.is_none() => self.sort = Some(operand.document()?.to_owned()),
             "$limit" => self.limit = Some(stages::limit(operand).ok()?.min(self.limit.unwrap_or(u64::MAX))),
             "$skip" => {
@@ -59,6 +73,30 @@ impl Source {
             _ => return None,
         }
         Some(())
+    }
+
+    /// Has the groups run every leading stage up to the last that makes their pages smaller.
+    fn delegate(&mut self, specs: &[Spec], stages: &[Box<dyn Stage>]) {
+        let mut sent = 0;
+        for (count, stage) in (1..).zip(stages) {
+            match stage.locality() {
+                Locality::Anywhere => {}
+                Locality::Filtering => (self.partial_stages, sent) = (count, count),
+                Locality::Mergeable => {
+                    // A sort learns from these how many it need keep.
+                    let window = specs[count..].iter().take_while(|(name, _)| matches!(*name, "$skip" | "$limit"));
+                    (self.partial_stages, sent) = (count, count + window.count());
+                    break;
+                }
+                Locality::Router => break,
+            }
+        }
+        if sent > 0 {
+            let stages: Vec<_> = specs[..sent].iter().map(|&spec| ValueBuf::document([spec])).collect();
+            let mut partial = Writer::new();
+            partial.field("stages", ValueBuf::array(stages.iter().map(ValueBuf::view)).view());
+            self.partial = Some(partial.finish());
+        }
     }
 
     fn needed_fields(&self, stages: &[Box<dyn Stage>]) -> Option<RawDocumentBuf> {

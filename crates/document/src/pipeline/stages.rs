@@ -1,16 +1,23 @@
 //! The list of stages, and the simplest of them. A new stage is a `Stage` and a line in `parse`.
 
-use std::ops::ControlFlow;
-
-use bson::rawdoc;
+use bson::{RawDocumentBuf, rawdoc};
 
 use super::{
-    CONTINUE, Flow, Next, Reads, Reshape, STAGES_MAX, Stage, facet::Facet, group::Group, sort::Sorter, unwind::Unwind,
+    Context, Reshape, STAGES_MAX,
+    chain::{Locality, Reads, Stage, Step},
+    facet::Facet,
+    graph::GraphLookup,
+    group::Group,
+    lookup::Lookup,
+    sort::Sorting,
+    union::Union,
+    unwind::Unwind,
 };
 use crate::{
     Error, Result,
+    expression::{Expression, Scope},
     filter::{Condition, Parser},
-    value::{Value, ValueBuf},
+    value::{Value, ValueBuf, Writer},
 };
 
 /// A stage as written: its name and its operand.
@@ -27,8 +34,8 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
     only.ok_or_else(|| error!(40323, "A pipeline stage specification object must contain exactly one field."))
 }
 
-/// The leading stages that a `Source` can run give one `Stage` each.
-pub(super) fn parse(specs: &[Spec]) -> Result<Vec<Box<dyn Stage>>> {
+/// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.
+pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
     let mut stages = Vec::<Box<dyn Stage>>::new();
     for (index, &(name, operand)) in specs.iter().enumerate() {
         let wanted = || wanted(&specs[index + 1..]);
@@ -40,16 +47,21 @@ pub(super) fn parse(specs: &[Spec]) -> Result<Vec<Box<dyn Stage>>> {
             "$skip" => Box::new(Skip(skip(operand)?)),
             "$limit" => Box::new(Limit(limit(operand)?)),
             "$count" => Box::new(Count::parse(operand)?),
-            "$sort" => Box::new(Sorter::parse(operand, wanted())?),
-            "$sample" => Box::new(Sorter::parse_sample(operand)?),
-            "$unwind" => Box::new(Unwind::parse(operand)?),
-            "$group" => Box::new(Group::parse(operand)?),
-            "$bucket" => Box::new(Group::parse_bucket(operand)?),
+            "$sort" => Box::new(Sorting::parse(operand, wanted(), context)?),
+            "$sample" => Box::new(Sorting::parse_sample(operand, context)?),
+            "$unwind" => Box::new(Unwind::parse(operand, context)?),
+            "$group" => Box::new(Group::parse(operand, context)?),
+            "$bucket" => Box::new(Group::parse_bucket(operand, context)?),
             "$sortByCount" => {
-                stages.push(Box::new(Group::parse_count_by(operand)?));
-                Box::new(Sorter::parse((&rawdoc! { "count": -1 }).into(), wanted())?)
+                stages.push(Box::new(Group::parse_count_by(operand, context)?));
+                Box::new(Sorting::parse((&rawdoc! { "count": -1 }).into(), wanted(), context)?)
             }
-            "$facet" => Box::new(Facet::parse(operand)?),
+            "$facet" => Box::new(Facet::parse(operand, context)?),
+            "$lookup" => Box::new(Lookup::parse(operand, context)?),
+            "$graphLookup" => Box::new(GraphLookup::parse(operand, context)?),
+            "$unionWith" => Box::new(Union::parse(operand, context)?),
+            "$out" | "$merge" => bail!(40601, "{name} can only be the final stage in the pipeline"),
+            "$documents" => bail!(InvalidNamespace, "$documents must come first, in a pipeline with no collection"),
             _ => Box::new(Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?),
         };
         stages.push(stage);
@@ -57,10 +69,24 @@ pub(super) fn parse(specs: &[Spec]) -> Result<Vec<Box<dyn Stage>>> {
     Ok(stages)
 }
 
+/// Refuses these stages within another.
+pub(super) fn forbid(specs: &[Spec], names: &[&str], owner: &str, code: i32) -> Result<()> {
+    let found = specs.iter().find(|(name, _)| names.contains(name));
+    found.map_or(Ok(()), |(name, _)| Err(error!({ code }, "{name} is not allowed to be used within a {owner} stage")))
+}
+
+/// What `$documents` lists.
+pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
+    let list = Expression::parse(operand)?.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None))?;
+    ensure!(list.view().is_array(), 5858203, "$documents expects an array, but found {list}");
+    let document = |item: Value| item.document().map(ToOwned::to_owned);
+    let documents: Option<_> = list.view().items().map(document).collect();
+    documents.ok_or_else(|| error!(40228, "each item of $documents must be an object"))
+}
+
 fn unknown(name: &str) -> Error {
-    const UNSUPPORTED: &str = "$bucketAuto $changeStream $collStats $currentOp $densify $documents $fill $geoNear \
-        $graphLookup $indexStats $listLocalSessions $listSessions $lookup $merge $out $planCacheStats $redact $search \
-        $searchMeta $setWindowFields $unionWith $vectorSearch";
+    const UNSUPPORTED: &str = "$bucketAuto $changeStream $collStats $currentOp $densify $fill $geoNear $indexStats \
+        $listLocalSessions $listSessions $planCacheStats $redact $search $searchMeta $setWindowFields $vectorSearch";
     if UNSUPPORTED.split(' ').any(|known| known == name) {
         return Error::unsupported(format_args!("the {name} stage"));
     }
@@ -92,22 +118,26 @@ pub(super) fn limit(count: Value) -> Result<u64> {
 struct Match(Condition);
 
 impl Stage for Match {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        if self.0.holds(&next.scope(document))? { next.push(document) } else { CONTINUE }
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        Ok(self.0.matches((&document).into())?.then_some(document))
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
         Reads::AtLeast.if_known(self.0.paths(visit))
+    }
+
+    fn locality(&self) -> Locality {
+        Locality::Filtering
     }
 }
 
 struct Skip(u64);
 
 impl Stage for Skip {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        let Some(remaining) = self.0.checked_sub(1) else { return next.push(document) };
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        let Some(remaining) = self.0.checked_sub(1) else { return Ok(Some(document)) };
         self.0 = remaining;
-        CONTINUE
+        Ok(None)
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {
@@ -118,11 +148,13 @@ impl Stage for Skip {
 struct Limit(u64);
 
 impl Stage for Limit {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        if self.0 > 0 {
-            self.0 = if next.push(document)?.is_break() { 0 } else { self.0 - 1 };
-        }
-        if self.0 > 0 { CONTINUE } else { Ok(ControlFlow::Break(())) }
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        self.0 -= 1;
+        Ok(Some(document))
+    }
+
+    fn pull(&mut self, ended: bool) -> Result<Step> {
+        Ok(Step::idle(ended || self.0 == 0))
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {
@@ -148,19 +180,32 @@ impl Count {
 }
 
 impl Stage for Count {
-    fn push(&mut self, _: Value, _: &mut Next) -> Flow {
+    fn push(&mut self, _: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
         self.count += 1;
-        CONTINUE
+        Ok(None)
     }
 
-    fn finish(&mut self, next: &mut Next) -> Result<()> {
-        match std::mem::take(&mut self.count) {
-            0 => Ok(()),
-            count => next.push(ValueBuf::document([(&*self.name, ValueBuf::count(count).view())]).view()).map(drop),
-        }
+    fn pull(&mut self, ended: bool) -> Result<Step> {
+        let total = if ended { self.take_partials()?.pop() } else { None };
+        Ok(total.map_or(Step::idle(ended), Step::Document))
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {
         Reads::Only
+    }
+
+    fn locality(&self) -> Locality {
+        Locality::Mergeable
+    }
+
+    fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {
+        let mut total = Writer::new();
+        total.field(&self.name, ValueBuf::count(self.count).view());
+        Ok(Vec::from_iter((std::mem::take(&mut self.count) > 0).then(|| total.finish())))
+    }
+
+    fn merge(&mut self, partial: RawDocumentBuf) -> Result<()> {
+        self.count += Value::from(&partial).item(0).integer().unwrap_or(0) as usize;
+        Ok(())
     }
 }

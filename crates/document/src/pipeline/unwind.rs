@@ -2,10 +2,13 @@
 
 use bson::RawDocumentBuf;
 
-use super::{CONTINUE, Flow, Next, Reads, Stage};
+use super::{
+    Context,
+    chain::{Locality, Reads, Stage, Step},
+};
 use crate::{
-    Result, path,
-    value::{Kind, Value, ValueBuf, Writer},
+    Reservation, Result, path,
+    value::{Kind, Value, ValueBuf},
 };
 
 pub(super) struct Unwind {
@@ -13,10 +16,19 @@ pub(super) struct Unwind {
     index_path: Option<String>,
     /// Whether a document with no items is passed on.
     preserves: bool,
+    unwinding: Option<Unwinding>,
+    memory: Reservation,
+}
+
+struct Unwinding {
+    document: RawDocumentBuf,
+    /// The next item's place in the array, in items and in bytes.
+    index: i64,
+    bytes_done: usize,
 }
 
 impl Unwind {
-    pub(super) fn parse(operand: Value) -> Result<Self> {
+    pub(super) fn parse(operand: Value, context: &Context) -> Result<Self> {
         let legal = operand.is_document() || operand.kind == Kind::String;
         ensure!(
             legal,
@@ -49,54 +61,58 @@ impl Unwind {
             .strip_prefix('$')
             .ok_or_else(|| error!(28818, "path option to $unwind stage should be prefixed with a '$': {path}"))?;
         path::check(path)?;
-        Ok(Self { path: path.to_owned(), index_path, preserves })
+        Ok(Self { path: path.to_owned(), index_path, preserves, unwinding: None, memory: context.reserve() })
     }
 
-    fn indexed(&self, document: RawDocumentBuf, index: ValueBuf) -> RawDocumentBuf {
+    fn value_in<'a>(&self, document: &'a RawDocumentBuf) -> Value<'a> {
+        match path::descend(document.into(), &self.path) {
+            (value, None) => value,
+            _ => Value::MISSING,
+        }
+    }
+
+    fn indexed(&self, document: RawDocumentBuf, index: ValueBuf) -> Result<RawDocumentBuf> {
         match &self.index_path {
-            Some(path) => with((&document).into(), path, index.view()),
-            None => document,
+            Some(path) => super::bounded(path::with((&document).into(), path, index.view())),
+            None => Ok(document),
         }
     }
 }
 
 impl Stage for Unwind {
-    fn push(&mut self, document: Value, next: &mut Next) -> Flow {
-        let value = match path::descend(document, &self.path) {
-            (value, None) => value,
-            _ => Value::MISSING,
-        };
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        let value = self.value_in(&document);
         let single = match value.kind {
             Kind::Array if !value.is_empty() => {
-                let unwound = |(index, item)| Ok(self.indexed(with(document, &self.path, item), ValueBuf::from(index)));
-                return next.push_all((0i64..).zip(value.items()).map(unwound));
+                self.memory.resize(document.as_bytes().len())?;
+                self.unwinding = Some(Unwinding { document, index: 0, bytes_done: 0 });
+                return Ok(None);
             }
-            _ if (value.is_array() || value.is_nullish()) && !self.preserves => return CONTINUE,
-            Kind::Array => with(document, &self.path, Value::MISSING),
-            _ => crate::trusted(document.bytes).to_owned(),
+            _ if (value.is_array() || value.is_nullish()) && !self.preserves => return Ok(None),
+            Kind::Array => path::with((&document).into(), &self.path, Value::MISSING),
+            _ => document,
         };
-        next.push((&self.indexed(single, ValueBuf::null())).into())
+        self.indexed(single, ValueBuf::null()).map(Some)
+    }
+
+    fn pull(&mut self, ended: bool) -> Result<Step> {
+        let Some(Unwinding { document, index, bytes_done }) = self.unwinding.take() else {
+            return Ok(Step::idle(ended));
+        };
+        let Some(item) = self.value_in(&document).elements_after(bytes_done).next() else {
+            return self.memory.resize(0).map(|()| Step::idle(ended));
+        };
+        let unwound = self.indexed(path::with((&document).into(), &self.path, item.value), index.into())?;
+        self.unwinding = Some(Unwinding { bytes_done: bytes_done + item.raw.len(), index: index + 1, document });
+        Ok(Step::Document(unwound))
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
         std::iter::once(&self.path).chain(&self.index_path).for_each(|path| visit(path));
         Reads::AtLeast
     }
-}
 
-/// The document with `value` at that path, replacing anything on the way that is not a document.
-fn with(document: Value, path: &str, value: Value) -> RawDocumentBuf {
-    let (name, rest) = path::split(path);
-    let document = if document.is_document() { document } else { Value::EMPTY_DOCUMENT };
-    let inner = rest.map(|rest| with(document.get(name), rest, value));
-    let mut new = Some(inner.as_ref().map_or(value, Value::from));
-    let mut out = Writer::new();
-    for element in document.elements() {
-        match new.take_if(|_| element.name == name.as_bytes()) {
-            Some(new) => out.field(name, new),
-            None => out.raw(element.raw),
-        }
+    fn locality(&self) -> Locality {
+        Locality::Anywhere
     }
-    out.field(name, new.unwrap_or(Value::MISSING));
-    out.finish()
 }

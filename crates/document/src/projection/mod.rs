@@ -70,13 +70,13 @@ impl Projection {
             .transpose()?;
         let mut selected = Writer::with_capacity(if self.keeps_others { scope.root.bytes.len() } else { 128 });
         self.select_fields(&self.root, narrowed.as_ref().map_or(scope.root, Value::from), &mut selected)?;
-        let selected = selected.finish();
         if !self.root.computes {
-            return Ok(selected);
+            return Ok(selected.finish_tight());
         }
+        let selected = selected.finish();
         let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64);
         self.root.compute_fields((&selected).into(), &scope.metered(&Cell::new(0)), &mut computed)?;
-        let computed = computed.finish();
+        let computed = computed.finish_tight();
         check_computed_depth((&computed).into())?;
         Ok(computed)
     }

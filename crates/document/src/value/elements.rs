@@ -89,6 +89,11 @@ impl<'a> Value<'a> {
         Elements { rest: if self.is_container() { &self.bytes[4..self.bytes.len() - 1] } else { &[] } }
     }
 
+    /// Those that follow the first `bytes` of them.
+    pub(crate) fn elements_after(self, bytes: usize) -> Elements<'a> {
+        Elements { rest: &self.elements().rest[bytes..] }
+    }
+
     pub(crate) fn fields(self) -> impl Iterator<Item = (&'a str, Value<'a>)> + Clone {
         self.elements().map(|element| (element.key(), element.value))
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::{Decimal, Scientific};
+use super::{Decimal, Scientific, Value, ValueBuf};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Number {
@@ -187,6 +187,21 @@ impl Sum {
             Number::Double(double) => self.doubles = Some(compensated(self.doubles.unwrap_or_default(), double)),
             Number::Decimal(decimal) => self.decimals = Some(add(self.decimals.unwrap_or(Decimal::ZERO), decimal)),
         }
+    }
+
+    /// Every part as it stands, so that a sum made in pieces has the type and the digits of one made whole.
+    pub(crate) fn save(self) -> ValueBuf {
+        let (sum, error) = self.doubles.map_or((ValueBuf::null(), ValueBuf::null()), |(a, b)| (a.into(), b.into()));
+        let decimals = self.decimals.map_or_else(ValueBuf::null, ValueBuf::from);
+        let parts = [ValueBuf::binary(&self.integers.to_le_bytes()), self.has_long.into(), sum, error, decimals];
+        ValueBuf::array(parts.iter().map(ValueBuf::view))
+    }
+
+    pub(crate) fn merge(&mut self, saved: Value) {
+        let integers = saved.item(0).binary().and_then(|(_, bytes)| bytes.try_into().ok());
+        self.integers += integers.map_or(0, i128::from_le_bytes);
+        self.has_long |= saved.item(1).is_true();
+        saved.items().skip(2).filter_map(Value::number).for_each(|number| self.add(number));
     }
 
     pub(crate) fn total(self) -> Number {

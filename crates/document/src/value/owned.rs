@@ -34,6 +34,10 @@ impl ValueBuf {
         Value::MISSING.into()
     }
 
+    pub(crate) fn binary(bytes: &[u8]) -> Self {
+        Self::new(Kind::Binary, &[&(bytes.len() as u32).to_le_bytes(), &[0], bytes])
+    }
+
     pub(crate) fn date(millis: i64) -> Self {
         Self::new(Kind::Date, &[&millis.to_le_bytes()])
     }

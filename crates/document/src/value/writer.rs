@@ -58,6 +58,14 @@ impl Writer {
         RawDocumentBuf::from_bytes(self.bytes).expect("a closed document has its length and terminator")
     }
 
+    /// For a document that may be far smaller than the room made for it. Those who keep it count only its length.
+    pub(crate) fn finish_tight(mut self) -> RawDocumentBuf {
+        if self.bytes.capacity() > 2 * self.bytes.len() + 256 {
+            self.bytes.shrink_to(self.bytes.len() + 1);
+        }
+        self.finish()
+    }
+
     pub(crate) fn into_value(mut self, kind: Kind) -> ValueBuf {
         self.close(Open(0));
         ValueBuf::new(kind, &[&self.bytes])
@@ -93,6 +101,10 @@ impl ArrayWriter {
 
     pub(crate) fn finish(self) -> ValueBuf {
         self.writer.into_value(Kind::Array)
+    }
+
+    pub(crate) fn into_document(self) -> RawDocumentBuf {
+        self.writer.finish()
     }
 }
 

@@ -12,10 +12,7 @@ const CONTEXT: UpdateContext =
     UpdateContext { now: DateTime::from_millis(0), timestamp: Timestamp { time: 1, increment: 1 } };
 
 fn aggregate(stages: Bson, documents: &[RawDocumentBuf]) -> Result<Vec<RawDocumentBuf>> {
-    let mut pipeline = Pipeline::parse(raw(&doc! { "": stages }).get_array("")?, CONTEXT.now)?;
-    let mut out = Vec::new();
-    documents.iter().try_for_each(|document| pipeline.push(document, &mut out).map(drop))?;
-    pipeline.finish(&mut out).map(|()| out)
+    crate::memory_host::aggregate(raw(&doc! { "": stages }).get_array("")?, documents, 1 << 20)
 }
 
 /// Uses `spec` as everything that a document can be. Errors are fine, but whatever is produced must be well formed.
@@ -35,10 +32,11 @@ fn use_in_every_way(spec: &RawDocument, document: &RawDocument) {
         update.and_then(|update| update.upsert(&filter, &CONTEXT, ObjectId::from_bytes([0; 12]))),
     ];
     let mut out: Vec<_> = produced.into_iter().flatten().collect();
-    let stages = spec.get_array("pipeline").map(|stages| Pipeline::parse(stages, CONTEXT.now));
-    if let Ok(Ok(mut pipeline)) = stages {
-        let _ = pipeline.push(document, &mut out).and_then(|_| pipeline.finish(&mut out));
+    if let Ok(stages) = spec.get_array("pipeline") {
+        out.extend(crate::memory_host::aggregate(stages, &[document.to_owned()], 0).into_iter().flatten());
     }
+    let variables = Variables::new(spec.get_document("let").ok(), CONTEXT.now).unwrap_or_default();
+    out.extend([variables.bind_filter(spec), variables.bind_update(spec)].into_iter().flatten().flatten());
     assert!(out.iter().all(|produced| validate(produced.as_bytes()).is_ok()));
 }
 
@@ -147,8 +145,8 @@ fn memory_and_work_are_bounded() {
         aggregate(stages, documents).map(|out| out.len()).map_err(|error| error.code)
     };
     let large = [raw(&doc! { "n": (0..120).collect::<Vec<_>>(), "text": "x".repeat(1 << 20) })];
-    let too_much = Err(Code::QueryExceededMemoryLimitNoDiskUseAllowed);
-    assert_eq!(code(bson!([{ "$unwind": "$n" }, { "$sort": { "n": -1 } }]), &large), too_much);
+    let too_much = Err(Code::ExceededMemoryLimit);
+    assert_eq!(code(bson!([{ "$unwind": "$n" }, { "$sort": { "n": -1 } }]), &large), Ok(120));
     assert_eq!(code(bson!([{ "$unwind": "$n" }, { "$sort": { "n": -1 } }, { "$limit": 2 }]), &large), Ok(2));
     assert_eq!(
         code(bson!([{ "$unwind": "$n" }, { "$group": { "_id": 0, "all": { "$push": "$text" } } }]), &large),

@@ -2,5 +2,7 @@
 
 mod hostile;
 mod keys;
+#[path = "../memory_host/mod.rs"]
+mod memory_host;
 mod plans;
 mod random;

@@ -88,7 +88,7 @@ impl Worker {
         }
     }
 
-    async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
+    pub(crate) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
         while let Some(route) = self.load_ready(namespace).await? {
             if self.store_entry(&route.entry().begin_drop()).await? {
                 self.load_finished(namespace).await?;

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
-use waybill_document::{Code, DOCUMENT_BYTES_MAX, Filter, Pipeline, Projection, Sort, field, key, trusted};
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, Filter, Projection, Sort, field, key, trusted};
 use waybill_protocol::{Document, Query, Yield};
 
-use super::results::{Results, shared};
+use super::results::{Found, Results, shared};
 use super::{Scan, ScanPlan};
 use crate::error::{Cause, Fault};
-use crate::operation::{Scope, perform};
+use crate::operation::Scope;
 use crate::{Batch, Batching, Operation, Result};
 
 #[derive(Clone, Debug)]
@@ -24,38 +24,17 @@ pub struct Find {
 
 impl Operation {
     pub async fn find(&mut self, namespace: &str, find: Find, batching: Batching) -> Result<Batch> {
-        perform!(self, async {
-            let results = self.results(namespace, find, batching.first_size()).await?;
-            self.first_batch(namespace, results, batching).await
-        })
-    }
-
-    /// `stages` are the pipeline's documents. `hint` is as in `Query`.
-    pub async fn aggregate(
-        &mut self,
-        namespace: &str,
-        stages: &[Document],
-        hint: Option<Document>,
-        batching: Batching,
-    ) -> Result<Batch> {
-        perform!(self, async {
-            let mut array = RawArrayBuf::new();
-            stages.iter().for_each(|stage| array.push(trusted(stage)));
-            let pipeline = Pipeline::parse(&array, self.worker.date())?;
-            let source = pipeline.source().clone();
-            let query = Query { filter: shared(source.filter), sort: source.sort.map(shared), hint };
-            let find =
-                Find { query, projection: source.projection.map(shared), skip: source.skip, limit: source.limit };
-            let mut results = self.results(namespace, find, Batching::default().first_size()).await?;
-            results.pipeline = Some(Box::new(pipeline));
-            self.first_batch(namespace, results, batching).await
+        perform_read!(self, async {
+            let found = self.found(namespace, find.clone(), None, batching.first_size()).await?;
+            self.first_batch(namespace, Results::of_scan(found), batching).await
         })
     }
 
     pub async fn count(&mut self, namespace: &str, query: Query, skip: u64, limit: Option<u64>) -> Result<u64> {
-        perform!(self, async {
+        perform_read!(self, async {
             let needed = limit.map(|limit| limit.saturating_add(skip));
-            let plan = ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query }, Yield::Count) };
+            let plan =
+                ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, Yield::Count) };
             let Some(mut scan) = self.scan(namespace, plan).await? else { return Ok(0) };
             scan.next(self).await?;
             let matched: u64 = scan.streams.iter().map(|stream| stream.matched).sum();
@@ -64,9 +43,9 @@ impl Operation {
     }
 
     pub async fn distinct(&mut self, namespace: &str, path: &str, query: Query) -> Result<RawArrayBuf> {
-        perform!(self, async {
+        perform_read!(self, async {
             let path: Vec<_> = path.split('.').collect();
-            let plan = ScanPlan::whole(Query { sort: None, ..query }, only_field(path[0])?);
+            let plan = ScanPlan::whole(Query { sort: None, ..query.clone() }, only_field(path[0])?);
             let mut values = Distinct::default();
             if let Some(mut scan) = self.scan(namespace, plan).await? {
                 while let Some((_, document)) = scan.next(self).await? {
@@ -77,19 +56,34 @@ impl Operation {
         })
     }
 
-    async fn results(&mut self, namespace: &str, find: Find, first_batch: u32) -> Result<Results, Cause> {
+    pub(super) fn may_read_again(&self, cause: &Cause) -> bool {
+        matches!(cause.code, Code::QueryPlanKilled | Code::SnapshotUnavailable)
+            && matches!(self.scope, Scope::Plain | Scope::Snapshot(None))
+            && self.read_only
+    }
+
+    /// `partial` is as in `Source`.
+    pub(super) async fn found(
+        &mut self,
+        namespace: &str,
+        find: Find,
+        partial: Option<Document>,
+        first_batch: u32,
+    ) -> Result<Found, Cause> {
         let Find { query, projection, skip, limit } = find;
         let (yields, projection) = match projection {
             Some(projection) if query.sort.is_some() => {
                 let parsed = (Projection::parse(trusted(&projection))?, Filter::parse(trusted(&query.filter))?);
                 (Yield::Documents, Some(Box::new(parsed)))
             }
-            projection => (projection.map_or(Yield::Documents, Yield::Projected), None),
+            projection => {
+                (projection.map(Yield::Projected).or(partial.map(Yield::Partial)).unwrap_or(Yield::Documents), None)
+            }
         };
         let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
         let scan = self.scan(namespace, plan).await?.filter(|_| limit != Some(0));
-        Ok(Results { scan, skip, limit, projection, ..Results::default() })
+        Ok(Found { scan, skip, limit, projection, pages: None })
     }
 
     /// `None` if there is no such collection.

@@ -1,7 +1,7 @@
 //! Results that outlast their command. A cursor belongs to the session and the transaction that opened it, and
 //! `getMore` checks it out on whichever thread it arrives.
 
-use waybill_document::Code;
+use waybill_document::{Code, Reservation};
 use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
 use super::results::Results;
@@ -42,7 +42,7 @@ struct Cursor {
     keep_when_idle: bool,
     used: Instant,
     /// Absent while a `getMore` has them.
-    results: Option<Box<Results>>,
+    results: Option<(Box<Results>, Reservation)>,
 }
 
 /// Closes a cursor whose `getMore` ends in any way but putting it back, since some of its results are then lost.
@@ -104,7 +104,7 @@ impl Operation {
         if self.check_open().is_err() {
             return Ok(Batch { documents, cursor: None });
         }
-        let results = Results { ready: documents.into(), ..Results::default() };
+        let results = Results::of_list(documents);
         perform!(self, self.first_batch(namespace, results, batching))
     }
 
@@ -128,7 +128,7 @@ impl Operation {
             attempt: self.transaction().map(|transaction| transaction.attempt()),
             keep_when_idle: batching.keep_when_idle,
             used: self.worker.now().instant,
-            results: Some(Box::new(results)),
+            results: Some(self.put_aside(Box::new(results))?),
         };
         let id = CursorId((self.worker.random() >> 1) as i64 | 1);
         self.worker.process().cursors.0.shard(&id).insert(id, cursor);
@@ -152,11 +152,17 @@ impl Operation {
             }
             return Ok(Batch { documents, cursor: None });
         }
+        let results = self.put_aside(results)?;
         checked_out.1 = None;
         let mut shard = cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| Cause::new(Code::CursorKilled, "the cursor was killed"))?;
         (cursor.results, cursor.used) = (Some(results), worker.now().instant);
         Ok(Batch { documents, cursor: Some(id) })
+    }
+
+    fn put_aside(&self, results: Box<Results>) -> Result<(Box<Results>, Reservation), Cause> {
+        let memory = self.worker.process().config.resources.reserve_idle(results.bytes())?;
+        Ok((results, memory))
     }
 
     fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<Box<Results>, Cause> {
@@ -172,7 +178,7 @@ impl Operation {
         if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
             return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
         }
-        cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))
+        cursor.results.take().map(|(results, _)| results).ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))
     }
 }
 

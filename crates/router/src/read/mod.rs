@@ -2,14 +2,34 @@
 //!
 //! Invariant: a read has one time, across all its groups and all its pages.
 
+/// As `perform`, for a read that has shown its client nothing until it ends. If its collection is replaced meanwhile, as
+/// by `$out`, it starts again on the new one.
+macro_rules! perform_read {
+    ($operation:ident, $body:expr) => {
+        crate::operation::perform!($operation, async {
+            let mut tries = 0;
+            loop {
+                match $body.await {
+                    Err(cause) if tries < 8 && $operation.may_read_again(&cause) => tries += 1,
+                    result => break result,
+                }
+            }
+        })
+    };
+}
+
+mod aggregate;
 mod commands;
 mod cursor;
 mod pins;
 mod results;
 mod scan;
 
+pub(crate) use aggregate::Aggregation;
+pub use aggregate::NO_COLLECTION;
 pub use commands::Find;
 pub(crate) use cursor::Cursors;
 pub use cursor::{Batch, Batching, CursorId};
 pub(crate) use pins::Pins;
+pub(crate) use results::shared;
 pub(crate) use scan::{Scan, ScanPlan};

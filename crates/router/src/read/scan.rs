@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
-use waybill_document::{Code, Sort, trusted};
+use waybill_document::{Code, Sort, Sorter, trusted};
 use waybill_protocol::{Document, GroupId, IndexId, Page, Query, Read, ReadTime, Timestamp, Yield};
 
 use super::pins::Pin;
@@ -28,6 +28,8 @@ pub(crate) struct Scan {
     route: Arc<Route>,
     plan: ScanPlan,
     sort: Option<Sort>,
+    /// All of the streams, if they had to be sorted here. Each key ends with its document's group.
+    sorted: Option<Box<Sorter>>,
     time: Timestamp,
     pub(super) streams: SmallVec<[Stream; 1]>,
     _pin: Option<Pin>,
@@ -75,7 +77,7 @@ impl Scan {
         let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         let targets = route.targets(trusted(&plan.query.filter))?;
         let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
-        let mut scan = Self { route, plan, sort, time: Timestamp::ZERO, streams, _pin: None };
+        let mut scan = Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, _pin: None };
         let mut pages = scan.first_pages(operation).await?;
         if matches!(&pages[..], [page] if page.contended) && operation.transaction().is_some_and(|it| it.may_advance())
         {
@@ -121,10 +123,28 @@ impl Scan {
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
-        self.streams.iter().all(|stream| stream.documents.is_empty() && stream.resume.is_none())
+        self.sorted.as_deref().is_none_or(Sorter::is_exhausted)
+            && self.streams.iter().all(|stream| stream.documents.is_empty() && stream.resume.is_none())
+    }
+
+    /// What its pages and its query take up.
+    pub(super) fn bytes(&self) -> usize {
+        let documents = self.streams.iter().flat_map(|stream| &stream.documents);
+        let shape = match &self.plan.yields {
+            Yield::Projected(shape) | Yield::Partial(shape) => shape.len(),
+            _ => 0,
+        };
+        self.plan.query.filter.len()
+            + shape
+            + documents.map(|document| document.len() + size_of::<Document>()).sum::<usize>()
     }
 
     pub(super) fn pop(&mut self) -> Result<Next, Cause> {
+        if let Some(sorted) = &mut self.sorted {
+            let Some((key, document)) = sorted.pop()? else { return Ok(Next::End) };
+            let group = key.last_chunk().expect("a key ends with its group");
+            return Ok(Next::Document(GroupId(u32::from_be_bytes(*group)), document.into()));
+        }
         let place = match &self.sort {
             Some(_) if self.streams.iter().any(Stream::needs_page) => None,
             Some(sort) if self.streams.len() > 1 => {
@@ -187,7 +207,7 @@ impl Scan {
     fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
         let stream = &self.streams[place];
         let page_documents_max = match (&self.plan.yields, &stream.resume) {
-            (Yield::Count, _) => u32::MAX,
+            (Yield::Count | Yield::Partial(_), _) => u32::MAX,
             (_, None) => self.plan.first_page.max(1),
             (_, Some(_)) => self.plan.first_page.max(PAGE_DOCUMENTS),
         };
@@ -204,38 +224,24 @@ impl Scan {
         operation.ask_read(&self.route, stream.group, read)
     }
 
-    /// Reads to the end of each stream that has no index to order it, keeping only as many as the limit needs.
+    /// For when some group has no index to order its pages: reads them all, keeping only as many as the limit needs.
     async fn sort_unordered(&mut self, operation: &Operation) -> Result<(), Cause> {
-        let Some(sort) = self.sort.clone() else { return Ok(()) };
-        let keep = self.plan.limit.map_or(usize::MAX, |limit| limit.try_into().unwrap_or(usize::MAX));
-        let bytes_max = operation.worker.process().config.sort_bytes_max;
-        let size = |(key, _, document): &(Vec<u8>, usize, Document)| key.len() + document.len();
-        let (mut keyed, mut bytes) = (Vec::new(), 0);
-        let mut places: Vec<_> = (0..self.streams.len()).filter(|&place| !self.streams[place].ordered).collect();
-        while !places.is_empty() {
-            for &place in &places {
-                for document in self.streams[place].documents.drain(..) {
-                    let entry = (sort.key(trusted(&document))?, place, document);
-                    bytes += size(&entry);
-                    keyed.push(entry);
+        let Some(sort) = self.sort.take() else { return Ok(()) };
+        let (mut sorter, mut pacer) = (Sorter::new(self.plan.limit, &operation.resources()), operation.worker.pacer());
+        while let Some((group, document)) = self.next(operation).await? {
+            let mut key = sort.key(trusted(&document))?;
+            key.extend(group.0.to_be_bytes());
+            sorter.push(key, &document)?;
+            loop {
+                if pacer.is_due() {
+                    pacer.pause().await;
+                }
+                if !sorter.spill()? {
+                    break;
                 }
             }
-            if keyed.len() > keep && (keyed.len() / 2 > keep || bytes > bytes_max) {
-                keyed.sort_by(|a, b| a.0.cmp(&b.0));
-                keyed.truncate(keep);
-                bytes = keyed.iter().map(size).sum();
-            }
-            if bytes > bytes_max {
-                let message = format!("sorting needs more than {bytes_max} bytes: add an index for it, or a limit");
-                return Err(Cause::new(Code::QueryExceededMemoryLimitNoDiskUseAllowed, message));
-            }
-            places.retain(|&place| self.streams[place].resume.is_some());
-            self.fetch_for(operation, &places).await?;
         }
-        keyed.sort_by(|a, b| a.0.cmp(&b.0));
-        for (_, place, document) in keyed.into_iter().take(keep) {
-            self.streams[place].documents.push_back(document);
-        }
+        (self.sorted, self._pin) = (Some(Box::new(sorter)), None);
         Ok(())
     }
 }

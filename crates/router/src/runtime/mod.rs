@@ -5,6 +5,7 @@ mod clock;
 mod executor;
 mod group;
 mod links;
+mod pacer;
 mod sharded;
 mod timers;
 
@@ -16,6 +17,7 @@ pub(crate) use executor::Executor;
 pub use executor::TaskId;
 pub(crate) use links::{Answer, Links, Watch};
 pub use links::{Effect, NodeId};
+pub(crate) use pacer::Pacer;
 pub(crate) use sharded::Sharded;
 pub(crate) use timers::{TimeLimit, Timers};
 

@@ -138,13 +138,18 @@ impl Operation {
         let one_group = batch.strict && self.transaction().is_none();
         let mut round = Round::default();
         while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
+            let has_followers = self.transaction().is_some() && index + 1 < batch.writes.len();
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
             let path = if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) };
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
                     let change = write.change(None, write.is_upsert().then(|| self.worker.object_id()));
                     round.push(group, Statement { number, change }, write.bytes());
+                    let ends_round = has_followers && write.may_change_key(route);
                     batch.take(index);
+                    if ends_round {
+                        break;
+                    }
                     continue;
                 }
                 Err(cause) if !batch.strict || round.is_empty() => {

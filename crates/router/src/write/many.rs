@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{Query, Statement, Yield};
+use waybill_protocol::{Query, Statement, StatementResult, Yield};
 
 use super::send::Round;
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -45,11 +45,12 @@ impl Operation {
 
         let mut total = Applied::default();
         loop {
-            let mut round = Round::default();
+            let (mut round, mut ids) = (Round::default(), Vec::new());
             for number in 0.. {
                 let next = if found.is_empty() { scan.next(self).await? } else { found.pop_front() };
                 let Some((group, id)) = next else { break };
                 let bytes = write.bytes() + id.len();
+                ids.push(id.clone());
                 round.push(group, Statement { number, change: write.change(Some(id), None) }, bytes);
                 if round.is_full() {
                     break;
@@ -59,7 +60,17 @@ impl Operation {
                 break;
             }
             for run in self.send_round(route, round, None, true).await? {
-                for result in run.results.ok_or_else(|| scan.interrupted(self))? {
+                let mut results = run.results.ok_or_else(|| scan.interrupted(self))?.into_iter();
+                for number in run.numbers {
+                    let result = match results.next() {
+                        // A change of shard key stopped the run here.
+                        None | Some(StatementResult::SearchTooLong) if self.transaction().is_none() => {
+                            let found = (run.group, ids[number as usize].clone());
+                            let result = Fault::unless_moved(self.write_as_transaction(route, write, found).await)?;
+                            result.ok_or_else(|| scan.interrupted(self))?
+                        }
+                        result => result.ok_or_else(unexpected_reply)?,
+                    };
                     let applied = Applied::from_result(result)?;
                     total.matched += applied.matched;
                     total.modified += applied.modified;

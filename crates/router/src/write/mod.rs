@@ -7,7 +7,9 @@ mod batch;
 mod many;
 mod missing;
 mod op;
+mod output;
 mod receipts;
+mod rekey;
 mod search;
 mod send;
 

@@ -150,6 +150,34 @@ impl Operation {
         Ok(self.commit_with_receipt(transaction, lent, home, &result).await?.then_some(result))
     }
 
+    /// For one document of an `updateMany`, which has no receipt to leave.
+    pub(super) async fn write_as_transaction(
+        &self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        found: (GroupId, Document),
+    ) -> Result<StatementResult, Fault> {
+        let age = self.worker.tick();
+        for tries in 0..TRIES_MAX {
+            let lent = self.worker.lend_id();
+            let transaction = Transaction::new(&self.worker, lent.id, self.worker.tick(), age);
+            let mut inner = self.worker.operation(Scope::Transaction(transaction));
+            inner.unvalidated = self.unvalidated;
+            match inner.write_found(route, write, Some(found.clone())).await {
+                Ok(Some(done @ StatementResult::Done { .. })) => {
+                    let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
+                    if self.commit_with_receipt(transaction, lent, None, &done).await? {
+                        return Ok(done);
+                    }
+                }
+                Err(Fault::Failed(cause)) if is_transient(cause.code) && !is_outage(cause.code) => drop(inner),
+                other => return Ok(other?.unwrap_or(StatementResult::NO_MATCH)),
+            }
+            self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await;
+        }
+        Err(besieged().into())
+    }
+
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
     async fn fail_for_good(&self, home: Option<Home<'_>>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
         let lent = self.worker.lend_id();

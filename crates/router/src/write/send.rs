@@ -135,7 +135,12 @@ impl Operation {
             numbers,
             results: written.map(|written| written.results),
         };
-        Ok(answers.into_iter().map(run).collect())
+        let mut runs: SmallVec<[_; 1]> = answers.into_iter().map(run).collect();
+        let mut results = runs.iter().flat_map(|run| run.results.iter().flatten());
+        if results.any(|result| matches!(result, StatementResult::Departed { .. })) {
+            Box::pin(self.deliver(route, &mut runs)).await?;
+        }
+        Ok(runs)
     }
 
     /// Queues for a document that the transaction will probably write, before the client has seen any version of it.

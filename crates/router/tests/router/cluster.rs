@@ -68,7 +68,11 @@ impl Cluster {
         };
         cluster.start_group(GroupId::CATALOG);
         for seed in 0..3 {
-            let config = Config { test_commands: true, sort_bytes_max: 50_000, ..Config::new(vec!["catalog".into()]) };
+            let config = Config {
+                test_commands: true,
+                resources: waybill_document::Resources::new(1 << 30, 50_000, None),
+                ..Config::new(vec!["catalog".into()])
+            };
             cluster.workers.push(Some(Router::new(config, seed).worker(cluster.now)));
         }
         (0..groups).for_each(|group| cluster.add_group(group));

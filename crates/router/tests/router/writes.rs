@@ -105,11 +105,13 @@ fn an_upsert_puts_its_document_where_its_shard_key_says() {
         assert_eq!(keyless.unwrap().upserted_id.unwrap(), rawdoc! { "_id": site }.as_bytes());
         assert_eq!(upsert(rawdoc! { "site": site }, rawdoc! { "$inc": { "count": 3 } }).unwrap().modified, 1);
     }
-    assert!(upsert(rawdoc! { "site": 1 }, rawdoc! { "$set": { "site": 2 } }).is_err());
+    let elsewhere = upsert(rawdoc! { "site": 1 }, rawdoc! { "$set": { "site": 3, "count": 0 } });
+    assert!(elsewhere.unwrap().upserted_id.is_some());
+    assert_eq!(upsert(rawdoc! { "site": 3 }, rawdoc! { "$inc": { "count": 3 } }).unwrap().modified, 1);
     assert!(upsert(rawdoc! { "_id": 1 }, rawdoc! { "site": 2, "count": 1 }).unwrap().upserted_id.is_some());
     assert_eq!(upsert(rawdoc! { "_id": 1 }, rawdoc! { "site": 2, "count": 2 }).unwrap().modified, 1);
     assert_eq!(upsert(rawdoc! { "site": 2 }, rawdoc! { "$inc": { "count": 1 } }).unwrap().modified, 1);
-    assert_eq!(cluster.counts(), [3; 11]);
+    assert_eq!(cluster.counts(), [3; 12]);
 }
 
 #[test]

@@ -5,15 +5,18 @@ mod admin;
 mod clients;
 mod console;
 mod event_loop;
+mod scratch;
 mod slow_log;
 mod traffic;
 mod visits;
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
+use waybill_document::Resources;
 use waybill_router::{AccessConfig, Config, Router};
 use waybill_wire::Service;
 
@@ -28,8 +31,12 @@ use crate::{Settings, http};
 use admin::Admin;
 use console::Console;
 use event_loop::EventLoop;
+use scratch::TemporaryFiles;
 use traffic::Traffic;
 use visits::Mail;
+
+/// What one sort or group may hold before it goes to the disk, as in MongoDB.
+const STAGE_BYTES_MAX: usize = 100 << 20;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
@@ -47,13 +54,16 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     process::reserve_descriptors(settings.connections_max);
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
+    let scratch = Arc::new(TemporaryFiles::new(settings.query_disk_mib << 20));
+    let resources = Resources::new((settings.query_memory_mib << 20) as usize, STAGE_BYTES_MAX, Some(scratch));
     let access = AccessConfig {
         is_enforced: settings.auth,
         entropy: process::secret_bytes(),
         admin_password: crate::admin_password()?,
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
     };
-    let core_config = Config { access, test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
+    let core_config =
+        Config { access, resources, test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
     let router = Router::new(core_config, process::random());
     let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());

@@ -1,8 +1,10 @@
 //! The `config` database: the catalog, shown read-only in the shape that MongoDB's tools know.
 
-use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
-use waybill_document::{Error, Filter, Pipeline, Projection, Sort, trusted};
-use waybill_protocol::{Document, Query};
+use std::collections::BTreeMap;
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{Error, Filter, Projection, Sort, namespaces, trusted};
+use waybill_protocol::Document;
 use waybill_router::{CollectionInfo, Find, Operation, Result};
 
 use super::collections::{matching, uuid};
@@ -25,24 +27,18 @@ pub(super) async fn find(operation: &mut Operation, namespace: &str, find: &Find
     window.map(|document| Ok(owned(projection.apply(trusted(&document), &filter)?))).collect()
 }
 
-pub(super) async fn aggregate(
+/// The documents of each collection that the pipeline reads.
+pub(super) async fn read_by(
     operation: &mut Operation,
     namespace: &str,
     stages: &[Document],
-    now: bson::DateTime,
-) -> Result<Vec<Document>> {
-    let mut pipeline = Pipeline::parse(&stages.iter().map(|stage| trusted(stage)).collect::<RawArrayBuf>(), now)?;
-    let source = pipeline.source().clone();
-    let query = Query { filter: owned(source.filter), sort: source.sort.map(owned), hint: None };
-    let source = Find { query, projection: source.projection.map(owned), skip: source.skip, limit: source.limit };
-    let mut results = Vec::new();
-    for document in find(operation, namespace, &source).await? {
-        if pipeline.push(trusted(&document), &mut results)?.is_break() {
-            break;
-        }
+) -> Result<BTreeMap<String, Vec<RawDocumentBuf>>> {
+    let others = namespaces(CONFIG_DATABASE, stages.iter().map(|stage| trusted(stage)));
+    let mut given = BTreeMap::new();
+    for namespace in others.iter().map(|(other, _)| other.as_str()).chain([namespace]) {
+        given.insert(namespace.to_owned(), documents(operation, namespace).await?);
     }
-    pipeline.finish(&mut results)?;
-    Ok(results.into_iter().map(owned).collect())
+    Ok(given)
 }
 
 /// A collection that is not listed here is empty.

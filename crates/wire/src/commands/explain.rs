@@ -4,7 +4,7 @@
 //! changes nothing. A pipeline is explained by the query that feeds it.
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error, Pipeline, Variables, trusted};
+use waybill_document::{Code, Error, Source, Variables, trusted};
 use waybill_protocol::{Document, Query};
 use waybill_router::{GroupPlan, Operation, Result, WriteOp};
 
@@ -98,7 +98,7 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
 
 /// The query that the command would send to groups, with its skip and its limit.
 fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Option<u64>), Error> {
-    let now = call.wall_clock();
+    let namespace = call.namespace()?;
     let arguments = &mut call.arguments;
     arguments.ignore(&["ordered", "cursor", "allowDiskUse", "bypassDocumentValidation"]);
     let write = match call.name {
@@ -112,7 +112,7 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Opt
             let mut stages: Vec<Document> = arguments.required("pipeline")?;
             variables::bind_stages(variables, &mut stages)?;
             let stages: RawArrayBuf = stages.iter().map(|stage| trusted(stage)).collect();
-            let source = Pipeline::parse(&stages, now)?.source().clone();
+            let source = Source::of(&namespace, &stages)?;
             let owned = |document: RawDocumentBuf| Document::from(document.into_bytes());
             let query = Query { filter: owned(source.filter), sort: source.sort.map(owned), hint: hint(arguments)? };
             return Ok((query, source.skip, source.limit));

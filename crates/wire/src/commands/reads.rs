@@ -4,16 +4,17 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
-use waybill_router::{Batching, CursorId, Find, Operation, Result};
+use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
 use super::{CONFIG_DATABASE, config, explain, variables};
 use crate::arguments::Arguments;
-use crate::call::Call;
+use crate::call::{Call, check_database};
 use crate::reply;
 use crate::writer::Writer;
 
 pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
+    operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     let (mut find, batching) = read_find(&mut call.arguments)?;
     variables::bind_find(&variables::take(call)?, &mut find)?;
     call.finish_arguments()?;
@@ -41,8 +42,8 @@ pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), E
         single_batch: arguments.flag("singleBatch")?,
         keep_when_idle: arguments.flag("noCursorTimeout")?,
     };
-    // These permit what Waybill never does: a sort that does not fit in memory fails, as does a query missing a group.
-    arguments.ignore(&["allowDiskUse", "allowPartialResults", "oplogReplay"]);
+    // These permit what Waybill never does: a query that misses a group fails.
+    arguments.ignore(&["allowPartialResults", "oplogReplay"]);
     Ok((find, batching))
 }
 
@@ -52,22 +53,22 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     }
     let mut stages: Vec<Document> = call.arguments.required("pipeline")?;
     variables::bind_stages(&variables::take(call)?, &mut stages)?;
-    if call.subject.as_str().is_none() {
-        let first = stages.first().and_then(|stage| trusted(stage).iter().next()?.ok());
-        let stage = first.map_or("a pipeline", |(name, _)| name.as_str());
-        return Err(Error::unsupported(format_args!("{stage} on a whole database")).into());
-    }
-    let namespace = call.namespace()?;
+    let namespace = match call.subject {
+        RawBsonRef::String(_) => call.namespace()?,
+        _ if call.subject::<i64>() == Ok(1) => [call.database, ".", NO_COLLECTION].concat(),
+        _ => return Err(Error::new(Code::FailedToParse, "aggregate takes a collection's name, or 1").into()),
+    };
+    check_database(call.database)?;
     if call.arguments.peek("cursor").is_none() {
         return Err(Error::new(Code::FailedToParse, "The 'cursor' option is required, except with explain").into());
     }
     let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
-    call.arguments.ignore(&["allowDiskUse"]);
+    operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
     call.finish_arguments()?;
     let batch = if call.database == CONFIG_DATABASE {
-        let documents = config::aggregate(operation, &namespace, &stages, call.wall_clock()).await?;
-        operation.cursor_over(&namespace, documents, batching).await?
+        let given = config::read_by(operation, &namespace, &stages).await?;
+        operation.aggregate_over(&namespace, given, &stages, batching).await?
     } else {
         operation.aggregate(&namespace, &stages, hint, batching).await?
     };

@@ -1,0 +1,134 @@
+//! The memory that all of a process's queries share, and the disk that they may use when it runs short.
+//!
+//! Invariant: whatever a query keeps from one document to the next is counted by a `Reservation`, and the reservations
+//! together stay within the budget. Sorts and groups go to disk once half of it is used, and cursors are refused at
+//! three quarters, so that there is room left for work that can do neither.
+
+use std::{
+    fmt, io,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use crate::Result;
+
+/// Cheap to clone, and the clones share one budget.
+#[derive(Clone, Debug)]
+pub struct Resources {
+    used: Arc<AtomicUsize>,
+    bytes_max: usize,
+    /// What one sort or group may hold.
+    stage_bytes_max: usize,
+    scratch: Option<Arc<dyn Scratch>>,
+}
+
+/// Makes files that vanish when they are dropped, or when the process ends.
+pub trait Scratch: fmt::Debug + Send + Sync {
+    fn create(&self) -> io::Result<Box<dyn ScratchFile>>;
+}
+
+pub trait ScratchFile: Send {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
+}
+
+/// Part of the budget, which is given back when this is dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    resources: Resources,
+    bytes: usize,
+}
+
+/// What a stage may gather for one result: a group's arrays, a join's matches, a `$facet`'s document.
+pub(crate) const RESULT_BYTES_MAX: usize = 100 << 20;
+/// The shared count moves in steps of this, so that threads seldom meet at it.
+const STEP_BYTES: usize = 4 << 10;
+/// A shorter run would cost as much to merge as it saves.
+const RUN_BYTES_MIN: usize = 1 << 20;
+
+impl Default for Resources {
+    fn default() -> Self {
+        Self::new(1 << 30, 100 << 20, None)
+    }
+}
+
+impl Resources {
+    pub fn new(bytes_max: usize, stage_bytes_max: usize, scratch: Option<Arc<dyn Scratch>>) -> Self {
+        Self { used: Arc::default(), bytes_max, stage_bytes_max, scratch }
+    }
+
+    /// For `allowDiskUse: false`.
+    pub fn without_disk(self) -> Self {
+        Self { scratch: None, ..self }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    pub fn reserve(&self) -> Reservation {
+        Reservation { resources: self.clone(), bytes: 0 }
+    }
+
+    /// For what a cursor holds while its client is away.
+    pub fn reserve_idle(&self, bytes: usize) -> Result<Reservation> {
+        let bytes = bytes.next_multiple_of(STEP_BYTES);
+        ensure!(
+            self.used_bytes() + bytes <= self.bytes_max / 4 * 3,
+            ExceededMemoryLimit,
+            "open cursors and queries have used up this router's memory: close some, or raise query_memory_mib"
+        );
+        let mut reservation = self.reserve();
+        reservation.resize(bytes).map(|()| reservation)
+    }
+}
+
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn grow(&mut self, bytes: isize) -> Result<()> {
+        self.resize(self.bytes.saturating_add_signed(bytes))
+    }
+
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        let (old, new) = (self.bytes / STEP_BYTES * STEP_BYTES, bytes / STEP_BYTES * STEP_BYTES);
+        let Resources { used, bytes_max, .. } = &self.resources;
+        if new != old {
+            let change = |used: usize| Some(used - old + new).filter(|used| new < old || used <= bytes_max);
+            ensure!(
+                used.fetch_update(Relaxed, Relaxed, change).is_ok(),
+                ExceededMemoryLimit,
+                "queries have used up the {bytes_max} bytes that they share: try again, or raise query_memory_mib"
+            );
+        }
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    /// Whether a sort or a group that holds this should now write it out.
+    pub(crate) fn must_spill(&self) -> bool {
+        let Resources { bytes_max, stage_bytes_max, scratch, .. } = &self.resources;
+        self.bytes > *stage_bytes_max
+            || self.bytes >= RUN_BYTES_MIN && scratch.is_some() && self.resources.used_bytes() > bytes_max / 2
+    }
+
+    pub(crate) fn scratch(&self) -> Result<&dyn Scratch> {
+        self.resources.scratch.as_deref().ok_or_else(|| {
+            error!(
+                QueryExceededMemoryLimitNoDiskUseAllowed,
+                "a sort or a group needs more than {} bytes, and may not use the disk: pass allowDiskUse: true",
+                self.resources.stage_bytes_max
+            )
+        })
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0).expect("shrinking never fails");
+    }
+}

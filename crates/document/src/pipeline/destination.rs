@@ -1,0 +1,142 @@
+//! `$out` and `$merge`: where a pipeline's results go. The caller does the writing.
+
+use bson::{RawDocument, RawDocumentBuf};
+
+use super::{Reshape, namespaces::named_by, stages::Spec};
+use crate::{
+    Result, path,
+    value::{Value, ValueBuf, Writer},
+    variables::Definitions,
+};
+
+pub enum Destination {
+    /// The results replace this collection.
+    Out(String),
+    Merge(Merge),
+}
+
+pub struct Merge {
+    pub namespace: String,
+    /// The fields that identify a document, unless they are left to the default.
+    pub on: Option<Vec<String>>,
+    matched: Matched,
+    pub unmatched: Unmatched,
+}
+
+enum Matched {
+    Replace,
+    Keep,
+    Merge,
+    Fail,
+    Pipeline(ValueBuf, Definitions),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unmatched {
+    Insert,
+    Discard,
+    Fail,
+}
+
+impl Destination {
+    pub(super) fn parse((name, operand): Spec, database: &str) -> Result<Self> {
+        let is_out = name == "$out";
+        let legal = operand.is_document() || operand.str().is_some();
+        ensure!(legal, if is_out { 16990 } else { 51182 }, "{name} requires a string or an object, not {operand}");
+        let namespace = named_by(database, name, operand)?;
+        let namespace = namespace.ok_or_else(|| error!(40414, "BSON field '$merge.into' is missing but required"))?;
+        let (database, collection) = path::split(&namespace);
+        let is_internal = matches!(database, "admin" | "config" | "local");
+        ensure!(!is_internal, if is_out { 31321 } else { 31320 }, "Cannot {name} to internal database: {database}");
+        let is_special = collection.is_some_and(|collection| collection.starts_with("system."));
+        ensure!(!is_special, if is_out { 17385 } else { 31319 }, "Cannot {name} to special collection: {namespace}");
+        if is_out { Ok(Self::Out(namespace)) } else { Merge::parse(namespace, operand).map(Self::Merge) }
+    }
+}
+
+impl Merge {
+    /// Picks out the document that `result` is to be merged with.
+    pub fn filter(result: &RawDocument, on: &[String]) -> Result<RawDocumentBuf> {
+        let mut filter = Writer::new();
+        for path in on {
+            let (value, _) = path::descend(result.into(), path);
+            ensure!(!value.is_array(), 51185, "$merge write error: 'on' field '{path}' is an array");
+            ensure!(!value.is_nullish(), 51132, "$merge write error: 'on' field '{path}' cannot be missing or null");
+            filter.field(path, ValueBuf::document([("$eq", value)]).view());
+        }
+        Ok(filter.finish())
+    }
+
+    /// What to do to that document, as `Update::parse` takes it. Nothing if there must be no such document.
+    pub fn update(&self, result: &RawDocument) -> Result<Option<RawDocumentBuf>> {
+        let result = Value::from(result);
+        let update = match &self.matched {
+            Matched::Fail => return Ok(None),
+            Matched::Replace => result.into(),
+            Matched::Keep => ValueBuf::document([("$set", Value::EMPTY_DOCUMENT)]),
+            Matched::Merge => ValueBuf::document([("$set", result)]),
+            Matched::Pipeline(stages, definitions) => {
+                definitions.evaluate(Some(result))?.bind_pipeline(stages.view())?
+            }
+        };
+        let mut statement = Writer::new();
+        statement.field("u", update.view());
+        Ok(Some(statement.finish()))
+    }
+
+    fn parse(namespace: String, operand: Value) -> Result<Self> {
+        for (name, _) in operand.fields() {
+            let known = matches!(name, "into" | "on" | "let" | "whenMatched" | "whenNotMatched");
+            ensure!(known, 40415, "BSON field '$merge.{name}' is an unknown field.");
+        }
+        let unmatched = match operand.get("whenNotMatched").present().map(Value::str) {
+            None | Some(Some("insert")) => Unmatched::Insert,
+            Some(Some("discard")) => Unmatched::Discard,
+            Some(Some("fail")) => Unmatched::Fail,
+            Some(Some(other)) => bail!(BadValue, "'{other}' is not a valid value for '$merge.whenNotMatched'"),
+            Some(None) => bail!(TypeMismatch, "BSON field '$merge.whenNotMatched' must be a string"),
+        };
+        let matched = Matched::parse(operand.get("whenMatched"), operand.get("let"))?;
+        let legal = unmatched == Unmatched::Insert || !matches!(matched, Matched::Keep | Matched::Fail);
+        ensure!(legal, 51181, "this combination of 'whenMatched' and 'whenNotMatched' is not supported");
+        Ok(Self { namespace, on: operand.get("on").present().map(on_fields).transpose()?, matched, unmatched })
+    }
+}
+
+impl Matched {
+    fn parse(mode: Value, definitions: Value) -> Result<Self> {
+        if mode.is_array() {
+            ensure!(definitions.is_missing() || definitions.is_document(), TypeMismatch, "'let' must be an object");
+            let root = ValueBuf::from("$$ROOT");
+            let new = definitions.get("new").present().unwrap_or(root.view());
+            ensure!(new == root.view(), 51273, "'let' may not define a value for the reserved 'new' variable");
+            let definitions =
+                Definitions::parse(ValueBuf::document(definitions.fields().chain([("new", new)])).view())?;
+            Reshape::parse_update(definitions.evaluate(None)?.bind_pipeline(mode)?.view())?;
+            return Ok(Self::Pipeline(mode.into(), definitions));
+        }
+        ensure!(definitions.is_missing(), 51199, "$merge can use 'let' only with a pipeline for 'whenMatched'");
+        Ok(match mode.present().map(Value::str) {
+            None | Some(Some("merge")) => Self::Merge,
+            Some(Some("replace")) => Self::Replace,
+            Some(Some("keepExisting")) => Self::Keep,
+            Some(Some("fail")) => Self::Fail,
+            Some(Some(other)) => bail!(BadValue, "'{other}' is not a valid value for '$merge.whenMatched'"),
+            Some(None) => bail!(51191, "$merge 'whenMatched' field must be either a string or an array"),
+        })
+    }
+}
+
+fn on_fields(on: Value) -> Result<Vec<String>> {
+    ensure!(on.is_array() || on.str().is_some(), 51186, "$merge 'on' field must be a string or an array of strings");
+    let mut paths = Vec::new();
+    for path in on.items_or_self() {
+        let path = path.str().ok_or_else(|| error!(51134, "$merge 'on' array elements must be strings"))?;
+        path::check(path)?;
+        paths.push(path.to_owned());
+    }
+    ensure!(!paths.is_empty(), 51187, "If explicitly specifying $merge 'on', must include at least one field");
+    paths.sort();
+    ensure!(paths.windows(2).all(|pair| pair[0] != pair[1]), 31465, "Found a duplicate field in $merge 'on'");
+    Ok(paths)
+}

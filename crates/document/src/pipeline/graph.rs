@@ -1,0 +1,158 @@
+//! `$graphLookup`: a breadth-first walk through another collection, with one search for each level.
+
+use std::collections::BTreeSet;
+
+use bson::RawDocumentBuf;
+
+use super::{
+    Context, Host, Task,
+    chain::{Reads, Stage, Step},
+    join_key::{any_of, both},
+    namespaces::named_by,
+};
+use crate::{
+    Result,
+    accumulator::ENTRY_BYTES,
+    expression::{Expression, Scope},
+    filter::Parser,
+    key,
+    memory::RESULT_BYTES_MAX,
+    path,
+    value::{ArrayWriter, Value, ValueBuf},
+};
+
+pub(super) struct GraphLookup {
+    context: Context,
+    from: String,
+    start: Expression,
+    connect_from: String,
+    connect_to: String,
+    target: String,
+    depth_max: i64,
+    depth_field: Option<String>,
+    restriction: ValueBuf,
+    input: Option<RawDocumentBuf>,
+    joined: Option<RawDocumentBuf>,
+}
+
+const VALUES_PER_SEARCH: usize = 4096;
+
+impl GraphLookup {
+    pub(super) fn parse(operand: Value, context: &Context) -> Result<Self> {
+        ensure!(operand.is_document(), FailedToParse, "the $graphLookup specification must be an object");
+        for (name, value) in operand.fields() {
+            match name {
+                "from" | "startWith" => {}
+                "maxDepth" => {
+                    let depth =
+                        value.number().ok_or_else(|| error!(40100, "maxDepth must be numeric, found {value}"))?;
+                    ensure!(depth.saturated() >= 0, 40101, "maxDepth requires a nonnegative argument, found {value}");
+                    ensure!(depth.exact().is_some(), 40102, "maxDepth could not be represented as a long: {value}");
+                }
+                "restrictSearchWithMatch" => {
+                    ensure!(value.is_document(), 40185, "restrictSearchWithMatch must be an object, found {value}");
+                    Parser::TOP_LEVEL.filter(value)?;
+                }
+                "as" | "connectFromField" | "connectToField" | "depthField" => path::check(
+                    value.str().ok_or_else(|| error!(40103, "expected a string for {name}, found {value}"))?,
+                )?,
+                _ => bail!(40104, "Unknown argument to $graphLookup: {name}"),
+            }
+        }
+        let text = |name| operand.get(name).str().map(str::to_owned);
+        let from = named_by(&context.environment.database, "$graphLookup", operand)?;
+        let from = from.ok_or_else(|| error!(FailedToParse, "missing 'from' option to $graphLookup"))?;
+        let (Some(start), Some(connect_from), Some(connect_to), Some(target)) =
+            (operand.get("startWith").present(), text("connectFromField"), text("connectToField"), text("as"))
+        else {
+            bail!(40105, "$graphLookup requires 'from', 'as', 'startWith', 'connectFromField' and 'connectToField'")
+        };
+        Ok(Self {
+            context: context.nested()?,
+            from,
+            start: Expression::parse(start)?,
+            connect_from,
+            connect_to,
+            target,
+            depth_max: operand.get("maxDepth").integer().unwrap_or(i64::MAX),
+            depth_field: text("depthField"),
+            restriction: operand.get("restrictSearchWithMatch").present().unwrap_or(Value::EMPTY_DOCUMENT).into(),
+            input: None,
+            joined: None,
+        })
+    }
+
+    async fn walk(&self, start: Value<'_>, host: &mut dyn Host) -> Result<ValueBuf> {
+        let (mut walk, mut memory) = (Walk::default(), self.context.reserve());
+        let (mut visited, mut results) = (BTreeSet::new(), ArrayWriter::new());
+        start.or_null().items_or_self().for_each(|value| walk.reach(value));
+        for depth in 0..=self.depth_max {
+            let level = std::mem::take(&mut walk.frontier);
+            if level.is_empty() {
+                break;
+            }
+            for values in level.chunks(VALUES_PER_SEARCH) {
+                let filter = both(any_of(&self.connect_to, values).view(), self.restriction.view());
+                let mut search = self.context.find(&self.from, filter.view())?;
+                while let Some(found) = search.pull(host).await? {
+                    let (found, depth) = (Value::from(&found), ValueBuf::from(depth));
+                    if !visited.insert(key::of(found.get("_id"))) {
+                        continue;
+                    }
+                    path::each_value(found, Some(&self.connect_from), &mut |value| walk.reach(value));
+                    let marked = self.depth_field.as_ref().map(|field| path::with(found, field, depth.view()));
+                    results.push(marked.as_ref().map_or(found, Value::from));
+                    let size = results.size() + walk.bytes + visited.len() * ENTRY_BYTES;
+                    ensure!(size <= RESULT_BYTES_MAX, 40099, "$graphLookup reached maximum memory consumption");
+                    memory.resize(size)?;
+                }
+            }
+        }
+        Ok(results.finish())
+    }
+}
+
+#[derive(Default)]
+struct Walk {
+    /// The values that the next level is searched by.
+    frontier: Vec<ValueBuf>,
+    reached: BTreeSet<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Walk {
+    /// Past the limit nothing more is kept, for the walk is about to fail.
+    fn reach(&mut self, value: Value) {
+        if self.bytes <= RESULT_BYTES_MAX && self.reached.insert(key::of(value)) {
+            self.bytes += 2 * value.bytes.len() + ENTRY_BYTES;
+            self.frontier.push(value.into());
+        }
+    }
+}
+
+impl Stage for GraphLookup {
+    fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
+        self.input = Some(document);
+        Ok(None)
+    }
+
+    fn pull(&mut self, ended: bool) -> Result<Step> {
+        let otherwise = if self.input.is_some() { Step::Fetch } else { Step::idle(ended) };
+        Ok(self.joined.take().map_or(otherwise, Step::Document))
+    }
+
+    fn fetch<'a>(&'a mut self, host: &'a mut dyn Host) -> Task<'a, ()> {
+        Box::pin(async move {
+            let Some(document) = self.input.take() else { return Ok(()) };
+            let start = self.start.evaluate(&Scope::new((&document).into(), None))?;
+            let reached = self.walk(start.view(), host).await?;
+            self.joined = Some(super::bounded(path::with((&document).into(), &self.target, reached.view()))?);
+            Ok(())
+        })
+    }
+
+    fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
+        visit(&self.target);
+        Reads::AtLeast.if_known(self.start.paths(visit))
+    }
+}

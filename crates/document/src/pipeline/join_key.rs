@@ -1,0 +1,154 @@
+//! The equality that a join rests on, by which many documents' matches are fetched in one search and then told apart.
+
+use std::sync::Arc;
+
+use bson::RawDocumentBuf;
+use rustc_hash::FxHashMap;
+
+use super::{Context, Host, stages::Spec};
+use crate::{
+    Reservation, Result, Variables,
+    accumulator::ENTRY_BYTES,
+    filter::Parser,
+    key, path,
+    value::{Kind, Value, ValueBuf},
+};
+
+pub(super) struct JoinKey {
+    foreign: String,
+    local: Local,
+    /// A filter that every match passes, whatever it is joined to.
+    common: ValueBuf,
+}
+
+enum Local {
+    Field(String),
+    /// As in `{$eq: ["$foreign", "$$variable"]}`.
+    Equals(String),
+    /// As in `{$in: ["$foreign", "$$variable"]}`.
+    Contains(String),
+}
+
+/// The documents that a batch can match.
+pub(super) struct Candidates {
+    pub documents: Arc<Vec<RawDocumentBuf>>,
+    places: FxHashMap<Vec<u8>, Vec<usize>>,
+    _memory: Reservation,
+}
+
+const CANDIDATE_BYTES_MAX: usize = 16 << 20;
+
+impl JoinKey {
+    pub(super) fn of(fields: Option<&(String, String)>, specs: &[Spec]) -> Option<Self> {
+        let filter = specs.first().filter(|(name, _)| *name == "$match").map_or(Value::MISSING, |(_, filter)| *filter);
+        let (foreign, local) = match fields {
+            Some((local, foreign)) => (foreign.clone(), Local::Field(local.clone())),
+            None => in_filter(filter)?,
+        };
+        let common = ValueBuf::document(filter.fields().filter(|(name, _)| !name.starts_with('$')));
+        // In an array, a number is both a position and a name.
+        foreign.split('.').all(|name| path::index(name).is_none()).then_some(Self { foreign, local, common })
+    }
+
+    /// Every match has one of these values. For a `localField`, all that have one match. Nothing if they are of a kind
+    /// that cannot be looked up by its key.
+    pub(super) fn values(&self, document: Value, variables: &Variables) -> Option<Vec<ValueBuf>> {
+        let values = match &self.local {
+            Local::Field(path) => local_values(document, path),
+            Local::Equals(reference) => vec![variables.value(reference)?.view().or_null().into()],
+            Local::Contains(reference) => {
+                let list = variables.value(reference).filter(|list| list.view().is_array())?;
+                list.view().items().map(ValueBuf::from).collect()
+            }
+        };
+        let is_plain = |value: &ValueBuf| !matches!(value.kind(), Kind::Array | Kind::Undefined) && is_listable(value);
+        values.iter().all(is_plain).then_some(values)
+    }
+
+    /// Nothing if there are too many to hold.
+    pub(super) async fn fetch(
+        &self,
+        values: &[ValueBuf],
+        namespace: &str,
+        context: &Context,
+        host: &mut dyn Host,
+    ) -> Result<Option<Candidates>> {
+        let filter = both(any_of(&self.foreign, values).view(), self.common.view());
+        let is_null = Parser::path(&self.foreign, Value::NULL)?;
+        let mut places: FxHashMap<_, _> = values.iter().map(|value| (key::of(value.view()), Vec::new())).collect();
+        let (mut search, mut memory) = (context.find(namespace, filter.view())?, context.reserve());
+        let mut documents = Vec::new();
+        while let Some(document) = search.pull(host).await? {
+            let mut keys = Vec::from_iter(is_null.matches((&document).into())?.then(|| key::of(Value::NULL)));
+            path::each_value((&document).into(), Some(&self.foreign), &mut |value| keys.push(key::of(value)));
+            let size = document.as_bytes().len() + ENTRY_BYTES + keys.len() * size_of::<usize>();
+            if memory.bytes() > CANDIDATE_BYTES_MAX || memory.grow(size as isize).is_err() {
+                return Ok(None);
+            }
+            for key in keys {
+                places.get_mut(&key).into_iter().for_each(|places| places.push(documents.len()));
+            }
+            documents.push(document);
+        }
+        Ok(Some(Candidates { documents: Arc::new(documents), places, _memory: memory }))
+    }
+}
+
+impl Candidates {
+    /// The places of those that have any of these values, in order.
+    pub(super) fn having(&self, values: &[ValueBuf]) -> Vec<usize> {
+        let mut keys: Vec<_> = values.iter().map(|value| key::of(value.view())).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let mut places: Vec<_> = keys.iter().filter_map(|key| self.places.get(key)).flatten().copied().collect();
+        places.sort_unstable();
+        places.dedup();
+        places
+    }
+}
+
+fn in_filter(filter: Value) -> Option<(String, Local)> {
+    in_expression(filter.get("$expr")).or_else(|| filter.get("$and").items().find_map(in_filter))
+}
+
+fn in_expression(expression: Value) -> Option<(String, Local)> {
+    let (operator, operands) = expression.fields().next().filter(|_| expression.is_document())?;
+    if operator == "$and" {
+        return operands.items().find_map(in_expression);
+    }
+    let (a, b) = (operands.item(0).str()?, operands.item(1).str()?);
+    let (field, variable) = if operator == "$eq" && a.starts_with("$$") { (b, a) } else { (a, b) };
+    let field = field.strip_prefix('$').filter(|field| !field.starts_with('$') && variable.starts_with("$$"))?;
+    match operator {
+        "$eq" => Some((field.to_owned(), Local::Equals(variable.to_owned()))),
+        "$in" => Some((field.to_owned(), Local::Contains(variable.to_owned()))),
+        _ => None,
+    }
+}
+
+/// What a `localField` joins on. A document with nothing there joins on null.
+pub(super) fn local_values(document: Value, path: &str) -> Vec<ValueBuf> {
+    let mut values = Vec::new();
+    path::each_value(document, Some(path), &mut |value| values.push(value.into()));
+    if values.is_empty() { vec![ValueBuf::null()] } else { values }
+}
+
+/// A filter for equality with any of the values.
+pub(super) fn any_of(path: &str, values: &[ValueBuf]) -> ValueBuf {
+    let test =
+        |operator, operand: Value| ValueBuf::document([(path, ValueBuf::document([(operator, operand)]).view())]);
+    if values.iter().all(is_listable) {
+        return test("$in", ValueBuf::array(values.iter().map(ValueBuf::view)).view());
+    }
+    let each: Vec<_> = values.iter().map(|value| test("$eq", value.view())).collect();
+    ValueBuf::document([("$or", ValueBuf::array(each.iter().map(ValueBuf::view)).view())])
+}
+
+pub(super) fn both(a: Value, b: Value) -> ValueBuf {
+    ValueBuf::document([("$and", ValueBuf::array([a, b]).view())])
+}
+
+/// Whether `$in` takes it for a value.
+fn is_listable(value: &ValueBuf) -> bool {
+    value.kind() != Kind::Regex && !value.view().is_operator()
+}

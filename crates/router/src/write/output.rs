@@ -1,0 +1,196 @@
+//! Writing a pipeline's results, for `$out` and `$merge`.
+//!
+//! `$out` fills a collection of its own and renames it over the target, so a reader sees all of the old documents or
+//! all of the new, and a failure leaves the target as it was. `$merge` is a series of ordinary writes, each atomic.
+
+use std::time::Duration;
+
+use bson::oid::ObjectId;
+use waybill_catalog::Route;
+use waybill_document::{Code, Destination, IndexSpec, Merge, Unmatched, field, storable, trusted};
+use waybill_protocol::{Document, Query};
+
+use crate::error::Cause;
+use crate::read::{Aggregation, shared};
+use crate::{CollectionInfo, Operation, Worker, WriteOp};
+
+const BATCH_DOCUMENTS: usize = 1000;
+const BATCH_BYTES: usize = 4 << 20;
+/// MongoDB's name for it. What follows is an ObjectId, which says when it was made.
+const TEMPORARY: &str = "tmp.agg_out.";
+/// One this old is taken to have been left by a router that died.
+const TEMPORARY_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+/// An insert that meets a duplicate key may have lost a race, and is tried again as an update.
+const MERGE_TRIES: u32 = 3;
+
+/// Drops the collection of this name, which is gone already if it has been renamed.
+struct Temporary(Worker, String);
+
+impl Operation {
+    pub(crate) async fn write_results(&mut self, results: Aggregation, destination: Destination) -> Result<(), Cause> {
+        self.read_only = false;
+        match destination {
+            Destination::Out(namespace) => self.replace_with(results, &namespace).await,
+            Destination::Merge(merge) => self.merge_into(results, &merge).await,
+        }
+    }
+
+    async fn replace_with(&mut self, mut results: Aggregation, namespace: &str) -> Result<(), Cause> {
+        let database = namespace.split('.').next().unwrap_or_default();
+        let definition = self.replaceable(namespace).await?;
+        self.drop_abandoned(database).await?;
+        let id = ObjectId::from_bytes(self.worker.object_id());
+        let temporary = Temporary(self.worker.clone(), format!("{database}.{TEMPORARY}{id}"));
+        match definition.clone() {
+            Some((options, indexes)) => {
+                self.create_with_options(&temporary.1, options).await?;
+                self.create_indexes(&temporary.1, indexes).await?;
+            }
+            None => drop(self.create_collection(&temporary.1).await?),
+        }
+        let made = self.describe_collection(&temporary.1).await?.map(|made| made.id);
+        while let Some(batch) = self.gather(&mut results).await? {
+            let outcomes = self.write(&temporary.1, batch.into_iter().map(WriteOp::Insert).collect(), true).await?;
+            outcomes.into_iter().try_for_each(|outcome| outcome.result.map(drop))?;
+        }
+        // An insert makes a collection anew if it has been dropped, and that one would lack the earlier results.
+        let is_whole = made.is_some() && self.describe_collection(&temporary.1).await?.map(|now| now.id) == made;
+        if !is_whole || self.replaceable(namespace).await?.zip(definition).is_some_and(|(now, before)| now != before) {
+            let message = format!("{namespace} or its database was changed during $out, and has not been replaced");
+            return Err(Cause::new(Code(125), message));
+        }
+        Ok(self.rename_collection(&temporary.1, namespace, true).await?)
+    }
+
+    /// The options and the indexes that a replacement must have, if the collection exists.
+    async fn replaceable(&mut self, namespace: &str) -> Result<Option<(Document, Vec<Document>)>, Cause> {
+        match self.describe_collection(namespace).await? {
+            Some(CollectionInfo { shard_key: Some(_), .. }) => {
+                Err(Cause::new(Code(28769), format!("{namespace} is sharded, so $out cannot replace it: use $merge")))
+            }
+            info => Ok(info.map(|info| (info.options, info.indexes))),
+        }
+    }
+
+    async fn drop_abandoned(&mut self, database: &str) -> Result<(), Cause> {
+        let before = self.worker.date().timestamp_millis() - TEMPORARY_LIFETIME.as_millis() as i64;
+        for CollectionInfo { namespace, .. } in self.list_collections(Some(database)).await? {
+            let id =
+                namespace[database.len() + 1..].strip_prefix(TEMPORARY).and_then(|id| ObjectId::parse_str(id).ok());
+            if id.is_some_and(|id| id.timestamp().timestamp_millis() < before) {
+                self.drop_collection(&namespace).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
+        let on = identifying_fields(self.worker.load_ready(&merge.namespace).await?.as_deref(), merge.on.as_deref())?;
+        while let Some(mut batch) = self.gather(&mut results).await? {
+            for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {
+                if on.iter().any(|path| path == "_id") {
+                    *result = shared(
+                        storable(trusted(result), || ObjectId::from_bytes(self.worker.object_id()))?.into_owned(),
+                    );
+                }
+            }
+            self.merge_batch(merge, &on, batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn merge_batch(&mut self, merge: &Merge, on: &[String], mut batch: Vec<Document>) -> Result<(), Cause> {
+        for tries in 1.. {
+            let (unmatched, may_match) = self.update_matches(merge, on, batch).await?;
+            match merge.unmatched {
+                _ if unmatched.is_empty() => break,
+                Unmatched::Discard => break,
+                Unmatched::Fail => {
+                    let message = "$merge could not find a matching document in the target collection";
+                    return Err(Cause::new(Code(13113), message));
+                }
+                Unmatched::Insert => batch = Vec::new(),
+            }
+            let inserts = unmatched.iter().cloned().map(WriteOp::Insert).collect();
+            for outcome in self.write(&merge.namespace, inserts, false).await? {
+                match outcome.result {
+                    Err(cause) if cause.code == Code::DuplicateKey && may_match && tries < MERGE_TRIES => {
+                        batch.push(unmatched[outcome.index].clone());
+                    }
+                    result => drop(result?),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the results that matched nothing, and whether a match would have been acceptable.
+    async fn update_matches(
+        &mut self,
+        merge: &Merge,
+        on: &[String],
+        batch: Vec<Document>,
+    ) -> Result<(Vec<Document>, bool), Cause> {
+        let (mut unmatched, mut updates, mut bytes, mut sent) = (Vec::new(), Vec::new(), 0, 0);
+        let mut pacer = self.worker.pacer();
+        for (count, result) in (1..).zip(&batch) {
+            let query = Query { filter: shared(Merge::filter(trusted(result), on)?), sort: None, hint: None };
+            let Some(update) = merge.update(trusted(result))?.map(shared) else { continue };
+            // A pipeline's statement can be far larger than its result.
+            bytes += update.len();
+            updates.push(WriteOp::Update { query, update, upsert: false, multi: false, image: None });
+            if bytes >= 2 * BATCH_BYTES || count == batch.len() {
+                for outcome in self.write(&merge.namespace, std::mem::take(&mut updates), false).await? {
+                    unmatched.extend((outcome.result?.matched == 0).then(|| batch[sent + outcome.index].clone()));
+                }
+                (bytes, sent) = (0, count);
+            } else if pacer.is_due() {
+                pacer.pause().await;
+            }
+        }
+        Ok(if sent == 0 { (batch, false) } else { (unmatched, true) })
+    }
+
+    async fn gather(&mut self, results: &mut Aggregation) -> Result<Option<Vec<Document>>, Cause> {
+        let (mut batch, mut bytes, mut pacer) = (Vec::new(), 0, self.worker.pacer());
+        while batch.len() < BATCH_DOCUMENTS
+            && bytes < BATCH_BYTES
+            && let Some(result) = results.next(self, &mut pacer).await?
+        {
+            bytes += result.len();
+            batch.push(result);
+        }
+        Ok(Some(batch).filter(|batch| !batch.is_empty()))
+    }
+}
+
+/// The fields that `$merge` matches on, which something must keep unique. By default, `_id` and the shard key.
+fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result<Vec<String>, Cause> {
+    let sorted = |mut paths: Vec<String>| {
+        paths.sort();
+        paths.dedup();
+        paths
+    };
+    let shard_key = route.and_then(Route::shard_key).into_iter().flat_map(|key| key.paths());
+    let default = sorted(shard_key.chain(["_id"]).map(str::to_owned).collect());
+    let Some(asked) = asked.filter(|asked| **asked != default) else { return Ok(default) };
+    for index in route.iter().flat_map(|route| &route.entry().indexes).filter(|index| !index.building) {
+        let spec = IndexSpec::parse(trusted(&index.spec))?;
+        let paths = sorted(spec.pattern().paths().map(str::to_owned).collect());
+        if spec.is_unique() && spec.partial_filter().is_none() && paths == asked {
+            return Ok(paths);
+        }
+    }
+    Err(Cause::new(Code(51183), "Cannot find index to verify that join fields will be unique"))
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        let (worker, namespace) = (self.0.clone(), std::mem::take(&mut self.1));
+        self.0.spawn(async move {
+            if let Err(cause) = worker.drop_collection(&namespace).await {
+                tracing::warn!(%cause, namespace, "could not drop the collection that $out was filling");
+            }
+        });
+    }
+}

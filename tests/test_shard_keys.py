@@ -1,0 +1,132 @@
+"""Updates that change a document's shard key, and so may move it to another group."""
+
+import random
+import threading
+import uuid
+
+import pytest
+from bson import Binary, Int64
+from harness import fails, ids, locate, shard
+from pymongo import ReturnDocument, UpdateOne
+
+pytestmark = pytest.mark.waybill_only
+
+SITES = 20
+
+
+@pytest.fixture
+def pallets(db):
+    return shard(db.pallets, {"site": "hashed"})
+
+
+@pytest.fixture
+def apart(pallets):
+    """Sites that all belong to different groups."""
+    return list(dict(zip(locate(pallets, ({"site": site} for site in range(200))), range(200))).values())
+
+
+def homes(pallets, sites):
+    """Where each pallet is found by a query that goes to one group."""
+    return sorted((key, site) for site in sites for key in ids(pallets.find({"site": site})))
+
+
+CHANGES = {
+    "operator": lambda pallets, filter, site, **how: pallets.update_one(filter, {"$set": {"site": site}}, **how),
+    "replacement": lambda pallets, filter, site, **how: pallets.replace_one(filter, {"site": site}, **how),
+    "pipeline": lambda pallets, filter, site, **how: pallets.update_one(filter, [{"$set": {"site": site}}], **how),
+    "many": lambda pallets, filter, site, **how: pallets.update_many(filter, {"$set": {"site": site}}, **how),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
+def test_a_document_follows_its_key(client, pallets, apart, change):
+    first, second, third, *_ = apart
+    assert change(pallets, {"_id": 1, "site": second}, first, upsert=True).upserted_id == 1
+    assert change(pallets, {"site": first}, second).modified_count == 1
+    assert change(pallets, {"_id": 1}, third).modified_count == 1
+    with client.start_session() as session:
+        for ending in (session.abort_transaction, session.commit_transaction):
+            session.start_transaction()
+            assert change(pallets, {"site": third}, first, session=session).modified_count == 1
+            assert list(pallets.find(session=session)) == [{"_id": 1, "site": first}]
+            assert homes(pallets, apart) == [(1, third)]
+            ending()
+    assert homes(pallets, apart) == [(1, first)]
+    assert pallets.count_documents({}) == 1
+
+
+def test_find_and_modify_returns_either_version(pallets, apart):
+    pallets.insert_one({"_id": 1, "site": apart[0]})
+    assert pallets.find_one_and_update({"site": apart[0]}, {"$set": {"site": apart[1]}})["site"] == apart[0]
+    after = pallets.find_one_and_update({}, {"$unset": {"site": 1}}, return_document=ReturnDocument.AFTER)
+    assert after == pallets.find_one({"site": None}) == {"_id": 1}
+
+
+def test_many_documents_move_once_each(client, pallets):
+    pallets.insert_many({"_id": key, "site": key} for key in range(60))
+    assert pallets.update_many({}, {"$inc": {"site": 1}}).modified_count == 60
+    with client.start_session() as session, session.start_transaction():
+        assert pallets.update_many({}, {"$inc": {"site": 1}}, session=session).modified_count == 60
+    assert homes(pallets, range(70)) == [(key, key + 2) for key in range(60)]
+
+
+def test_a_batch_finds_what_its_earlier_writes_moved(client, pallets):
+    pallets.insert_one({"_id": 1, "site": 0})
+    hops = [UpdateOne({"site": site}, {"$inc": {"site": 1}}) for site in range(SITES)]
+    assert pallets.bulk_write(hops[:10]).modified_count == 10
+    with client.start_session() as session, session.start_transaction():
+        assert pallets.bulk_write(hops[10:], session=session).modified_count == 10
+    assert homes(pallets, range(SITES + 1)) == [(1, SITES)]
+
+
+def test_a_move_that_cannot_arrive_does_not_leave(pallets, apart):
+    pallets.insert_many([{"_id": 1, "site": apart[0]}, {"_id": 1, "site": apart[1]}])
+    with fails(11000):
+        pallets.update_one({"site": apart[0]}, {"$set": {"site": apart[1]}})
+    assert homes(pallets, apart) == sorted([(1, apart[0]), (1, apart[1])])
+
+
+@pytest.mark.parametrize("keyed", [True, False])
+def test_a_repeated_move_is_applied_once(cluster, db, pallets, apart, keyed):
+    pallets.insert_many({"_id": key, "site": apart[0]} for key in range(3))
+    query = {"site": apart[0]} if keyed else {"site": {"$ne": apart[1]}}
+    identity = {"lsid": {"id": Binary.from_uuid(uuid.uuid4())}, "txnNumber": Int64(1)}
+    replies = []
+    for number in (0, 1, 0):
+        with cluster.router(number) as router, router.start_session() as session:
+            session._materialize()
+            session._server_session.session_id = identity["lsid"]
+            command = {"findAndModify": "pallets", "query": query, "update": {"$set": {"site": apart[1]}}, "new": True}
+            replies.append(router[db.name].command({**command, "txnNumber": Int64(1)}, session=session)["value"])
+    assert replies == [pallets.find_one({"site": apart[1]})] * 3
+    assert pallets.count_documents({"site": apart[0]}) == 2
+
+
+def test_moving_documents_are_each_in_one_place_through_a_failover(cluster, pallets):
+    pallets.insert_many({"_id": key, "site": key, "moves": 0} for key in range(SITES))
+    done, moves = threading.Event(), []
+
+    def move():
+        while not done.is_set():
+            filter = {random.choice(["_id", "site"]): random.randrange(SITES)}
+            change = {"$set": {"site": random.randrange(SITES)}, "$inc": {"moves": 1}}
+            moves.append(pallets.update_one(filter, change).modified_count)
+
+    def watch(count):
+        while len(moves) < count:
+            assert sorted(ids(pallets.find())) == list(range(SITES))
+            assert all(mover.is_alive() for mover in movers)
+
+    movers = [threading.Thread(target=move) for _ in range(4)]
+    for mover in movers:
+        mover.start()
+    try:
+        watch(150)
+        with cluster.killed(cluster.primary("g1")):
+            watch(len(moves) + 150)
+    finally:
+        done.set()
+        for mover in movers:
+            mover.join()
+    assert [key for key, _ in homes(pallets, range(SITES))] == list(range(SITES))
+    assert sum(pallet["moves"] for pallet in pallets.find()) == sum(moves)
