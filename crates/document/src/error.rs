@@ -149,6 +149,7 @@ named_codes! {
     TransactionTooLarge = 257,
     ExceededTimeLimit = 262,
     OperationNotSupportedInTransaction = 263,
+    TooManyFilesOpen = 264,
     IndexBuildAborted = 276,
     QueryExceededMemoryLimitNoDiskUseAllowed = 292,
     CursorInUse = 303,

@@ -48,6 +48,10 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     options.set_avoid_flush_during_shutdown(true);
     options.set_max_background_jobs(3);
     options.set_max_file_opening_threads(4);
+    // Keeping every file open is quickest, but a store that outgrew a low limit would stop at its next flush.
+    if let Some(limit @ ..16_384) = rustix::process::getrlimit(rustix::process::Resource::Nofile).current {
+        options.set_max_open_files(limit as i32 / 2);
+    }
     // One thread writes.
     options.set_allow_concurrent_memtable_write(false);
     options.set_enable_write_thread_adaptive_yield(false);

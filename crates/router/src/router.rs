@@ -30,6 +30,8 @@ pub struct Config {
     /// How long a request waits for a group that has no primary.
     pub election_wait: Duration,
     pub transaction_lifetime: Duration,
+    /// With authentication, one user may have half.
+    pub cursors_max: usize,
     pub cursor_idle_limit: Duration,
     pub session_idle_limit: Duration,
     /// The memory and the disk that sorts, pipelines and cursors share.
@@ -83,6 +85,7 @@ impl Config {
             test_commands: false,
             election_wait: Duration::from_secs(30),
             transaction_lifetime: Duration::from_secs(60),
+            cursors_max: 50_000,
             cursor_idle_limit: Duration::from_secs(10 * 60),
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),

@@ -91,6 +91,10 @@ struct CommonArgs {
     #[arg(long, env = "WAYBILL_CONFIG", value_name = "FILE")]
     #[serde(skip)]
     config: Option<PathBuf>,
+    /// Listen beyond loopback without authentication and TLS. Anyone who can reach the port can read, write and vote
+    #[arg(long)]
+    #[serde(skip)]
+    insecure_listen_anywhere: bool,
     /// A setting, such as cache_mib=4096
     #[arg(long = "set", env = "WAYBILL_SET", value_delimiter = ',', value_name = "KEY=VALUE", long_help = Settings::HELP)]
     #[serde(skip)]
@@ -176,6 +180,9 @@ impl CommonArgs {
         let mut settings: toml::Table =
             table.remove("settings").map_or(Ok(Default::default()), toml::Value::try_into)?;
         settings.extend(self.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
+        if self.insecure_listen_anywhere {
+            settings.insert("insecure_listen_anywhere".into(), true.into());
+        }
         table.extend(toml::Table::try_from(flags)?);
         if let Some(key) = required.iter().find(|key| !table.contains_key(**key)) {
             let (flag, variable) = (key.replace('_', "-"), key.to_uppercase());

@@ -16,6 +16,7 @@ mod settings;
 
 pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
 pub use http::CLUSTER_HEADER;
+pub use net::tls::client_config;
 pub use node::{NodeState, NodeStatus};
 pub use router::RouterStatus;
 pub use secrets::{ADMIN_PASSWORD_VARIABLE, SecretsDir, admin_password};

@@ -43,11 +43,15 @@ pub(crate) fn prepare(log_format: LogFormat) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// As it is now: an operator can change it while the process runs.
+pub(crate) fn descriptors_max() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(i32::MAX as u64) as usize
+}
+
 /// Makes the kernel's table of descriptors large enough for `count`. Call it before starting any thread: afterwards
 /// each doubling stops `accept` for tens of milliseconds, just when drivers are opening connections in a hurry.
 pub(crate) fn reserve_descriptors(count: usize) {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(i32::MAX as u64);
-    let highest = (count as u64).min(limit).saturating_sub(1);
+    let highest = count.min(descriptors_max()).saturating_sub(1);
     if let Err(error) = rustix::io::fcntl_dupfd_cloexec(io::stderr(), highest as i32) {
         tracing::warn!(%error, "cannot reserve file descriptors");
     }

@@ -1,37 +1,107 @@
-//! A cluster's secrets, which live in one directory: the setting `secrets_dir`.
+//! A cluster's secrets, as files.
+//!
+//! ```text
+//! DIR/ca.key               signs certificates; no server needs it
+//! DIR/ca.pem               what drivers, browsers and processes trust
+//! DIR/monitor.pem          lets its holder read /status and /metrics, and nothing more
+//! DIR/operator.password    what the cluster's own tools prove themselves with
+//! DIR/MACHINE/             one machine's `secrets_dir`: ca.pem, operator.password, and member.pem with its key
+//! ```
 
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+
+use crate::net::MEMBER_NAME;
 
 pub const ADMIN_PASSWORD_VARIABLE: &str = "WAYBILL_ADMIN_PASSWORD";
 
 const OPERATOR_PASSWORD: &str = "operator.password";
+const AUTHORITY_KEY: &str = "ca.key";
+const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+const AUTHORITY_YEARS: u32 = 20;
+const MEMBER_YEARS: u32 = 10;
 
+/// The whole cluster's directory, or one machine's.
 #[derive(Clone, Debug)]
 pub struct SecretsDir(pub PathBuf);
 
 impl SecretsDir {
-    /// Makes whatever is missing.
+    /// Makes the cluster's directory, and whatever it lacks.
     pub fn create(&self) -> anyhow::Result<()> {
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
-        made.with_context(|| format!("cannot create {}", self.0.display()))?;
+        self.make_dir()?;
         if !self.0.join(OPERATOR_PASSWORD).exists() {
             let password = waybill_scram::to_base64(&crate::process::secret_bytes());
             write(&self.0.join(OPERATOR_PASSWORD), &password, 0o600)?;
         }
+        if !self.authority().exists() {
+            let key = KeyPair::generate()?;
+            write(&self.0.join(AUTHORITY_KEY), &key.serialize_pem(), 0o600)?;
+            write(&self.authority(), &authority()?.self_signed(&key)?.pem(), 0o644)?;
+        }
+        if !self.monitor().exists() {
+            let mut monitor = description("monitor", Vec::new(), MEMBER_YEARS)?;
+            monitor.extended_key_usages = vec![ClientAuth];
+            self.issue(monitor, &self.monitor())?;
+        }
         Ok(())
     }
 
-    /// What the cluster's own tools prove themselves with, to a router and to a node's HTTP port.
+    /// Makes a machine's directory inside the cluster's, with a new key. `hosts` are the names and addresses by which
+    /// drivers and browsers reach it.
+    pub fn admit(&self, machine: &str, hosts: &[String]) -> anyhow::Result<SecretsDir> {
+        let own = Self(self.0.join(machine));
+        own.make_dir()?;
+        let mut member = description(machine, [hosts, &[MEMBER_NAME.into()]].concat(), MEMBER_YEARS)?;
+        member.extended_key_usages = vec![ServerAuth, ClientAuth];
+        self.issue(member, &own.member())?;
+        write(&own.authority(), &read(&self.authority())?, 0o644)?;
+        write(&own.0.join(OPERATOR_PASSWORD), &self.operator_password()?, 0o600)?;
+        Ok(own)
+    }
+
     pub fn operator_password(&self) -> anyhow::Result<String> {
         let path = self.0.join(OPERATOR_PASSWORD);
-        let password = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(password.trim().len() >= 16, "{} must hold at least 16 characters", path.display());
-        Ok(password.trim().to_owned())
+        let password = read(&path)?.trim().to_owned();
+        ensure!(password.len() >= 16, "{} must hold at least 16 characters", path.display());
+        Ok(password)
+    }
+
+    pub fn authority(&self) -> PathBuf {
+        self.0.join("ca.pem")
+    }
+
+    pub fn monitor(&self) -> PathBuf {
+        self.0.join("monitor.pem")
+    }
+
+    pub(crate) fn member(&self) -> PathBuf {
+        self.0.join("member.pem")
+    }
+
+    /// What drivers and browsers are shown: a certificate from an authority of the operator's own, if there is one.
+    pub(crate) fn public(&self) -> PathBuf {
+        Some(self.0.join("public.pem")).filter(|path| path.exists()).unwrap_or_else(|| self.member())
+    }
+
+    fn issue(&self, mut description: CertificateParams, path: &Path) -> anyhow::Result<()> {
+        let issuer = Issuer::new(authority()?, KeyPair::from_pem(&read(&self.0.join(AUTHORITY_KEY))?)?);
+        description.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        description.use_authority_key_identifier_extension = true;
+        description.is_ca = IsCa::ExplicitNoCa;
+        let key = KeyPair::generate()?;
+        write(path, &(description.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()), 0o600)
+    }
+
+    fn make_dir(&self) -> anyhow::Result<()> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+        made.with_context(|| format!("cannot create {}", self.0.display()))
     }
 }
 
@@ -42,10 +112,30 @@ pub fn admin_password() -> anyhow::Result<Option<String>> {
     Ok(password)
 }
 
+fn authority() -> anyhow::Result<CertificateParams> {
+    let mut authority = description("Waybill cluster authority", Vec::new(), AUTHORITY_YEARS)?;
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(authority)
+}
+
+/// It is valid from long ago, so that a machine whose clock is behind is not cut off.
+fn description(name: &str, hosts: Vec<String>, years: u32) -> anyhow::Result<CertificateParams> {
+    let mut description = CertificateParams::new(hosts)?;
+    description.distinguished_name = DistinguishedName::new();
+    description.distinguished_name.push(DnType::CommonName, name);
+    description.not_after = (SystemTime::now() + YEAR * years).into();
+    Ok(description)
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Whole or not at all, and never readable by more than `mode` allows.
 fn write(path: &Path, content: &str, mode: u32) -> anyhow::Result<()> {
     let write = || {
-        let draft = path.with_extension("new");
+        let draft = path.with_added_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(content.as_bytes())?;
         file.sync_all()?;

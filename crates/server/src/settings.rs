@@ -1,5 +1,6 @@
 //! Tuning that nodes and routers share one list of, so that a whole cluster can be given the same one.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -7,6 +8,7 @@ use anyhow::{anyhow, ensure};
 use serde::Deserialize;
 
 use crate::SecretsDir;
+use crate::net::LinkTls;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -20,10 +22,16 @@ pub struct Settings {
     pub connections_max: usize,
     pub query_memory_mib: u64,
     pub query_disk_mib: u64,
+    pub cursors_max: usize,
+    pub client_timeout_s: u64,
+    pub client_buffers_mib: u64,
+    pub transaction_lifetime_s: u64,
     pub log_format: LogFormat,
     pub slow_command_ms: u64,
     pub test_commands: bool,
     pub auth: bool,
+    pub tls: bool,
+    pub insecure_listen_anywhere: bool,
     pub secrets_dir: Option<PathBuf>,
 }
 
@@ -48,10 +56,16 @@ impl Default for Settings {
             connections_max: 65_536,
             query_memory_mib: 1024,
             query_disk_mib: 8192,
+            cursors_max: 50_000,
+            client_timeout_s: 60,
+            client_buffers_mib: 2048,
+            transaction_lifetime_s: 60,
             log_format: LogFormat::Text,
             slow_command_ms: 100,
             test_commands: false,
             auth: false,
+            tls: false,
+            insecure_listen_anywhere: false,
             secrets_dir: None,
         }
     }
@@ -70,10 +84,16 @@ router_threads       the most threads that serve a router's clients [one for eac
 connections_max      clients of one router [65536]
 query_memory_mib     a router's memory for all its sorts, pipelines and cursors together [1024]
 query_disk_mib       a router's disk, under TMPDIR, for the sorts and groups that do not fit there [8192]
+cursors_max          open cursors of one router; with auth, one user may have half [50000]
+client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
+client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
+transaction_lifetime_s  the age at which an open transaction is aborted [60]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 slow_command_ms      a router logs commands that take this long, without their values [100]
 auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
-secrets_dir          the directory that `waybill certificates` made [none; `cluster up` makes its own]
+tls                  require TLS of drivers and of HTTP callers [false]
+secrets_dir          this machine's, from `waybill certificates`; links then use mutual TLS [`cluster up` makes them]
+insecure_listen_anywhere  listen beyond loopback without auth and tls, open to anyone [false]
 test_commands        allow fail points; never in production [false]";
 
     /// A primary's cache of latest documents has three quarters. The store's blocks, which hold keys and deltas but
@@ -84,6 +104,29 @@ test_commands        allow fail points; never in production [false]";
 
     pub fn secrets(&self) -> Option<SecretsDir> {
         self.secrets_dir.clone().map(SecretsDir)
+    }
+
+    /// Refuses to start a process that anyone could reach and use. A node has no users, and so needs no `auth`.
+    pub(crate) fn check_exposure(&self, addresses: [SocketAddr; 2], has_users: bool) -> anyhow::Result<()> {
+        ensure!(!self.tls || self.secrets_dir.is_some(), "tls=true needs secrets_dir; `waybill certificates` makes it");
+        let needed = if has_users { "auth=true and tls=true" } else { "tls=true" };
+        let is_guarded = self.tls && (self.auth || !has_users);
+        for address in addresses.iter().filter(|address| !is_guarded && !address.ip().to_canonical().is_loopback()) {
+            ensure!(
+                self.insecure_listen_anywhere,
+                "refusing to listen on {address}, which is beyond loopback, without {needed} (see docs/security.md); \
+                to let in anyone who can reach it, give --insecure-listen-anywhere"
+            );
+            tracing::warn!("listening on {address} without {needed}: anyone who can reach it can read and write");
+        }
+        if self.auth && self.secrets_dir.is_none() {
+            tracing::warn!("without secrets_dir, whoever can reach a node's port needs no login");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn link_tls(&self) -> anyhow::Result<Option<LinkTls>> {
+        self.secrets().as_ref().map(LinkTls::load).transpose()
     }
 
     pub fn from_table(table: toml::Table) -> anyhow::Result<Self> {
@@ -98,6 +141,10 @@ test_commands        allow fail points; never in production [false]";
             ("router_threads", settings.router_threads as u64, 1..=256),
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
             ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),
+            ("cursors_max", settings.cursors_max as u64, 2..=1 << 24),
+            ("client_timeout_s", settings.client_timeout_s, 1..=1 << 24),
+            ("client_buffers_mib", settings.client_buffers_mib, 64..=1 << 24),
+            ("transaction_lifetime_s", settings.transaction_lifetime_s, 1..=240),
             ("connections_max", settings.connections_max as u64, 1..=1 << 24),
         ];
         for (name, value, range) in ranges {

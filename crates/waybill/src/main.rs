@@ -1,6 +1,7 @@
 //! The command line.
 
 mod allocator;
+mod certificates;
 mod cluster;
 mod demo;
 
@@ -19,6 +20,9 @@ enum Command {
     Node(waybill_server::NodeArgs),
     /// Run one router, which drivers connect to, in the foreground
     Router(waybill_server::RouterArgs),
+    /// Make a cluster's authority, and a certificate for each machine
+    #[command(after_help = certificates::HELP)]
+    Certificates(certificates::Args),
     /// Load any MongoDB-compatible server, check every answer, and audit the result
     Bench(waybill_bench::Args),
     /// Move pallets on a throwaway cluster, kill a primary under them, and audit
@@ -30,6 +34,7 @@ fn main() -> ExitCode {
         Command::Cluster(command) => cluster::run(command).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Router(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Certificates(args) => certificates::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench(args),
         Command::Demo(args) => demo::run(&args),
     };

@@ -12,8 +12,9 @@ use waybill_protocol::Timestamp;
 use crate::access::Login;
 use crate::dispatch::{self, Answer};
 use crate::finished::{Outcome, Running};
-use crate::frame::{self, Malformed};
+use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
 use crate::frontend::{ConnectionId, Effect, Host};
+use crate::refusal::STRANGER_BYTES_MAX;
 use crate::writer::Writer;
 
 /// Only unacknowledged writes let a driver get ahead. Past this, it is left to wait on its socket.
@@ -60,6 +61,11 @@ impl Connection {
     pub(crate) fn receive(&self, frame: Bytes) -> bool {
         let mut inbox = self.inbox.borrow_mut();
         let is_behind = !inbox.frames.is_empty();
+        if is_behind && inbox.bytes > STRANGER_BYTES_MAX && self.is_stranger() {
+            let cause = Some(Malformed("it comes too far ahead of a login"));
+            self.emit(Effect::Close { connection: self.id, cause });
+            return false;
+        }
         inbox.bytes += frame.len();
         inbox.frames.push_back(frame);
         inbox.paused |= is_behind && (inbox.frames.len() >= BACKLOG_FRAMES_MAX || inbox.bytes >= BACKLOG_BYTES_MAX);
@@ -107,7 +113,8 @@ impl Connection {
 
     /// An error means that the connection must be closed.
     async fn run(&self, frame: &Bytes) -> Result<(), Option<Malformed>> {
-        let (mut envelope, message) = frame::decode(frame)?;
+        let bytes_max = if self.is_stranger() { STRANGER_BYTES_MAX } else { MESSAGE_BYTES_MAX };
+        let (mut envelope, message) = frame::decode(frame, bytes_max)?;
         if envelope.wants_reply && self.inbox.borrow().closed {
             return Ok(());
         }

@@ -87,8 +87,8 @@ impl Sequence {
     }
 }
 
-/// Opens a whole frame.
-pub(crate) fn decode(frame: &Bytes) -> Result<(Envelope, Result<Message, Invalid>), Malformed> {
+/// Opens a whole frame. `bytes_max` bounds it after decompression.
+pub(crate) fn decode(frame: &Bytes, bytes_max: usize) -> Result<(Envelope, Result<Message, Invalid>), Malformed> {
     if frame_length(frame)? != Some(frame.len()) {
         return Err(Malformed("its length is not the one in its header"));
     }
@@ -97,7 +97,7 @@ pub(crate) fn decode(frame: &Bytes) -> Result<(Envelope, Result<Message, Invalid
     let mut envelope =
         Envelope { request_id, legacy: false, wants_reply: true, exhaust_allowed: false, compressor: None };
     let mut message = if opcode == OP_COMPRESSED {
-        let (opcode, frame) = decompress(frame, reader, &mut envelope)?;
+        let (opcode, frame) = decompress(frame, reader, bytes_max, &mut envelope)?;
         sections(opcode, &frame, &mut envelope)?
     } else {
         sections(opcode, frame, &mut envelope)?
@@ -109,9 +109,14 @@ pub(crate) fn decode(frame: &Bytes) -> Result<(Envelope, Result<Message, Invalid
 }
 
 /// Rebuilds the frame as it was before compression, header and all, since a checksum covers the header.
-fn decompress(frame: &[u8], mut reader: Reader, envelope: &mut Envelope) -> Result<(i32, Bytes), Malformed> {
+fn decompress(
+    frame: &[u8],
+    mut reader: Reader,
+    bytes_max: usize,
+    envelope: &mut Envelope,
+) -> Result<(i32, Bytes), Malformed> {
     let opcode = reader.int()?;
-    let length = usize::try_from(reader.int()?).ok().filter(|length| *length <= MESSAGE_BYTES_MAX - HEADER_BYTES);
+    let length = usize::try_from(reader.int()?).ok().filter(|length| *length <= bytes_max - HEADER_BYTES);
     let length = length.ok_or(Malformed("its uncompressed length is out of range"))?;
     let compressor = Compressor::from_id(reader.take(1)?[0]).ok_or(Malformed("its compressor is unknown"))?;
     envelope.compressor = Some(compressor);
@@ -186,6 +191,14 @@ fn check_documents(message: &mut Message, legacy: bool) -> Result<(), Error> {
 }
 
 impl Envelope {
+    /// From the start of a frame of `length` bytes, once enough of it is there.
+    pub(crate) fn peek(received: &[u8], length: usize) -> Option<Self> {
+        let mut reader = Reader(received.get(4..length.min(HEADER_BYTES + 4))?);
+        let (request_id, _response_to, opcode) = (reader.int().ok()?, reader.int(), reader.int().ok()?);
+        let wants_reply = opcode != OP_MSG || reader.int().is_ok_and(|flags| flags & MORE_TO_COME == 0);
+        Some(Self { request_id, legacy: opcode == OP_QUERY, wants_reply, exhaust_allowed: false, compressor: None })
+    }
+
     /// Starts a reply's frame. The reply's one document must follow, and then `finish_reply`.
     pub(crate) fn start_reply(&self, frame: &mut Vec<u8>) {
         frame.extend_from_slice(&[0; 8]);

@@ -13,6 +13,7 @@ use crate::connection::Connection;
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;
 use crate::frame::Malformed;
+use crate::refusal::{Refusal, STRANGER_BYTES_MAX};
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
 ///
@@ -71,6 +72,16 @@ impl Frontend {
         let task = self.host.worker.spawn(connection.clone().serve());
         let earlier = self.connections.insert(id, (connection, task));
         assert!(earlier.is_none(), "{id:?} was opened twice");
+    }
+
+    /// Whether the connection must log in, and has not.
+    pub fn is_stranger(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|(connection, _)| connection.is_stranger())
+    }
+
+    /// Why a frame of this length should be answered without being kept, if it should.
+    pub fn refusal(&self, id: ConnectionId, length: usize) -> Option<Refusal> {
+        (length > STRANGER_BYTES_MAX && self.is_stranger(id)).then_some(Refusal::TooLargeForStranger)
     }
 
     /// Takes one whole frame, as [`frame_length`](crate::frame_length) measured it. A connection's frames run one at a

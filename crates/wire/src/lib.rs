@@ -17,9 +17,11 @@ mod frame;
 mod frontend;
 mod local;
 mod options;
+mod refusal;
 mod reply;
 mod writer;
 
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Service};
+pub use refusal::Refusal;

@@ -35,6 +35,11 @@ impl Owner {
     pub fn owns(&self, session: SessionId) -> bool {
         session.0.starts_with(&self.tag)
     }
+
+    /// Whether one user owns both.
+    pub(crate) fn is_same(one: SessionId, other: SessionId) -> bool {
+        one.0[..TAG_BYTES] == other.0[..TAG_BYTES]
+    }
 }
 
 impl Worker {

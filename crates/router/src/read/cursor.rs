@@ -74,6 +74,21 @@ impl Cursors {
         }
     }
 
+    fn check_room(&self, session: Option<SessionId>, config: &Config) -> Result<(), Cause> {
+        let (count, share) = (self.count() as usize, config.cursors_max / 2);
+        let owned_with = |session| {
+            let is_alike = |cursor: &&Cursor| cursor.session.is_some_and(|other| Owner::is_same(session, other));
+            self.0.shards().map(|shard| shard.values().filter(is_alike).count()).sum::<usize>()
+        };
+        let holder = match session {
+            _ if count >= config.cursors_max => "router",
+            Some(session) if config.access.is_enforced && count >= share && owned_with(session) >= share => "user",
+            _ => return Ok(()),
+        };
+        let message = format!("this {holder} has too many open cursors; close some, or see the setting cursors_max");
+        Err(Cause::new(Code::OperationFailed, message))
+    }
+
     fn contains(&self, id: CursorId) -> bool {
         self.0.shard(&id).contains_key(&id)
     }
@@ -122,6 +137,7 @@ impl Operation {
         if batching.single_batch || results.is_exhausted() {
             return Ok(Batch { documents, cursor: None });
         }
+        self.worker.process().cursors.check_room(self.session, &self.worker.process().config)?;
         let cursor = Cursor {
             namespace: namespace.to_owned(),
             session: self.session,

@@ -4,7 +4,7 @@
 //! Sending never blocks and never grows memory without bound: a message that does not fit is dropped, which the
 //! protocol allows for. A dialled link that fails is dialled again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ use waybill_protocol::{FORMAT_VERSION, LinkId};
 
 use super::dial::{self, Destination};
 use super::greeting::{Answer, Greeting, Party};
-use super::{Source, Stream, frame};
+use super::{Complaints, LinkTls, Source, Stream, frame};
 use crate::metrics::LinkMetrics;
 
 const UNSENT_BYTES_MAX: usize = 64 << 20;
@@ -29,6 +29,7 @@ const KEPT_BYTES_MAX: usize = 1 << 20;
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
 /// Long enough for a busy caller; it only keeps strangers from holding sockets for ever.
 const GREETING_TIME_MAX: Duration = Duration::from_secs(10);
+const NEWCOMERS_MAX: usize = 1024;
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(10);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(160);
 
@@ -36,6 +37,10 @@ pub(crate) struct Links {
     cluster: String,
     own: Party,
     own_ip: IpAddr,
+    tls: Option<LinkTls>,
+    /// Links that were accepted and may not have greeted yet, oldest first.
+    newcomers: VecDeque<LinkId>,
+    complaints: Complaints,
     registry: Registry,
     metrics: LinkMetrics,
     links: FxHashMap<LinkId, Link>,
@@ -88,6 +93,9 @@ impl Links {
             cluster: cluster.into(),
             own,
             own_ip,
+            tls: None,
+            newcomers: VecDeque::new(),
+            complaints: Complaints::default(),
             registry,
             metrics,
             links,
@@ -97,6 +105,10 @@ impl Links {
             dirty,
             due: None,
         }
+    }
+
+    pub(crate) fn with_tls(self, tls: Option<LinkTls>) -> Self {
+        Self { tls, ..self }
     }
 
     /// Keeps a link to `callee` from now on, in place of any that was asked for at another address.
@@ -125,8 +137,17 @@ impl Links {
     }
 
     pub(crate) fn adopt(&mut self, now: Instant, socket: TcpStream) {
-        if let Err(error) = self.insert(socket, Stage::Accepted, now + GREETING_TIME_MAX) {
-            tracing::warn!(%error, "cannot take a link");
+        // Strangers must not take the descriptors that the log and the store need. A real caller greets at once, so
+        // it is the oldest that gives way.
+        self.newcomers.retain(|id| self.links.get(id).is_some_and(|link| matches!(link.stage, Stage::Accepted)));
+        while self.newcomers.len() >= (crate::process::descriptors_max() / 8).clamp(4, NEWCOMERS_MAX) {
+            let oldest = self.newcomers.pop_front().expect("there are several");
+            let reason = "it has not greeted, and more such callers would leave this node out of file descriptors";
+            self.remove(now, oldest, &frame::invalid(reason));
+        }
+        match self.insert(socket, Stage::Accepted, now + GREETING_TIME_MAX) {
+            Ok(id) => self.newcomers.push_back(id),
+            Err(error) => tracing::warn!(%error, "cannot take a link"),
         }
     }
 
@@ -280,6 +301,9 @@ impl Links {
         let id = LinkId(self.last_id);
         dial::fail_when_silent(&socket)?;
         let stream = Stream::register(socket, &self.registry, Token::from(Source::Link(id)), KEPT_BYTES_MAX)?;
+        let session =
+            self.tls.as_ref().map(|tls| if matches!(stage, Stage::Accepted) { tls.answer() } else { tls.call() });
+        let stream = stream.with_tls(session.transpose()?);
         let link =
             Link { stream, stage, give_up_at: Some(give_up_at), failure: None, is_ready: false, is_dirty: false };
         self.links.insert(id, link);
@@ -297,7 +321,11 @@ impl Links {
     fn remove(&mut self, now: Instant, id: LinkId, error: &io::Error) {
         let Some(link) = self.links.remove(&id) else { return };
         match link.stage {
-            Stage::Accepted if error.kind() == ErrorKind::InvalidData => tracing::warn!(%error, "refused a link"),
+            Stage::Accepted if error.kind() == ErrorKind::InvalidData => {
+                if let Some(unlogged) = self.complaints.allow(now) {
+                    tracing::warn!(%error, caller = link.stream.peer(), unlogged, "refused a link");
+                }
+            }
             Stage::Accepted => {}
             Stage::Dialled(party) | Stage::Up(party) => match self.calls.get_mut(&party) {
                 Some(call) if call.link == Some(id) => {

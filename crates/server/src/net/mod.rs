@@ -1,5 +1,6 @@
 //! Sockets, for threads that each run one event loop.
 
+mod complaints;
 mod dial;
 mod frame;
 mod greeting;
@@ -8,6 +9,7 @@ mod listener;
 mod stream;
 #[cfg(test)]
 mod tests;
+pub(crate) mod tls;
 
 use std::io::ErrorKind;
 use std::time::Instant;
@@ -15,11 +17,13 @@ use std::time::Instant;
 use mio::{Events, Poll, Token};
 use waybill_protocol::LinkId;
 
+pub(crate) use complaints::Complaints;
 pub(crate) use frame::{decode, invalid};
 pub(crate) use greeting::Party;
 pub(crate) use links::{LinkEvent, Links};
 pub(crate) use listener::{Listener, bind};
 pub(crate) use stream::{SCRATCH_BYTES, Stream};
+pub(crate) use tls::{LinkTls, MEMBER_NAME};
 
 /// What an event is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

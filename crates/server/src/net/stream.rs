@@ -9,14 +9,17 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
+use super::tls::Session;
+
 /// The size of a thread's shared read buffer, and so the most that one stream is read in one turn of the loop.
 pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct Stream {
     socket: TcpStream,
+    tls: Option<Box<Session>>,
     incomplete: Vec<u8>,
     output: Vec<u8>,
-    /// How much of `output` the kernel has taken.
+    /// How much of `output`, or with TLS of what it was sealed into, the kernel has taken.
     sent: usize,
     /// An empty buffer larger than this is given back.
     kept_bytes_max: usize,
@@ -38,6 +41,7 @@ impl Stream {
         let (incomplete, output) = (Vec::new(), Vec::new());
         Ok(Self {
             socket,
+            tls: None,
             incomplete,
             output,
             sent: 0,
@@ -46,6 +50,15 @@ impl Stream {
             writable: false,
             closing: false,
         })
+    }
+
+    pub(crate) fn with_tls(self, tls: Option<Box<Session>>) -> Self {
+        Self { tls, ..self }
+    }
+
+    /// For a log.
+    pub(crate) fn peer(&self) -> Option<String> {
+        self.socket.peer_addr().ok().map(|address| address.to_string())
     }
 
     pub(crate) fn note(&mut self, event: &Event) {
@@ -83,11 +96,11 @@ impl Stream {
         self.readable = count == scratch.len() || self.closing;
 
         let fresh = &scratch[..count];
-        if self.incomplete.is_empty() {
+        if self.incomplete.is_empty() && self.tls.is_none() {
             let used = consume(fresh)?;
             self.incomplete.extend_from_slice(&fresh[used..]);
         } else {
-            self.incomplete.extend_from_slice(fresh);
+            self.take_in(fresh)?;
             let used = consume(&self.incomplete)?;
             self.incomplete.drain(..used);
             release(&mut self.incomplete, self.kept_bytes_max);
@@ -101,13 +114,26 @@ impl Stream {
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {
-        self.output.len() - self.sent
+        self.output.len() + self.tls.as_ref().map_or(0, |tls| tls.sealed.len()) - self.sent
+    }
+
+    /// What waits for the other end, to send more or to read.
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.incomplete.len() + self.unsent_bytes()
     }
 
     /// Writes what the kernel will take. The rest waits for an event that says there is room.
     pub(crate) fn flush(&mut self) -> io::Result<()> {
-        while self.writable && self.unsent_bytes() > 0 {
-            match self.socket.write(&self.output[self.sent..]) {
+        let output = match &mut self.tls {
+            None => &mut self.output,
+            Some(tls) => {
+                tls.seal(&mut self.output)?;
+                release(&mut self.output, self.kept_bytes_max);
+                &mut tls.sealed
+            }
+        };
+        while self.writable && self.sent < output.len() {
+            match self.socket.write(&output[self.sent..]) {
                 Ok(count) => self.sent += count,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
@@ -115,12 +141,22 @@ impl Stream {
             }
         }
         // Moving the rest only once it is the smaller half keeps the copying linear.
-        if self.sent >= self.unsent_bytes() {
-            self.output.drain(..self.sent);
+        if 2 * self.sent >= output.len() {
+            output.drain(..self.sent);
             self.sent = 0;
-            release(&mut self.output, self.kept_bytes_max);
+            release(output, self.kept_bytes_max);
         }
         Ok(())
+    }
+
+    fn take_in(&mut self, fresh: &[u8]) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else {
+            self.incomplete.extend_from_slice(fresh);
+            return Ok(());
+        };
+        let opened = tls.open(fresh, &mut self.incomplete);
+        // A step of the handshake, or the alert that tells the other end why it failed.
+        if tls.has_its_own_to_say() { opened.and(self.flush()) } else { opened }
     }
 }
 

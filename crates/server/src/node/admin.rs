@@ -15,6 +15,8 @@ use crate::http::{Request, Response};
 use crate::mailbox::Mailbox;
 use crate::metrics::{LinkMetrics, Page};
 
+/// An orchestrator has no certificate, and these tell it nothing but yes or no.
+const PROBES: [&str; 4] = ["/health", "/healthz", "/ready", "/readyz"];
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// A node's `/status`. The default is what is said of one that does not answer.
@@ -88,6 +90,8 @@ impl Admin {
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
         let is_open = self.opened.load(Ordering::Relaxed);
         match (request.method, request.path) {
+            (_, path) if !request.is_monitor && !PROBES.contains(&path) => Response::not_a_monitor(),
+            (method, _) if method != "GET" && !request.is_operator => Response::not_an_operator(),
             ("GET", "/status") if !is_open => {
                 let waiting_for = Some("its disk: it is opening the store and reading the log".into());
                 Response::json(&NodeStatus { state: NodeState::Recovering, waiting_for, ..NodeStatus::default() })

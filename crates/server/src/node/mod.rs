@@ -44,6 +44,8 @@ enum Mail {
 
 pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings.log_format)?;
+    settings.check_exposure([config.listen, config.http], false)?;
+    let tls = settings.link_tls()?;
     let (group, member) = (config.group.0, config.member);
     let disk = Disk::claim(&config)?;
     let poll = Poll::new()?;
@@ -56,7 +58,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let vitals = Vitals::new(&config);
     let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone(), vitals.clone());
     let opened = admin.opened();
-    http::serve(config.http, move |request| admin.respond(&request))?;
+    http::serve(config.http, settings, move |request| admin.respond(&request))?;
 
     let clocks = Clocks::start();
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark()?);
@@ -67,7 +69,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
     let own = Party::Node(group, member);
-    let links = Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics);
+    let links =
+        Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics).with_tls(tls);
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
@@ -103,6 +106,7 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
         election_timeout: std::time::Duration::from_millis(settings.election_timeout_ms),
         ..ReplicaConfig::new(config.group.0, config.member, process::random())
     });
+    core.shard.transaction_lifetime = std::time::Duration::from_secs(settings.transaction_lifetime_s);
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
 }

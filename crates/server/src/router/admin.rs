@@ -35,6 +35,7 @@ impl Admin {
         let connections = self.connections.iter().map(Gauge::get).sum();
         let stats = self.router.stats();
         match (request.method, request.path) {
+            (_, "/status" | "/metrics") if !request.is_monitor => Response::not_a_monitor(),
             ("GET", "/status") => {
                 Response::json(&RouterStatus { connections, open_transactions: stats.open_transactions })
             }

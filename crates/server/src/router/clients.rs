@@ -1,7 +1,9 @@
 //! One worker's client sockets. A client that gets ahead, or leaves its replies unread, is not read from until that
-//! has passed, so what it can make the router hold is bounded.
+//! has passed, so what it can make the router hold is bounded. `allowance` bounds how long, and what all hold together.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use mio::Registry;
@@ -10,9 +12,10 @@ use mio::net::TcpStream;
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
-use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, frame_length};
+use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length};
 
-use crate::net::{self, Source, Stream};
+use super::allowance::{Allowance, Usage};
+use crate::net::{self, Complaints, Source, Stream, tls};
 
 /// Requests that were read earlier can still add replies. No driver lets them pile up like this.
 const UNSENT_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
@@ -26,6 +29,9 @@ pub(super) struct Clients {
     ready: Vec<ConnectionId>,
     /// Raised by the thread that accepts, and lowered here.
     connections: Gauge,
+    tls: Option<Arc<rustls::ServerConfig>>,
+    allowance: Allowance,
+    complaints: Complaints,
 }
 
 struct Client {
@@ -33,20 +39,39 @@ struct Client {
     is_ready: bool,
     is_paused: bool,
     failure: Option<io::Error>,
+    usage: Usage,
+    /// It is here only to be told why it cannot stay.
+    turned_away: Option<Refusal>,
+    /// What is still to come of a message that has been refused unread.
+    skipped_bytes: usize,
 }
 
 impl Clients {
-    pub(super) fn new(connections: Gauge) -> Self {
-        Self { clients: FxHashMap::default(), last_id: 0, ready: Vec::new(), connections }
+    pub(super) fn new(connections: Gauge, tls: Option<Arc<rustls::ServerConfig>>, allowance: Allowance) -> Self {
+        let (clients, ready, complaints) = Default::default();
+        Self { clients, last_id: 0, ready, connections, tls, allowance, complaints }
     }
 
-    pub(super) fn adopt(&mut self, socket: TcpStream, registry: &Registry, frontend: &mut Frontend) {
+    pub(super) fn adopt(
+        &mut self,
+        socket: TcpStream,
+        turned_away: Option<Refusal>,
+        registry: &Registry,
+        frontend: &mut Frontend,
+    ) {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
-        let probed = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER));
-        match probed.and_then(|()| Stream::register(socket, registry, Source::Client(id.0).into(), 0)) {
+        let register = || {
+            SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
+            let session = self.tls.as_ref().map(tls::Session::serve).transpose()?;
+            io::Result::Ok(Stream::register(socket, registry, Source::Client(id.0).into(), 0)?.with_tls(session))
+        };
+        match register() {
             Ok(stream) => {
-                self.clients.insert(id, Client { stream, is_ready: false, is_paused: false, failure: None });
+                let (is_ready, is_paused, failure, skipped_bytes) = Default::default();
+                let usage = self.allowance.admit(turned_away.is_some());
+                self.clients
+                    .insert(id, Client { stream, is_ready, is_paused, failure, usage, turned_away, skipped_bytes });
                 frontend.handle_opened(id);
             }
             Err(error) => {
@@ -60,23 +85,29 @@ impl Clients {
         if let Some(client) = self.clients.get_mut(&id) {
             client.stream.note(event);
             client.flush();
-            client.enlist(id, &mut self.ready);
+            client.settle(id, &mut self.ready, &mut self.allowance);
         }
     }
 
     /// Reads each ready client once, and closes those that have failed.
-    pub(super) fn receive(&mut self, frontend: &mut Frontend, scratch: &mut [u8]) {
+    pub(super) fn receive(&mut self, now: Instant, frontend: &mut Frontend, scratch: &mut [u8]) {
+        if self.allowance.advance(now) {
+            self.review(frontend);
+        }
         let count = self.ready.len();
         for index in 0..count {
             let id = self.ready[index];
             let Some(client) = self.clients.get_mut(&id) else { continue };
             client.is_ready = false;
             match client.receive(id, frontend, scratch) {
-                Ok(()) => client.enlist(id, &mut self.ready),
+                Ok(()) => client.settle(id, &mut self.ready, &mut self.allowance),
                 Err(error) => {
-                    if error.kind() == ErrorKind::InvalidData {
-                        tracing::warn!(%error, "closed a client's connection");
+                    if error.kind() == ErrorKind::InvalidData
+                        && let Some(unlogged) = self.complaints.allow(now)
+                    {
+                        tracing::warn!(%error, client = client.stream.peer(), unlogged, "closed a client's connection");
                     }
+                    self.allowance.record(&mut client.usage, 0);
                     self.clients.remove(&id);
                     self.connections.dec();
                     frontend.handle_closed(id);
@@ -98,7 +129,7 @@ impl Clients {
                 Effect::Close { cause: Some(cause), .. } => client.failure = Some(net::invalid(cause)),
                 Effect::Close { cause: None, .. } => client.failure = Some(ErrorKind::ConnectionAborted.into()),
             }
-            client.enlist(connection, &mut self.ready);
+            client.settle(connection, &mut self.ready, &mut self.allowance);
         });
     }
 
@@ -106,10 +137,21 @@ impl Clients {
     pub(super) fn has_work(&self) -> bool {
         !self.ready.is_empty()
     }
+
+    fn review(&mut self, frontend: &Frontend) {
+        let all = self.clients.iter_mut().map(|(id, client)| (*id, &mut client.usage));
+        for (id, reason) in self.allowance.review(all, |id| frontend.is_stranger(id)) {
+            let client = self.clients.get_mut(&id).expect("it was just reviewed");
+            client.failure.get_or_insert_with(|| net::invalid(reason));
+            client.settle(id, &mut self.ready, &mut self.allowance);
+        }
+    }
 }
 
 impl Client {
-    fn enlist(&mut self, id: ConnectionId, ready: &mut Vec<ConnectionId>) {
+    /// After anything that may have changed its buffers or its state.
+    fn settle(&mut self, id: ConnectionId, ready: &mut Vec<ConnectionId>, allowance: &mut Allowance) {
+        allowance.record(&mut self.usage, self.stream.held_bytes());
         if (self.failure.is_some() || self.may_read()) && !std::mem::replace(&mut self.is_ready, true) {
             ready.push(id);
         }
@@ -126,20 +168,41 @@ impl Client {
         if !self.may_read() {
             return Ok(());
         }
+        let mut refusals = Vec::new();
         self.stream.receive(scratch, |bytes| {
             let mut rest = bytes;
-            while let Some(length) = frame_length(rest).map_err(net::invalid)?
-                && let Some(frame) = rest.split_off(..length)
-            {
-                self.is_paused |= !frontend.handle_frame(id, Bytes::copy_from_slice(frame));
+            loop {
+                let skipped = self.skipped_bytes.min(rest.len());
+                (rest, self.skipped_bytes) = (&rest[skipped..], self.skipped_bytes - skipped);
+                let Some(length) = frame_length(rest).map_err(net::invalid)? else { break };
+                if let Some(refusal) = self.turned_away.or_else(|| frontend.refusal(id, length)) {
+                    let Some(reply) = refusal.reply_to(rest, length) else { break };
+                    refusals.extend(reply);
+                    self.skipped_bytes = length;
+                } else if let Some(frame) = rest.split_off(..length) {
+                    self.usage.note_message();
+                    self.is_paused |= !frontend.handle_frame(id, Bytes::copy_from_slice(frame));
+                } else {
+                    break;
+                }
             }
             Ok(bytes.len() - rest.len())
-        })
+        })?;
+        if !refusals.is_empty() {
+            self.send(refusals);
+            if self.turned_away.is_some() {
+                return Err(ErrorKind::ConnectionRefused.into());
+            }
+        }
+        Ok(())
     }
 
     fn send(&mut self, frame: Vec<u8>) {
         match self.stream.unsent_bytes() {
-            0 => *self.stream.output() = frame,
+            0 => {
+                self.usage.note_message();
+                *self.stream.output() = frame;
+            }
             1..UNSENT_BYTES_MAX => self.stream.output().extend_from_slice(&frame),
             _ => self.failure = Some(net::invalid("it does not read its replies")),
         }

@@ -4,7 +4,6 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use mio::{Events, Poll};
-use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use waybill_protocol::{LinkId, MemberId, Now};
 use waybill_router::{Effect, NodeId, Router, Worker};
@@ -35,20 +34,11 @@ impl EventLoop {
         poll: Poll,
         links: Links,
         inbox: Receiver<Mail>,
-        connections: Gauge,
+        clients: Clients,
     ) -> Self {
         let core = router.worker(clocks.read().1);
         let frontend = Frontend::new(service, core.clone());
-        Self {
-            core,
-            frontend,
-            clocks,
-            poll,
-            links,
-            nodes: FxHashMap::default(),
-            clients: Clients::new(connections),
-            inbox,
-        }
+        Self { core, frontend, clocks, poll, links, nodes: FxHashMap::default(), clients, inbox }
     }
 
     pub(super) fn run(mut self, mut meter: Meter) -> ! {
@@ -58,7 +48,7 @@ impl EventLoop {
             let (instant, now) = self.clocks.read();
             self.note(&events);
             self.read_links(instant, now, &mut scratch);
-            self.clients.receive(&mut self.frontend, &mut scratch);
+            self.clients.receive(instant, &mut self.frontend, &mut scratch);
             self.core.run(now);
             // Nodes first, so that they work while the replies to clients are written.
             self.send_to_nodes(instant);
@@ -79,8 +69,8 @@ impl EventLoop {
                 Source::Waker | Source::Listener => {
                     for mail in self.inbox.try_iter() {
                         match mail {
-                            Mail::Client(socket) => {
-                                self.clients.adopt(socket, self.poll.registry(), &mut self.frontend)
+                            Mail::Client(socket, refusal) => {
+                                self.clients.adopt(socket, refusal, self.poll.registry(), &mut self.frontend)
                             }
                             Mail::Visit(visit) => visit(&self.core, &self.frontend),
                         }

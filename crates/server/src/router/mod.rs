@@ -2,8 +2,10 @@
 //! its own link to every node, so a request never crosses threads.
 
 mod admin;
+mod allowance;
 mod clients;
 mod console;
+mod door;
 mod event_loop;
 mod scratch;
 mod slow_log;
@@ -12,9 +14,9 @@ mod visits;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use mio::{Events, Poll};
+use mio::Poll;
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_document::Resources;
 use waybill_router::{AccessConfig, Config, Router};
@@ -29,28 +31,22 @@ use crate::net::{self, Links, Listener, Party, Source};
 use crate::process::{self, Clocks};
 use crate::{Settings, http};
 use admin::Admin;
+use allowance::Allowance;
+use clients::Clients;
 use console::Console;
+use door::WorkerThread;
 use event_loop::EventLoop;
 use scratch::TemporaryFiles;
 use traffic::Traffic;
-use visits::Mail;
 
 /// What one sort or group may hold before it goes to the disk, as in MongoDB.
 const STAGE_BYTES_MAX: usize = 100 << 20;
 
-const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-
-/// A worker batches only its own clients' requests, so the second is used only past this many clients, the third past
-/// four times as many, and the fourth past nine times.
-const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
-
-struct WorkerThread {
-    mailbox: Mailbox<Mail>,
-    connections: Gauge,
-}
-
 pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
     process::prepare(settings.log_format)?;
+    settings.check_exposure([config.listen, config.http], true)?;
+    let link_tls = settings.link_tls()?;
+    let client_tls = settings.secrets().filter(|_| settings.tls).as_ref().map(net::tls::for_drivers).transpose()?;
     process::reserve_descriptors(settings.connections_max);
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
@@ -62,23 +58,32 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         admin_password: crate::admin_password()?,
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
     };
-    let core_config =
-        Config { access, resources, test_commands: settings.test_commands, ..Config::new(config.catalog.clone()) };
+    let core_config = Config {
+        access,
+        resources,
+        test_commands: settings.test_commands,
+        cursors_max: settings.cursors_max,
+        transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),
+        ..Config::new(config.catalog.clone())
+    };
     let router = Router::new(core_config, process::random());
     let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
     let traffic = Traffic::start(Duration::from_millis(settings.slow_command_ms))?;
+    let allowance = Allowance::new(settings);
     let mut workers = Vec::new();
     for number in 0..settings.router_threads {
         let poll = Poll::new()?;
         let (mailbox, inbox) = Mailbox::register(poll.registry())?;
-        let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone());
+        let links = Links::new(&config.cluster, Party::Router, own_ip, poll.registry().try_clone()?, links.clone())
+            .with_tls(link_tls.clone());
         let (router, service, connections) = (router.clone(), service.clone(), Gauge::default());
         workers.push(WorkerThread { mailbox, connections: connections.clone() });
+        let clients = Clients::new(connections, client_tls.clone(), allowance.clone());
         let meter = traffic.meter();
         process::spawn(&format!("worker-{number}"), move || {
-            EventLoop::new(&router, &service, clocks, poll, links, inbox, connections).run(meter)
+            EventLoop::new(&router, &service, clocks, poll, links, inbox, clients).run(meter)
         })?;
     }
 
@@ -87,37 +92,12 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
     let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic };
     let admin = Admin { router, links, connections, workers: mailboxes, console };
-    http::serve(config.http, move |request| admin.respond(&request))?;
+    http::serve(config.http, settings, move |request| admin.respond(&request))?;
     // A router has nothing to hand over. Its links close, and the groups settle what it had begun.
     process::on_termination(|| {
         tracing::info!("stopped");
         process::exit(0)
     })?;
     tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as a router");
-    deal(poll, listener, &workers, settings.connections_max)
-}
-
-/// Gives each new client to the worker that has fewest, of those in use.
-fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
-    let mut events = Events::with_capacity(1);
-    let mut complain_at = Instant::now();
-    loop {
-        net::wait(&mut poll, &mut events, &[listener.retry_at()]);
-        let now = Instant::now();
-        while let Some(socket) = listener.accept(now) {
-            let clients: i64 = workers.iter().map(|worker| worker.connections.get()).sum();
-            if clients < connections_max as i64 {
-                let in_use = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
-                let worker = workers.iter().take(in_use).min_by_key(|worker| worker.connections.get());
-                let worker = worker.expect("there is a worker");
-                worker.connections.inc();
-                worker.mailbox.post(Mail::Client(socket));
-            } else if complain_at <= now {
-                complain_at = now + COMPLAIN_EVERY;
-                tracing::error!(
-                    "turning clients away: {connections_max} are connected; see the setting connections_max"
-                );
-            }
-        }
-    }
+    door::deal(poll, listener, &workers, settings.connections_max)
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use waybill_router::Worker;
-use waybill_wire::Frontend;
+use waybill_wire::{Frontend, Refusal};
 
 use crate::mailbox::Mailbox;
 
 pub(super) enum Mail {
-    Client(TcpStream),
+    Client(TcpStream, Option<Refusal>),
     Visit(Visit),
 }
 

@@ -47,7 +47,8 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
         command.args(["--set", &format!("{key}={value}")]);
     }
     if let Some(secrets) = layout.secrets() {
-        command.args(["--set", &format!("secrets_dir={}", toml::Value::from(&*secrets.0.to_string_lossy()))]);
+        let own = secrets.admit(&process.name, &[process.ip.to_string(), "127.0.0.1".into(), "localhost".into()])?;
+        command.args(["--set", &format!("secrets_dir={}", toml::Value::from(&*own.0.to_string_lossy()))]);
     }
     if process.group().is_some() {
         command.env_remove(waybill_server::ADMIN_PASSWORD_VARIABLE);

@@ -12,12 +12,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId};
 use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, mark_file};
 
 const FILE_NAME: &str = "cluster.toml";
 const MEMBER_LETTERS: [char; 3] = ['a', 'b', 'c'];
+const ESCAPED_IN_OPTIONS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 const ADDRESSES_PER_PORT: u32 = 254;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -113,7 +115,20 @@ impl Layout {
 
     pub(crate) fn uri(&self) -> String {
         let routers: Vec<_> = self.router_ports().map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST)).collect();
-        format!("mongodb://{}/", routers.join(","))
+        let options = self.tls_secrets().map(|secrets| {
+            let authority = secrets.authority();
+            format!("?tls=true&tlsCAFile={}", utf8_percent_encode(&authority.to_string_lossy(), ESCAPED_IN_OPTIONS))
+        });
+        format!("mongodb://{}/{}", routers.join(","), options.unwrap_or_default())
+    }
+
+    pub(crate) fn url(&self, process: &Process) -> String {
+        format!("{}://{}", if self.is_on("tls") { "https" } else { "http" }, process.http())
+    }
+
+    /// If drivers and HTTP callers must use TLS.
+    pub(crate) fn tls_secrets(&self) -> Option<SecretsDir> {
+        self.secrets().filter(|_| self.is_on("tls"))
     }
 
     pub(crate) fn router_ports(&self) -> impl Iterator<Item = u16> + use<> {

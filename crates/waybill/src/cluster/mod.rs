@@ -117,7 +117,9 @@ pub(crate) fn start(layout: &Layout, name: &str) -> anyhow::Result<()> {
 fn vouch(layout: &Layout, name: &str) -> anyhow::Result<()> {
     let process = layout.process(name)?;
     ensure!(process.group().is_some(), "{name} is a router, and has no disk to vouch for");
-    let request = status::agent(Duration::from_secs(10)).post(format!("http://{}/vouch", process.http()));
+    let request = status::agent(layout, Duration::from_secs(10))?.post(format!("{}/vouch", layout.url(&process)));
+    let password = layout.secrets().map(|secrets| secrets.operator_password()).transpose()?.unwrap_or_default();
+    let request = request.header("Authorization", format!("Bearer {password}"));
     let response = request.header(CLUSTER_HEADER, &layout.name).send_empty();
     let mut response = response.with_context(|| format!("cannot reach {name}; is it running?"))?;
     let answer = response.body_mut().read_to_string()?;

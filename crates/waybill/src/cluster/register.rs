@@ -16,6 +16,12 @@ const OP_MSG: u32 = 2013;
 /// A message's header, its flags, and the kind of its one section.
 const PREFIX_BYTES: usize = 21;
 
+pub(crate) type Connection = Box<dyn Socket>;
+
+pub(crate) trait Socket: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Socket for T {}
+
 /// Adds the groups that the catalog lacks, so that an interrupted first start is finished by the next.
 pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
     let mut router = connect(layout, layout.port)?;
@@ -34,16 +40,25 @@ pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
 }
 
 /// To the router on this port, with every privilege.
-pub(crate) fn connect(layout: &Layout, port: u16) -> anyhow::Result<TcpStream> {
-    let mut router = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
-    router.set_read_timeout(Some(Duration::from_secs(60)))?;
+pub(crate) fn connect(layout: &Layout, port: u16) -> anyhow::Result<Connection> {
+    let socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+    socket.set_read_timeout(Some(Duration::from_secs(60)))?;
+    socket.set_nodelay(true)?;
+    let mut router: Connection = match layout.tls_secrets() {
+        None => Box::new(socket),
+        Some(secrets) => {
+            let config = waybill_server::client_config(&secrets, &secrets.monitor())?;
+            let session = rustls::ClientConnection::new(config, Ipv4Addr::LOCALHOST.into())?;
+            Box::new(rustls::StreamOwned::new(session, socket))
+        }
+    };
     if let Some(secrets) = layout.secrets() {
         log_in(&mut router, &secrets.operator_password()?).context("cannot log in to the router")?;
     }
     Ok(router)
 }
 
-fn log_in(router: &mut TcpStream, password: &str) -> anyhow::Result<()> {
+fn log_in(router: &mut Connection, password: &str) -> anyhow::Result<()> {
     let binary = |text: String| Binary { subtype: BinarySubtype::Generic, bytes: text.into() };
     let client = waybill_scram::Client::new(OPERATOR, password)?;
     let nonce = format!("{:x}{:x}", getrandom::u64()?, getrandom::u64()?);
@@ -53,7 +68,7 @@ fn log_in(router: &mut TcpStream, password: &str) -> anyhow::Result<()> {
     Ok(proof.verify(last.get_binary_generic("payload")?)?)
 }
 
-fn run(router: &mut TcpStream, mut command: Document) -> anyhow::Result<Document> {
+fn run(router: &mut Connection, mut command: Document) -> anyhow::Result<Document> {
     command.insert("$db", "admin");
     let body = command.to_vec()?;
     let header = [(PREFIX_BYTES + body.len()) as u32, 1, 0, OP_MSG, 0].map(u32::to_le_bytes);

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::Serialize;
+use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
 use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus};
 
 use super::layout::{Kind, Layout, Process};
@@ -79,8 +80,10 @@ impl ClusterStatus {
 impl ProcessStatus {
     pub(crate) fn ask(layout: &Layout, process: Process) -> Self {
         let pid = launch::pid(layout, &process);
-        let http = format!("http://{}", process.http());
-        let fetch = |_| agent(PATIENCE).get(format!("{http}/status")).call().ok()?.body_mut().read_to_string().ok();
+        let http = layout.url(&process);
+        let fetch = |_| {
+            agent(layout, PATIENCE).ok()?.get(format!("{http}/status")).call().ok()?.body_mut().read_to_string().ok()
+        };
         let answer = pid.and_then(fetch).unwrap_or_default();
         let detail = match process.kind {
             Kind::Node { group, member } => Detail::Node {
@@ -131,8 +134,18 @@ impl ProcessStatus {
 }
 
 /// An HTTP client for a cluster's own processes.
-pub(crate) fn agent(patience: Duration) -> ureq::Agent {
-    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(patience)).build().into()
+pub(crate) fn agent(layout: &Layout, patience: Duration) -> anyhow::Result<ureq::Agent> {
+    let mut config =
+        ureq::Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(patience));
+    if let Some(secrets) = layout.tls_secrets() {
+        let (authority, monitor) = (std::fs::read(secrets.authority())?, std::fs::read(secrets.monitor())?);
+        let identity = ClientCert::new_with_certs(&[Certificate::from_pem(&monitor)?], PrivateKey::from_pem(&monitor)?);
+        let tls =
+            TlsConfig::builder().root_certs([Certificate::from_pem(&authority)?].into()).client_cert(Some(identity));
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        config = config.tls_config(tls.unversioned_rustls_crypto_provider(provider).build());
+    }
+    Ok(config.build().into())
 }
 
 fn row(status: &ProcessStatus) -> Vec<String> {

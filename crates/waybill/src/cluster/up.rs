@@ -102,9 +102,7 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
         waybill_server::admin_password()?
             .with_context(|| format!("with auth=true, put admin's password in {variable}"))?;
     }
-    if !layout.settings.contains_key("secrets_dir") {
-        layout.secrets().map(|secrets| secrets.create()).transpose()?;
-    }
+    layout.secrets().map(|secrets| secrets.create()).transpose()?;
     layout.save()?;
 
     let stopped: Vec<_> = layout.processes().into_iter().filter(|one| launch::pid(&layout, one).is_none()).collect();

@@ -1,0 +1,167 @@
+//! TLS, between a stream's buffers and its socket.
+//!
+//! Invariant: on a link, no byte is passed on before the other end has shown a member's certificate from the cluster's
+//! own authority. Members are known by a name that only their certificates hold, not by their addresses, which change.
+
+use std::io::{self, BufRead, ErrorKind, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+
+use super::invalid;
+use crate::SecretsDir;
+
+pub(crate) const MEMBER_NAME: &str = "member.waybill.invalid";
+
+/// rustls takes at most 64 KiB before it is drained.
+const SEALED_AT_ONCE_BYTES: usize = 32 << 10;
+
+/// Both ends of links.
+#[derive(Clone)]
+pub(crate) struct LinkTls {
+    calling: Arc<ClientConfig>,
+    answering: Arc<ServerConfig>,
+}
+
+pub(crate) struct Session {
+    connection: Connection,
+    awaits_member: bool,
+    /// Encrypted, and waiting for the socket.
+    pub(super) sealed: Vec<u8>,
+}
+
+impl LinkTls {
+    pub(crate) fn load(secrets: &SecretsDir) -> anyhow::Result<Self> {
+        let members = WebPkiClientVerifier::builder_with_provider(roots(secrets)?, provider()).build()?;
+        Ok(Self { calling: client_config(secrets, &secrets.member())?, answering: server(&secrets.member(), members)? })
+    }
+
+    pub(super) fn call(&self) -> io::Result<Box<Session>> {
+        Ok(Session::new(ClientConnection::new(self.calling.clone(), member_name()).map_err(invalid)?.into(), false))
+    }
+
+    pub(super) fn answer(&self) -> io::Result<Box<Session>> {
+        Ok(Session::new(ServerConnection::new(self.answering.clone()).map_err(invalid)?.into(), true))
+    }
+}
+
+impl Session {
+    pub(crate) fn serve(config: &Arc<ServerConfig>) -> io::Result<Box<Self>> {
+        Ok(Self::new(ServerConnection::new(config.clone()).map_err(invalid)?.into(), false))
+    }
+
+    fn new(connection: Connection, awaits_member: bool) -> Box<Self> {
+        Box::new(Self { connection, awaits_member, sealed: Vec::new() })
+    }
+
+    /// Takes all of `received`, and appends what it completes to `plain`.
+    pub(super) fn open(&mut self, mut received: &[u8], plain: &mut Vec<u8>) -> io::Result<()> {
+        // rustls takes nothing after the other end's goodbye, and the socket's end follows.
+        while !received.is_empty() && self.connection.read_tls(&mut received)? > 0 {
+            self.connection.process_new_packets().map_err(|error| invalid(format!("TLS failed: {error}")))?;
+            if self.awaits_member && !self.connection.is_handshaking() {
+                self.check_member().ok_or_else(|| invalid("its certificate is not a member's"))?;
+                self.awaits_member = false;
+            }
+            let mut reader = self.connection.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                let count = chunk.len();
+                plain.extend_from_slice(chunk);
+                reader.consume(count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves `plain`, and whatever TLS itself has to say, to `sealed`. During the handshake, `plain` waits.
+    pub(super) fn seal(&mut self, plain: &mut Vec<u8>) -> io::Result<()> {
+        self.drain()?;
+        if !self.connection.is_handshaking() && !self.awaits_member {
+            for chunk in plain.chunks(SEALED_AT_ONCE_BYTES) {
+                self.connection.writer().write_all(chunk)?;
+                self.drain()?;
+            }
+            plain.clear();
+        }
+        Ok(())
+    }
+
+    /// Whether `seal` is needed although nothing has been written.
+    pub(super) fn has_its_own_to_say(&self) -> bool {
+        self.connection.wants_write()
+    }
+
+    fn drain(&mut self) -> io::Result<()> {
+        while self.connection.wants_write() {
+            if self.connection.write_tls(&mut self.sealed)? == 0 {
+                return Err(ErrorKind::WriteZero.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_member(&self) -> Option<()> {
+        let certificate = ParsedCertificate::try_from(self.connection.peer_certificates()?.first()?).ok()?;
+        rustls::client::verify_server_name(&certificate, &member_name()).ok()
+    }
+}
+
+/// Drivers prove themselves with passwords.
+pub(crate) fn for_drivers(secrets: &SecretsDir) -> anyhow::Result<Arc<ServerConfig>> {
+    server(&secrets.public(), WebPkiClientVerifier::no_client_auth())
+}
+
+/// A caller may show a certificate, and if it does, that must be from the cluster's authority.
+pub(crate) fn for_http(secrets: &SecretsDir) -> anyhow::Result<Arc<ServerConfig>> {
+    let callers = WebPkiClientVerifier::builder_with_provider(roots(secrets)?, provider());
+    server(&secrets.public(), callers.allow_unauthenticated().build()?)
+}
+
+/// Trusts the cluster's authority, and shows the certificate in `identity`.
+pub fn client_config(secrets: &SecretsDir, identity: &Path) -> anyhow::Result<Arc<ClientConfig>> {
+    let (chain, key) = read_identity(identity)?;
+    let config = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    Ok(config.with_root_certificates(roots(secrets)?).with_client_auth_cert(chain, key)?.into())
+}
+
+fn server(identity: &Path, callers: Arc<dyn ClientCertVerifier>) -> anyhow::Result<Arc<ServerConfig>> {
+    let (chain, key) = read_identity(identity)?;
+    let config = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    let mut config = config.with_client_cert_verifier(callers).with_single_cert(chain, key)?;
+    // Connections last, so resuming would save little, and each then proves itself anew.
+    (config.session_storage, config.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
+    Ok(config.into())
+}
+
+fn roots(secrets: &SecretsDir) -> anyhow::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    read_certificates(&secrets.authority())?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+    Ok(roots.into())
+}
+
+fn read_identity(path: &Path) -> anyhow::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let chain = read_certificates(path)?;
+    Ok((chain, PrivateKeyDer::from_pem_file(path).with_context(|| format!("{} holds no key", path.display()))?))
+}
+
+fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let all = all.with_context(|| format!("cannot read {}; `waybill certificates` makes it", path.display()))?;
+    ensure!(!all.is_empty(), "{} holds no certificate", path.display());
+    Ok(all)
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    rustls::crypto::aws_lc_rs::default_provider().into()
+}
+
+fn member_name() -> ServerName<'static> {
+    MEMBER_NAME.try_into().expect("it is a host's name")
+}

@@ -1,0 +1,187 @@
+"""What one client, or a crowd of them, can make a router or a node hold, and for how long."""
+
+import contextlib
+import os
+import resource
+import socket
+import struct
+import time
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import raw
+from harness import TRANSIENT, Cluster, eventually, fails
+
+PASSWORD = "admin-s3cret"
+LIMITS = {"connections_max": 40, "cursors_max": 10, "client_timeout_s": 2, "transaction_lifetime_s": 2}
+
+
+@pytest.fixture(scope="module")
+def strict():
+    with contextlib.ExitStack() as stack:
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+            yield stack.enter_context(Cluster.running(groups=1, settings={"auth": "true", **LIMITS}))
+
+
+@pytest.fixture
+def admin(strict):
+    with strict.router(0, username="admin", password=PASSWORD) as connected:
+        yield connected
+
+
+@pytest.fixture(scope="module")
+def plain():
+    with Cluster.running(groups=1, settings={"client_buffers_mib": 64}) as running:
+        yield running
+
+
+def logs(cluster, name, words):
+    eventually(lambda: words in Path(cluster.process(name)["log_file"]).read_text(), f"{name} logs {words!r}")
+
+
+def peak_mib(process):
+    lines = Path(f"/proc/{process['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
+
+
+def test_a_client_beyond_the_limit_is_told_why(strict):
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(raw.Connection(strict.ports[1])) for _ in range(LIMITS["connections_max"])]
+        assert all(one.command("admin", {"ping": 1})["ok"] for one in crowd)
+        with raw.Connection(strict.ports[1]) as late:
+            assert "connections_max" in late.command("admin", {"hello": 1})["errmsg"]
+            assert late.receive() is None
+        assert crowd[0].command("admin", {"ping": 1})["ok"]
+    with strict.router(1) as later:
+        later.admin.command("ping")
+
+
+def test_silent_and_slow_clients_are_closed_and_idle_ones_are_not(strict, admin):
+    created = admin.admin.command("hello")["connectionId"]
+    with raw.Connection(strict.ports[0]) as silent, raw.Connection(strict.ports[0]) as slow:
+        assert slow.command("admin", {"ping": 1})["ok"]
+        with pytest.raises(OSError):
+            for byte in raw.message({"ping": "x" * 600}):
+                slow.send(bytes([byte]))
+                time.sleep(0.1)
+        assert silent.receive() is None
+    logs(strict, "router-0", "too slow to send a message")
+    logs(strict, "router-0", "never sent a message")
+    assert admin.admin.command("hello")["connectionId"] == created
+
+
+def test_a_stranger_cannot_make_a_router_keep_a_large_message(strict):
+    with raw.Connection(strict.ports[0]) as stranger:
+        reply = stranger.command("db", {"insert": "things", "documents": [{"a": "x" * (8 << 20)}]})
+        assert reply["code"] == 13 and "16384 bytes" in reply["errmsg"]
+        assert stranger.command("admin", {"ping": 1})["ok"]
+
+
+def test_one_user_may_open_half_of_the_cursors(strict, admin):
+    admin.db.things.insert_many({} for _ in range(5))
+    others = []
+    for name in ("alice", "bob"):
+        admin.db.command("createUser", name, pwd=PASSWORD, roles=["read"])
+        others.append(strict.router(0, username=name, password=PASSWORD, authSource="db"))
+
+    def open_cursor(client):
+        cursor = client.db.things.find(batch_size=1)
+        next(cursor)
+        return cursor
+
+    with others[0] as alice, others[1] as bob:
+        cursors = [open_cursor(alice) for _ in range(5)]
+        with fails(96, mentioning="this user has too many open cursors"):
+            open_cursor(alice)
+        cursors += [open_cursor(bob) for _ in range(5)]
+        with fails(96, mentioning="this router has too many open cursors"):
+            open_cursor(admin)
+        assert len(list(admin.db.things.find())) == 5
+        cursors.pop().close()
+        open_cursor(admin)
+
+
+def test_an_old_transaction_is_aborted_and_frees_its_locks(admin):
+    admin.db.locks.insert_one({"_id": 1})
+    with admin.start_session() as session:
+        session.start_transaction()
+        admin.db.locks.update_one({"_id": 1}, {"$set": {"by": "slow"}}, session=session)
+        admin.db.locks.update_one({"_id": 1}, {"$set": {"by": "next"}})
+        eventually(lambda: admin.admin.command("serverStatus")["transactions"]["currentOpen"] == 0, "it is aborted")
+        with fails(251, TRANSIENT, mentioning="open for more than 2s"):
+            session.commit_transaction()
+    assert admin.db.locks.find_one()["by"] == "next"
+
+
+def test_a_transaction_that_writes_too_much_is_refused_whole(plain):
+    with plain.router(0) as client, client.start_session() as session:
+        with fails(257, mentioning="32 MiB"), session.start_transaction():
+            for _ in range(5):
+                client.db.large.insert_one({"a": bytes(8 << 20)}, session=session)
+        assert client.db.large.count_documents({}) == 0
+
+
+def test_unfinished_messages_and_unread_replies_cannot_fill_a_router(plain):
+    router = plain.process("router-1")
+    with plain.router(0) as client:
+        client.db.blobs.insert_one({"a": bytes(12 << 20)})
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(raw.Connection(router["port"])) for _ in range(60)]
+        for hog in crowd[:50]:
+            with contextlib.suppress(OSError):
+                hog.send(struct.pack("<i", 47_000_000) + bytes(20 << 20))
+        assert crowd[0].receive() is None
+        for deaf in crowd[50:]:
+            deaf.send(raw.message({"find": "blobs", "$db": "db"}))
+            deaf.socket.recv(1)
+        logs(plain, "router-1", "client_buffers_mib")
+        with plain.router(1) as client:
+            assert len(client.db.blobs.find_one()["a"]) == 12 << 20
+    assert peak_mib(router) < 600, "they sent 1,000 MiB"
+
+
+def test_ten_thousand_clients_are_served_at_once_in_little_memory(plain):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most < 10_500:
+        pytest.skip("this machine allows too few file descriptors")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with plain.killed("router-1"), plain.router(0) as client:
+        client.db.small.insert_one({"_id": 1})
+    router = plain.process("router-1")
+    before = peak_mib(router)
+    with contextlib.ExitStack() as stack:
+        crowd = [stack.enter_context(raw.Connection(router["port"])) for _ in range(10_000)]
+        for one in crowd:
+            one.send(raw.message({"find": "small", "filter": {"_id": 1}, "$db": "db"}))
+        assert all(one.receive()["cursor"]["firstBatch"] == [{"_id": 1}] for one in crowd)
+    assert peak_mib(router) - before < 200
+
+
+def test_a_router_short_of_descriptors_says_so_and_keeps_some_for_itself(plain):
+    router, primary = plain.process("router-0"), plain.primary("g0")
+    limits = resource.prlimit(router["pid"], resource.RLIMIT_NOFILE)
+    resource.prlimit(router["pid"], resource.RLIMIT_NOFILE, (256, limits[1]))
+    with contextlib.ExitStack() as stack:
+        stack.callback(resource.prlimit, router["pid"], resource.RLIMIT_NOFILE, limits)
+        crowd, reply = [], {"ok": 1}
+        while reply["ok"]:
+            crowd.append(stack.enter_context(raw.Connection(router["port"])))
+            reply = crowd[-1].command("admin", {"hello": 1})
+        assert "out of file descriptors" in reply["errmsg"]
+        with plain.killed(primary):
+            assert crowd[0].command("db", {"insert": "things", "documents": [{}]})["n"] == 1
+        assert plain.process("router-0")["state"] == "up"
+
+
+def test_strangers_cannot_take_the_descriptors_that_a_node_needs(plain):
+    node = plain.process(plain.primary("g0"))
+    resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (128, 128))
+    with contextlib.ExitStack() as stack, plain.router(0) as client:
+        for port in [7400] * 300 + [7401] * 100:
+            stack.enter_context(socket.create_connection((node["ip"], port)))
+        logs(plain, node["name"], "out of file descriptors")
+        # Enough for new log files, and for the store to flush.
+        for _ in range(20):
+            client.db.filler.insert_one({"a": os.urandom(8 << 20)})
+    assert plain.process(node["name"])["pid"] == node["pid"]
