@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -23,6 +24,11 @@ use crate::transaction::Limit;
 const PAGE_DOCUMENTS: u32 = 1000;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
 const READ_AHEAD_GROUPS: usize = 8;
+
+/// A read of this many groups waits for the next beat of the wall clock. Every router's wide reads then reach a
+/// primary together, and share their packets, its wake-up and its leadership check.
+const WIDE_GROUPS: usize = 8;
+const BEAT: Duration = Duration::from_millis(10);
 
 pub(crate) struct Scan {
     route: Arc<Route>,
@@ -76,6 +82,10 @@ impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
         let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         let targets = route.targets(trusted(&plan.query.filter))?;
+        if targets.len() >= WIDE_GROUPS && operation.transaction().is_none() {
+            let since_beat = operation.worker.now().wall.to_unix().as_nanos() % BEAT.as_nanos();
+            operation.worker.sleep(BEAT - Duration::from_nanos(since_beat as u64)).await;
+        }
         let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
         let mut scan = Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, _pin: None };
         let mut pages = scan.first_pages(operation).await?;
