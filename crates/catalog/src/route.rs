@@ -3,10 +3,11 @@
 use bson::RawDocument;
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{Filter, KeyPattern, Result};
-use waybill_protocol::{CollectionRef, GroupId, SessionId};
+use waybill_protocol::{CollectionRef, GroupId, SessionId, SightingKey};
 
 use crate::CollectionEntry;
 use crate::layout::place_of;
+use crate::lookup::{LookupFields, keeper};
 
 pub type Groups = SmallVec<[GroupId; 6]>;
 
@@ -16,13 +17,15 @@ pub struct Route {
     shard_key: Option<KeyPattern>,
     starts: Vec<Vec<u8>>,
     groups: Vec<GroupId>,
+    lookup_fields: LookupFields,
 }
 
 impl Route {
     pub fn new(entry: CollectionEntry) -> Result<Self> {
         let shard_key = entry.layout.pattern()?;
         let starts = shard_key.as_ref().map(|key| entry.layout.starts(key)).transpose()?.unwrap_or_default();
-        Ok(Self { groups: entry.layout.groups(), entry, shard_key, starts })
+        let lookup_fields = shard_key.as_ref().map(|key| LookupFields::new(&entry, key)).unwrap_or_default();
+        Ok(Self { lookup_fields, groups: entry.layout.groups(), entry, shard_key, starts })
     }
 
     pub fn entry(&self) -> &CollectionEntry {
@@ -39,6 +42,15 @@ impl Route {
 
     pub fn groups(&self) -> &[GroupId] {
         &self.groups
+    }
+
+    pub fn lookup_fields(&self) -> &LookupFields {
+        &self.lookup_fields
+    }
+
+    /// The group that remembers this key's sighting.
+    pub fn keeper_of(&self, key: SightingKey) -> GroupId {
+        keeper(key, &self.groups)
     }
 
     /// Whether every key has the same owner in both, so that a request planned by one is right for the other.

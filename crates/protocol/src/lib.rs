@@ -24,7 +24,7 @@ pub use ids::{
     TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
-pub use read::{Page, Pin, Query, Read, ReadTime, Yield};
+pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, SessionPage};

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, Footprint, InDoubt, IndexId, Install, LiveSession, MemberId, Page,
-    Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage, Stall, StatementResult,
-    Term, Timestamp, TransactionId, Vote, Write, Written,
+    Attempt, CollectionId, CollectionRef, Decision, Footprint, GroupId, InDoubt, IndexId, Install, LiveSession,
+    MemberId, Page, Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage,
+    Sighting, SightingKey, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum RouterMessage {
     Abandon { id: TransactionId },
     /// Every listed group has acknowledged `Decide`. If this is lost, the attempt comes back as `InDoubt`.
     Forget { attempt: Attempt },
+    /// Hints, which may be lost, for `Request::Whereabouts`.
+    Sighted(Vec<Sighting>),
     /// Asks any member to describe itself, for an operator. Answered with `Report` by the process around the node.
     Inspect { id: RequestId },
 }
@@ -63,6 +65,8 @@ pub enum Request {
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
     /// stopped it.
     AwaitIndex { collection: CollectionId, index: IndexId },
+    /// Answered with `Whereabouts`: the group of the latest sighting, if it is remembered. Only a guess.
+    Whereabouts(SightingKey),
     /// Answered with `WallClock`.
     WallClock,
     /// Answered with `Footprint`.
@@ -123,6 +127,7 @@ pub enum Reply {
     Receipt(Option<StatementResult>),
     Sessions(SessionPage),
     Placement(Placement),
+    Whereabouts(Option<GroupId>),
     Done,
     WallClock(Timestamp),
     Footprint(Footprint),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionRef, Document, Participation, Timestamp};
+use crate::{CollectionRef, Document, GroupId, Participation, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
@@ -86,3 +86,14 @@ pub struct Page {
 /// A group's own name for a document, which need not exist.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin(pub Bytes);
+
+/// A router put or found a document with some indexed value in this group. It may no longer be there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub key: SightingKey,
+    pub group: GroupId,
+}
+
+/// A hash of a collection, one of its indexes, and a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SightingKey(pub u64);

@@ -34,6 +34,8 @@ pub struct Config {
     pub cursors_max: usize,
     pub cursor_idle_limit: Duration,
     pub session_idle_limit: Duration,
+    /// With fewer groups than this, asking them all for one document is as cheap as asking where it is.
+    pub sightings_from_groups: usize,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
 }
@@ -87,6 +89,7 @@ impl Config {
             transaction_lifetime: Duration::from_secs(60),
             cursors_max: 50_000,
             cursor_idle_limit: Duration::from_secs(10 * 60),
+            sightings_from_groups: 8,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
         }

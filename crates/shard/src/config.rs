@@ -4,7 +4,7 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct ShardConfig {
-    /// For the latest versions of documents, and sessions.
+    /// For the latest versions of documents, sessions and sightings.
     pub cache_bytes: usize,
     /// How long replaced versions stay readable.
     pub history: Duration,

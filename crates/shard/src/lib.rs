@@ -36,6 +36,7 @@ mod sealed;
 mod search;
 mod sessions;
 mod shard;
+mod sightings;
 mod statement;
 mod timeline;
 mod turns;

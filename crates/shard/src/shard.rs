@@ -26,6 +26,7 @@ use crate::overlay::{EntryNumber, Overlay};
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
 use crate::sessions::Sessions;
+use crate::sightings::Sightings;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
@@ -61,6 +62,7 @@ pub struct Shard {
     pub(crate) shared_in_vain: Contention,
     pub(crate) hotspots: crate::hot::Hotspots,
     pub(crate) waiting: Waiting,
+    sightings: Sightings,
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
@@ -159,7 +161,7 @@ impl Shard {
             timeline: Timeline::load(store, config.ceiling_lead, now)?,
             builds: collections.unbuilt_indexes().collect(),
             collections,
-            documents: Documents::new(config.cache_bytes / 8 * 7),
+            documents: Documents::new(config.cache_bytes / 16 * 13),
             sessions: Sessions::new(config.cache_bytes / 8),
             retirement: Retirement::default(),
             open: OpenTransactions::default(),
@@ -170,6 +172,7 @@ impl Shard {
             shared_in_vain: Contention::default(),
             hotspots: Default::default(),
             waiting: Waiting::default(),
+            sightings: Sightings::new(config.cache_bytes / 16),
             turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
             marks: Marks::load(store)?,
@@ -217,6 +220,7 @@ impl Shard {
             RouterMessage::Cancel { id } => self.waiting.cancel(&mut self.locks, link, id),
             RouterMessage::Stalled { attempt, stall } => self.note_stall(attempt, stall),
             RouterMessage::Abandon { id } => self.abandon_open(id),
+            RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
             RouterMessage::Inspect { .. } => {}
         }
@@ -385,6 +389,7 @@ impl Shard {
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
             Request::Measure(id) => (Reply::Footprint(self.measure(store, *id)?), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),
+            Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
             Request::AwaitIndex { collection, index } => {
                 self.await_index(*collection, *index)?;
                 (Reply::Done, self.gate_on_all())

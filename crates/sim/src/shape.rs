@@ -47,6 +47,7 @@ impl Shape {
         vary(dice, &mut shape.router.election_wait, &[millis(500), seconds(2)]);
         vary(dice, &mut shape.router.cursor_idle_limit, &[seconds(1)]);
         vary(dice, &mut shape.router.session_idle_limit, &[seconds(2)]);
+        shape.router.sightings_from_groups = 3;
         shape
     }
 }

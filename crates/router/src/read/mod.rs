@@ -21,6 +21,7 @@ macro_rules! perform_read {
 mod aggregate;
 mod commands;
 mod cursor;
+mod lookup;
 mod pins;
 mod results;
 mod scan;

@@ -6,14 +6,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
 use waybill_document::{Code, Sort, Sorter, trusted};
-use waybill_protocol::{Document, GroupId, IndexId, Page, Query, Read, ReadTime, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, IndexId, Page, Query, Read, ReadTime, SightingKey, Timestamp, Yield};
 
 use super::pins::Pin;
 use crate::Operation;
@@ -24,11 +23,6 @@ use crate::transaction::Limit;
 const PAGE_DOCUMENTS: u32 = 1000;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
 const READ_AHEAD_GROUPS: usize = 8;
-
-/// A read of this many groups waits for the next beat of the wall clock. Every router's wide reads then reach a
-/// primary together, and share their packets, its wake-up and its leadership check.
-const WIDE_GROUPS: usize = 8;
-const BEAT: Duration = Duration::from_millis(10);
 
 pub(crate) struct Scan {
     route: Arc<Route>,
@@ -80,12 +74,41 @@ impl ScanPlan {
 
 impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
-        let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         let targets = route.targets(trusted(&plan.query.filter))?;
-        if targets.len() >= WIDE_GROUPS && operation.transaction().is_none() {
-            let since_beat = operation.worker.now().wall.to_unix().as_nanos() % BEAT.as_nanos();
-            operation.worker.sleep(BEAT - Duration::from_nanos(since_beat as u64)).await;
+        match operation.lookup_key(&route, &plan, targets.len()) {
+            Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await,
+            None => Self::open_in(operation, route, plan, &targets).await,
         }
+    }
+
+    /// Tries first where the value was last sighted.
+    async fn look_up(
+        operation: &mut Operation,
+        route: Arc<Route>,
+        plan: ScanPlan,
+        targets: &[GroupId],
+        key: SightingKey,
+    ) -> Result<Self, Fault> {
+        if let Some(group) = operation.worker.whereabouts(&route, key).await.filter(|group| targets.contains(group)) {
+            let scan = Self::open_in(operation, route.clone(), plan.clone(), &[group]).await?;
+            if scan.streams[0].matched > 0 {
+                return Ok(scan);
+            }
+        }
+        let scan = Self::open_in(operation, route, plan, targets).await?;
+        if let Some(stream) = scan.streams.iter().find(|stream| stream.matched > 0) {
+            operation.worker.report_sighting(&scan.route, key, stream.group);
+        }
+        Ok(scan)
+    }
+
+    async fn open_in(
+        operation: &mut Operation,
+        route: Arc<Route>,
+        plan: ScanPlan,
+        targets: &[GroupId],
+    ) -> Result<Self, Fault> {
+        let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
         let mut scan = Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, _pin: None };
         let mut pages = scan.first_pages(operation).await?;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Instant, MemberId, Term};
+use waybill_protocol::{Instant, MemberId, Sighting, Term};
 
 /// Counted in pings rather than in time, so that a router which was itself paused does not blame every group.
 const UNANSWERED_PINGS_MAX: u32 = 3;
@@ -28,6 +28,8 @@ pub(super) struct Group {
     asked_at: Option<Instant>,
     pinged_at: Option<Instant>,
     round_trip: Duration,
+    /// They ride with the next message to the primary, and so cost no packet of their own.
+    pub(super) sightings: Vec<Sighting>,
 }
 
 impl Group {
@@ -42,6 +44,7 @@ impl Group {
             asked_at: None,
             pinged_at: None,
             round_trip: Duration::ZERO,
+            sightings: Vec::new(),
         }
     }
 

@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Failure, GroupId, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Stall, Term,
-    Timestamp,
+    Attempt, Failure, GroupId, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Sighting, Stall,
+    Term, Timestamp,
 };
 
 use super::group::Group;
@@ -30,6 +30,7 @@ const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
+const UNSENT_SIGHTINGS_MAX: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
@@ -163,6 +164,12 @@ impl Links {
 
     pub(crate) fn tell(&mut self, group: GroupId, message: RouterMessage) {
         self.outbox.push(Outgoing::ToPrimary(group, message));
+    }
+
+    pub(crate) fn report_sighting(&mut self, keeper: GroupId, sighting: Sighting) {
+        if let Some(group) = self.groups.get_mut(&keeper).filter(|it| it.sightings.len() < UNSENT_SIGHTINGS_MAX) {
+            group.sightings.push(sighting);
+        }
     }
 
     pub(super) fn send(&mut self, now: Instant, group: GroupId, request: Request, watch: Option<Watch>) -> RequestId {
@@ -336,10 +343,14 @@ impl Links {
                 Outgoing::Ping(node) => (node.group, Some(node.member), &ping),
                 Outgoing::ToMember(node, message) => (node.group, Some(node.member), message),
             };
-            if let Some(group) = self.groups.get(&id)
+            if let Some(group) = self.groups.get_mut(&id)
                 && let Some(member) = member.or(group.primary).filter(|&member| group.is_up(member))
             {
-                apply(Effect::Send { to: NodeId { group: id, member }, message });
+                let to = NodeId { group: id, member };
+                if !group.sightings.is_empty() && group.primary == Some(member) {
+                    apply(Effect::Send { to, message: &RouterMessage::Sighted(std::mem::take(&mut group.sightings)) });
+                }
+                apply(Effect::Send { to, message });
             }
         }
     }

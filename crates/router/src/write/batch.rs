@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::Route;
-use waybill_document::Code;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{Statement, StatementResult, TransactionId};
 
 use super::op::Path;
@@ -143,6 +143,9 @@ impl Operation {
             let path = if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) };
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
+                    if let WriteOp::Insert(document) = write {
+                        self.worker.report_insert(route, trusted(document), group);
+                    }
                     let change = write.change(None, write.is_upsert().then(|| self.worker.object_id()));
                     round.push(group, Statement { number, change }, write.bytes());
                     let ends_round = has_followers && write.may_change_key(route);

@@ -70,6 +70,7 @@ impl Cluster {
         for seed in 0..3 {
             let config = Config {
                 test_commands: true,
+                sightings_from_groups: 3,
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
                 ..Config::new(vec!["catalog".into()])
             };

@@ -3,6 +3,7 @@
 mod catalog;
 mod client;
 mod cluster;
+mod lookups;
 mod outages;
 mod reads;
 mod receipts;

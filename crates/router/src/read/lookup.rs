@@ -1,0 +1,59 @@
+//! Finding one document by an indexed value, without its shard key and without asking every group.
+//!
+//! Routers report where they put or found each value. One group, chosen by the value's hash, remembers that *sighting*.
+//! A read that wants any one match asks it, and then reads in the group that it names.
+//!
+//! Invariant: no answer rests on a sighting. The document comes from an ordinary fresh read of a group that the route
+//! names, and any match is a right answer to a query with a limit of one and no sort. If that group has none, every
+//! group is asked as usual. So a sighting that is lost, stale or wrong, after an election or a move, costs only time.
+//! Transactions and snapshots do not use them, since a repeated read there should give the same match.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bson::RawDocument;
+use waybill_catalog::Route;
+use waybill_document::{Filter, trusted};
+use waybill_protocol::{GroupId, Reply, Request, Sighting, SightingKey};
+
+use super::ScanPlan;
+use crate::operation::Scope;
+use crate::{Operation, Worker};
+
+/// A read must not wait out the election of a group that has only a guess to offer.
+const KEEPER_PATIENCE: Duration = Duration::from_millis(50);
+
+impl Operation {
+    /// If the plan is such a lookup, and there are enough `targets` to be worth another round trip.
+    pub(super) fn lookup_key(&self, route: &Route, plan: &ScanPlan, targets: usize) -> Option<SightingKey> {
+        let wants_any_one = plan.limit == Some(1) && plan.query.sort.is_none() && matches!(self.scope, Scope::Plain);
+        if !wants_any_one || targets < self.worker.process().config.sightings_from_groups {
+            return None;
+        }
+        route.lookup_fields().key_in(&Filter::parse(trusted(&plan.query.filter)).ok()?)
+    }
+}
+
+impl Worker {
+    pub(super) async fn whereabouts(&self, route: &Route, key: SightingKey) -> Option<GroupId> {
+        let (keeper, now) = (route.keeper_of(key), self.now().instant);
+        // Not merely silent: that would turn one group's brief stall into reads of every group.
+        self.0.links.borrow().serving_term(keeper)?;
+        let asked = pin!(self.call(keeper, Request::Whereabouts(key), None));
+        match self.until(now + KEEPER_PATIENCE, asked).await?.result {
+            Ok(Reply::Whereabouts(group)) => group,
+            _ => None,
+        }
+    }
+
+    pub(super) fn report_sighting(&self, route: &Route, key: SightingKey, group: GroupId) {
+        self.0.links.borrow_mut().report_sighting(route.keeper_of(key), Sighting { key, group });
+    }
+
+    /// As it is sent, since nothing is harmed if it then fails.
+    pub(crate) fn report_insert(&self, route: &Route, document: &RawDocument, group: GroupId) {
+        if route.groups().len() >= self.process().config.sightings_from_groups {
+            route.lookup_fields().keys_of(document).for_each(|key| self.report_sighting(route, key, group));
+        }
+    }
+}
