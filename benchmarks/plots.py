@@ -1,4 +1,4 @@
-"""The two plots. Both show every run, the worse ones too."""
+"""The plots. They show every run, the worse ones too."""
 
 import statistics
 from pathlib import Path
@@ -58,6 +58,40 @@ def _failover(results: Results) -> Figure:
     throughput.spines[["top", "right"]].set_visible(False)
     for axes in (throughput, latency):
         axes.axvline(0, color="black", linewidth=0.8, linestyle=":")
+    return figure
+
+
+def timeline(run: dict) -> Figure:
+    """One run on many machines, second by second, with its faults."""
+    figure = Figure(figsize=(11, 5.6), layout="constrained")
+    throughput, latency = figure.subplots(2, sharex=True)
+    style = {"color": COLOURS["waybill"], "baseline": None}
+    throughput.stairs(run["writes_by_second"], **style)
+    latency.stairs([p99 or float("nan") for p99 in run["p99_ms_by_second"]], **style)
+    _latency_axis(latency)
+    latency.set(xlabel="Seconds", ylabel="p99 of moves due that second, ms")
+    throughput.set(ylabel="Writes acknowledged a second", ylim=(0, None))
+    throughput.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    throughput.spines[["top", "right"]].set_visible(False)
+    for fault in run["faults"]:
+        for axes in (throughput, latency):
+            axes.axvline(fault["at_s"], color="black", linewidth=0.8, linestyle=":")
+        throughput.text(fault["at_s"], 1.01, fault["what"], transform=throughput.get_xaxis_transform(), size=9, rotation=20)
+    return figure
+
+
+def growth(runs: list[dict]) -> Figure:
+    """Runs with the same load on each group."""
+    figure = Figure(figsize=(8, 3.4), layout="constrained")
+    runs = sorted(runs, key=lambda run: run["groups"])
+    groups = [run["groups"] for run in runs]
+    measures = {"writes_per_s": "Writes a second", "server_cpu_us_per_write": "Servers' CPU for a write, µs"}
+    for axes, (key, label) in zip(figure.subplots(1, 2), measures.items(), strict=True):
+        values = [run[key] for run in runs]
+        axes.plot(groups, values, "o-", color=COLOURS["waybill"])
+        axes.set(xlabel="Groups", ylabel=label, xticks=groups, ylim=(0, 1.15 * max(values)))
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+        axes.spines[["top", "right"]].set_visible(False)
     return figure
 
 
