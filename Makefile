@@ -3,7 +3,7 @@
 CARGO := scripts/cargo
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite drill bench build-tools test-tools bench-tools
+.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite fuzz drill bench build-tools test-tools bench-tools
 .NOTPARALLEL:
 
 # Naming the package keeps the simulator's `sabotage` feature out: Cargo merges the features of all that it builds.
@@ -28,6 +28,9 @@ test-drivers: test-tools build
 
 test-pymongo-suite: test-tools build
 	.venv/bin/python tests/pymongo_suite.py
+
+fuzz:
+	@scripts/fuzz $(ARGS)
 
 drill: test-tools build
 	@scripts/drill $(NAME) $(ARGS)

@@ -157,7 +157,7 @@ impl CollectionEntry {
         let mut next = self.redefined();
         next.stage = Stage::Ready;
         next.layout = relocation.layout.clone();
-        next.placed_at = time.max(Timestamp(self.placed_at.0 + 1));
+        next.placed_at = time.max(Timestamp(self.placed_at.0.saturating_add(1)));
         if let Some(index) = &relocation.index {
             next.last_index = index.id;
             next.indexes.push(index.clone());

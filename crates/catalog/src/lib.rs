@@ -28,3 +28,6 @@ pub use role::{ADMIN_DATABASE, Action, Role};
 pub use route::{Groups, Route};
 pub use system::SystemCollection;
 pub use user::{User, UserName};
+
+/// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
+pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";

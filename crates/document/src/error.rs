@@ -11,6 +11,7 @@ pub struct Error {
     pub code: Code,
     pub message: String,
     /// A BSON document of further fields for the reply, such as a duplicate key's `keyValue`.
+    #[serde(deserialize_with = "well_formed_details")]
     pub details: Option<Box<[u8]>>,
 }
 
@@ -28,6 +29,10 @@ impl Error {
         self.details = Some(details.into_bytes().into());
         self
     }
+}
+
+fn well_formed_details<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Option<Box<[u8]>>, D::Error> {
+    Ok(Option::<Box<[u8]>>::deserialize(input)?.filter(|details| crate::is_well_formed(details)))
 }
 
 /// An error from a code's name or number and a format string. A number in a variable goes in braces.

@@ -37,7 +37,7 @@ pub use projection::Projection;
 pub use sort::Sort;
 pub use sorter::Sorter;
 pub use update::{Update, UpdateContext};
-pub use validate::{DOCUMENT_BYTES_MAX, storable, trusted, validate};
+pub use validate::{DOCUMENT_BYTES_MAX, is_well_formed, storable, trusted, validate};
 pub use validator::Validator;
 pub use value::{compare, field, show};
 pub use variables::Variables;

@@ -25,6 +25,11 @@ pub fn validate(bytes: &[u8]) -> Result<&RawDocument> {
     }
 }
 
+/// For what one of Waybill's processes sends another, which may wrap a client's deepest value in a few more levels.
+pub fn is_well_formed(bytes: &[u8]) -> bool {
+    container(bytes, DEPTH_MAX + 32).is_ok_and(|size| size == bytes.len())
+}
+
 /// For bytes that were validated earlier, or that Waybill wrote.
 pub fn trusted(bytes: &[u8]) -> &RawDocument {
     RawDocument::from_bytes(bytes).expect("a trusted document is well formed")

@@ -72,7 +72,7 @@ impl Clock {
 
     /// A time above every one seen or given out so far.
     pub fn tick(&mut self, wall: Timestamp) -> Timestamp {
-        self.latest = Timestamp(self.latest.0 + 1).max(wall);
+        self.latest = Timestamp(self.latest.0.saturating_add(1)).max(wall);
         self.latest
     }
 }

@@ -19,10 +19,12 @@ pub struct Collection {
     /// `database.collection`, for messages.
     pub namespace: String,
     /// A group refuses an update that would change a document's shard key.
+    #[serde(deserialize_with = "crate::well_formed")]
     pub shard_key: Option<Document>,
     /// All but the index on `_id`.
     pub indexes: Vec<Index>,
     /// As `listCollections` shows them. A group enforces the validator.
+    #[serde(deserialize_with = "crate::well_formed")]
     pub options: Document,
     /// When ranges last changed groups. Reads at earlier times fail, since their versions stayed behind. A group
     /// that installs the definition raises its clock to this, so as not to write beneath the last owner's reads.
@@ -41,6 +43,7 @@ impl Collection {
 pub struct Index {
     pub id: IndexId,
     /// As `listIndexes` shows it: `{v, key, name, unique, ...}`.
+    #[serde(deserialize_with = "crate::well_formed")]
     pub spec: Document,
 }
 

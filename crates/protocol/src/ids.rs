@@ -5,10 +5,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 macro_rules! number {
-    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+    ($($(#[$doc:meta])* $name:ident($(#[$check:meta])? $inner:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub $inner);
+        pub struct $name($(#[$check])? pub $inner);
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -24,9 +24,9 @@ number! {
     /// A node within its group, from 1.
     MemberId(u64);
     /// A group has at most one primary in each term.
-    Term(u64);
+    Term(#[serde(deserialize_with = "crate::countable")] u64);
     /// An entry's place in its group's log.
-    LogIndex(u64);
+    LogIndex(#[serde(deserialize_with = "crate::countable")] u64);
     /// One run of one router process: drawn at random when it starts.
     RouterId(u64);
     /// One connection from a router, as the node that accepted it knows it. Never reused while the node runs.

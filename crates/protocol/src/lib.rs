@@ -3,6 +3,7 @@
 //! Any message may be lost, repeated, delayed or reordered. Routers resend until they are answered, so every request
 //! is safe to repeat.
 
+mod checked;
 mod clock;
 mod codec;
 mod collection;
@@ -15,6 +16,7 @@ mod rule;
 mod session;
 mod write;
 
+pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into};
 pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement};

@@ -7,9 +7,12 @@ use crate::{CollectionRef, Document, GroupId, Participation, Timestamp};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
+    #[serde(deserialize_with = "crate::well_formed")]
     pub filter: Document,
+    #[serde(deserialize_with = "crate::well_formed")]
     pub sort: Option<Document>,
     /// `{hint: <index name or key pattern>, min?, max?}`.
+    #[serde(deserialize_with = "crate::well_formed")]
     pub hint: Option<Document>,
 }
 
@@ -45,7 +48,7 @@ pub enum ReadTime {
 pub enum Yield {
     Documents,
     /// The document under this `find` projection. With a sort, it must keep the fields that the router merges by.
-    Projected(Document),
+    Projected(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// `{_id}` alone.
     Ids,
     /// Nothing but `Page::matched`.
@@ -54,11 +57,12 @@ pub enum Yield {
     Plan,
     /// In place of the documents, what these leading stages of a pipeline make of the whole page: see `Partial` in the
     /// document crate. Not with a sort or a limit.
-    Partial(Document),
+    Partial(#[serde(deserialize_with = "crate::well_formed")] Document),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
+    #[serde(deserialize_with = "crate::well_formed")]
     pub documents: Vec<Document>,
     pub matched: u64,
     /// The time that was read at. Nothing will ever be written at or beneath it in what was examined.

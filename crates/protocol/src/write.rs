@@ -61,10 +61,11 @@ pub struct Statement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// The document is fit to store, with `_id` as its first field.
-    Insert(Document),
+    Insert(#[serde(deserialize_with = "crate::well_formed")] Document),
     Update {
         target: Target,
         /// `{u: <operators, a replacement or a pipeline>, arrayFilters?: [...]}`; other fields are ignored.
+        #[serde(deserialize_with = "crate::well_formed")]
         update: Document,
         /// To insert if nothing matches: the ObjectId to use if neither the filter nor the update gives an `_id`.
         upsert: Option<[u8; 12]>,
@@ -83,6 +84,7 @@ pub enum Change {
 pub struct Target {
     pub query: Query,
     /// `{_id}`: consider only this document, which an earlier read found.
+    #[serde(deserialize_with = "crate::well_formed")]
     pub only: Option<Document>,
 }
 
@@ -111,7 +113,14 @@ pub struct Written {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StatementResult {
     /// `matched` is also true for an insert, and false for an upsert that inserted.
-    Done { matched: bool, modified: bool, upserted_id: Option<Document>, image: Option<Document> },
+    Done {
+        matched: bool,
+        modified: bool,
+        #[serde(deserialize_with = "crate::well_formed")]
+        upserted_id: Option<Document>,
+        #[serde(deserialize_with = "crate::well_formed")]
+        image: Option<Document>,
+    },
     /// The statement had no effect. Outside a transaction no copy of it ever will, unless the disk was full, which
     /// routers report as an unknown outcome.
     Failed(Error),
@@ -121,7 +130,11 @@ pub enum StatementResult {
     SearchTooLong,
     /// In a transaction, the statement made a document with a shard key that may belong elsewhere. Any older version
     /// has been deleted here. The router must insert it at its owner, and may then give `result`.
-    Departed { document: Document, result: Box<StatementResult> },
+    Departed {
+        #[serde(deserialize_with = "crate::well_formed")]
+        document: Document,
+        result: Box<StatementResult>,
+    },
 }
 
 impl StatementResult {

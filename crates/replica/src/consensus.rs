@@ -46,8 +46,17 @@ pub(crate) fn raft_message(kind: MessageType, from: MemberId, term: Term) -> Mes
     Message { msg_type: kind, from: from.0, term: term.0, ..Message::default() }
 }
 
+/// It names another member, and yet comes from this one.
+fn is_local(message: &Message) -> bool {
+    message.msg_type == MessageType::MsgTransferLeader
+}
+
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn step(&mut self, message: Message) {
+        // raft-rs takes a message with no term for one of its own member's.
+        if message.term == 0 && self.peers.iter().any(|peer| peer.member.0 == message.from) && !is_local(&message) {
+            return;
+        }
         // It would otherwise read unapplied entries back before a campaign, looking for changes of membership.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         self.raft.store().read_bytes.set(0);

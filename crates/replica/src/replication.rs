@@ -204,6 +204,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn handle_append(&mut self, from: MemberId, append: Append) {
         let Append { term, previous, entries, commit } = append;
+        // Terms start at 1 and never fall along a log. raft-rs, and recovery, rely on that.
+        let terms = entries.iter().map(|(term, _)| *term);
+        let is_possible = (previous.term == Term(0)) == (previous.index == LogIndex(0))
+            && [previous.term.max(Term(1))].into_iter().chain(terms).chain([term]).is_sorted();
+        if !is_possible {
+            return;
+        }
         if term >= self.term() && self.contradicts_committed(previous, &entries) {
             self.following.contradicted_in = Some(term);
             return;
@@ -324,6 +331,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             // Under load a backup is always a little behind the latest heartbeat.
             self.following.caught_up |= self.applied() >= previous.unwrap_or(heartbeat).target;
         }
+        // raft-rs would panic. No sound primary says this, so it is not believed at all.
+        let commit = if commit <= self.log().end().index { commit } else { LogIndex(0) };
         self.step(Message { commit: commit.0, ..raft_message(MessageType::MsgHeartbeat, from, term) });
         if term == self.term() {
             self.heard_from_primary();

@@ -26,7 +26,7 @@ pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo};
 pub use error::{Advice, Error, Result};
 pub use inspect::{GroupPlan, GroupSize, Validation};
 pub use operation::{Context, Mode, Operation};
-pub use read::{Batch, Batching, CursorId, Find, NO_COLLECTION};
+pub use read::{Batch, Batching, CursorId, Find, NO_COLLECTION, SnapshotPage};
 pub use router::{Config, Router, Stats};
 pub use runtime::{Effect, NodeId, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};

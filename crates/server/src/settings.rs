@@ -14,6 +14,7 @@ use crate::net::LinkTls;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     pub cache_mib: u64,
+    pub history_s: u64,
     pub log_retention_mib: u64,
     pub disk_reserve_mib: u64,
     pub resync_mib_per_s: u64,
@@ -47,6 +48,7 @@ impl Default for Settings {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             cache_mib: 1024,
+            history_s: 300,
             log_retention_mib: 1024,
             disk_reserve_mib: 256,
             resync_mib_per_s: 64,
@@ -76,6 +78,7 @@ impl Settings {
 A setting. No setting can cost a right answer. Repeat the flag for more than one:
 
 cache_mib            a node's memory for caching its store [1024; `cluster up` shares out the machine]
+history_s            how long old versions stay readable, and a backup can go without a router [300]
 log_retention_mib    log kept for a member that is away, before it must resync [1024; likewise]
 disk_reserve_mib     free space below which a group refuses writes [256]
 resync_mib_per_s     the pace of copying a store to another member [64]
@@ -134,6 +137,7 @@ test_commands        allow fail points; never in production [false]";
             table.try_into().map_err(|error| anyhow!("{}", error.to_string().trim().replace('\n', " ")))?;
         let ranges = [
             ("cache_mib", settings.cache_mib, 1..=1 << 24),
+            ("history_s", settings.history_s, 5..=86_400),
             ("log_retention_mib", settings.log_retention_mib, 1..=1 << 24),
             ("disk_reserve_mib", settings.disk_reserve_mib, 0..=1 << 24),
             ("resync_mib_per_s", settings.resync_mib_per_s, 1..=1 << 24),

@@ -28,7 +28,7 @@ fn refused(reason: &str) -> Vote {
 }
 
 fn pinned(seal: &Seal) -> Vec<DocumentKey> {
-    seal.pins.iter().map(|pin| DocumentKey::from_row(&pin.0)).collect()
+    seal.pins.iter().filter_map(|pin| DocumentKey::from_row(&pin.0)).collect()
 }
 
 impl Shard {
@@ -121,6 +121,9 @@ impl Shard {
             }));
         }
         Ok(match self.sessions.fate(self.overlay.view(store), id)? {
+            Fate::Undecided if attempt.is_some_and(|attempt| self.sealed.get(attempt).is_some()) => {
+                Some(self.refuse(store, id, "its attempt belongs to another transaction")?)
+            }
             Fate::Undecided => None,
             Fate::Committed => Some(Vote::Committed { time: None }),
             Fate::Refused => {

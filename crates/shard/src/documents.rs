@@ -102,7 +102,11 @@ fn assemble(rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, Store
     for delta in deltas.iter().rev() {
         body = Some(delta::apply(body.as_deref().unwrap_or(rows.value()), delta).ok_or_else(broken)?);
     }
-    let body = body.unwrap_or_else(|| rows.value().to_vec()).into();
+    let body: Document = body.unwrap_or_else(|| rows.value().to_vec()).into();
+    // A row that was logged wrongly is on every member. It must not crash each in turn.
+    if !waybill_document::is_well_formed(&body) {
+        return Err(broken());
+    }
     Ok(Version { time, body: Some(body), deltas: deltas.len().try_into().unwrap_or(u8::MAX), reveal_after })
 }
 
@@ -128,7 +132,7 @@ impl<'a> DocumentScan<'a> {
     pub(crate) fn next(&mut self) -> Result<Option<(DocumentKey, Version)>, StoreError> {
         let Some(mut rows) = self.rows_on_next_document()? else { return Ok(None) };
         let (document, newest, _) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
-        let key = DocumentKey::from_row(document);
+        let key = DocumentKey::from_row(document).ok_or_else(|| damaged("a document's key"))?;
         let version = if self.reverse || newest > self.time {
             load(self.view, &key, self.time)?
         } else {

@@ -49,7 +49,7 @@ pub(crate) struct StoredEdit {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum VersionRow {
-    Whole(Document),
+    Whole(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
     Delta(Bytes),
     Deleted,
 }
@@ -88,6 +88,7 @@ impl StoredEdit {
             VersionRow::Deleted => None,
             VersionRow::Delta(delta) => {
                 let after = before.body.as_ref().and_then(|before| delta::apply(before, delta));
+                let after = after.filter(|after| waybill_document::is_well_formed(after));
                 Some(after.ok_or_else(|| damaged(format_args!("the prepared change to {:?}", self.key)))?.into())
             }
         };

@@ -52,7 +52,7 @@ impl<'a> EntryScan<'a> {
         if !self.rows.advance()? {
             return Ok(None);
         }
-        let entry = EntryKey::from_row(self.rows.key());
+        let entry = EntryKey::from_row(self.rows.key()).ok_or_else(|| crate::halt::damaged("an index entry's key"))?;
         let started = std::mem::replace(&mut self.started, true);
         let since = match IndexEntry::decode(self.rows.value()) {
             IndexEntry::DeadSince(since) if since <= self.time => since,

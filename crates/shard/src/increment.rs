@@ -20,7 +20,9 @@ const DOCUMENT_BYTES_MAX: usize = 1 << 20;
 /// The statement, as a prepare record holds it. It is run when its turn to commit comes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Increment {
+    #[serde(deserialize_with = "waybill_protocol::well_formed")]
     pub(crate) filter: Document,
+    #[serde(deserialize_with = "waybill_protocol::well_formed")]
     pub(crate) update: Document,
     /// When the statement arrived, so that any primary gives `$currentDate` the same value.
     pub(crate) wall: Timestamp,

@@ -20,7 +20,7 @@ use std::ops::Bound;
 
 use bson::RawBsonRef;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Code, Error};
 use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
 
@@ -38,7 +38,7 @@ const ID_END: u8 = 0x80;
 
 /// Names a document within the group.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct DocumentKey(Bytes);
+pub(crate) struct DocumentKey(#[serde(deserialize_with = "document_key")] Bytes);
 
 impl DocumentKey {
     pub(crate) fn new(collection: CollectionId, encoded_id: &[u8]) -> Self {
@@ -54,8 +54,10 @@ impl DocumentKey {
         Ok(Self::new(collection, &encoded))
     }
 
-    pub(crate) fn from_row(document: &[u8]) -> Self {
-        Self(Bytes::copy_from_slice(document))
+    /// Nothing if no document could have this key.
+    pub(crate) fn from_row(document: &[u8]) -> Option<Self> {
+        let fits = (1..=usize::from(u16::MAX)).contains(&document.len().saturating_sub(COLLECTION_BYTES + 1));
+        (fits && document.ends_with(&[ID_END])).then(|| Self(Bytes::copy_from_slice(document)))
     }
 
     pub(crate) fn bytes(&self) -> &Bytes {
@@ -69,6 +71,16 @@ impl DocumentKey {
     pub(crate) fn encoded_id(&self) -> &[u8] {
         &self.0[COLLECTION_BYTES..self.0.len() - 1]
     }
+}
+
+fn document_key<'de, D: Deserializer<'de>>(input: D) -> Result<Bytes, D::Error> {
+    let key = DocumentKey::from_row(Deserialize::deserialize(input)?);
+    key.map(|key| key.0).ok_or_else(|| de::Error::custom("not a document's key"))
+}
+
+fn entry_key<'de, D: Deserializer<'de>>(input: D) -> Result<Bytes, D::Error> {
+    let key = EntryKey::from_row(Deserialize::deserialize(input)?);
+    key.map(|key| key.0).ok_or_else(|| de::Error::custom("not an index entry's key"))
 }
 
 impl std::borrow::Borrow<[u8]> for DocumentKey {
@@ -101,7 +113,7 @@ pub(crate) fn prefix_end(prefix: &[u8]) -> Vec<u8> {
 
 /// The key of an index entry.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct EntryKey(Bytes);
+pub(crate) struct EntryKey(#[serde(deserialize_with = "entry_key")] Bytes);
 
 impl EntryKey {
     pub(crate) fn new(index: IndexId, key: &[u8], document: &DocumentKey) -> Self {
@@ -110,8 +122,11 @@ impl EntryKey {
         Self([&index_prefix(document.collection(), index), key, id, &id_bytes.to_be_bytes()].concat().into())
     }
 
-    pub(crate) fn from_row(key: &[u8]) -> Self {
-        Self(Bytes::copy_from_slice(key))
+    /// Nothing if no entry could have this key.
+    pub(crate) fn from_row(key: &[u8]) -> Option<Self> {
+        let (rest, id_bytes) = key.split_last_chunk()?;
+        let fits = rest.len() >= INDEX_PREFIX_BYTES + usize::from(u16::from_be_bytes(*id_bytes));
+        fits.then(|| Self(Bytes::copy_from_slice(key)))
     }
 
     pub(crate) fn bytes(&self) -> &Bytes {

@@ -182,6 +182,6 @@ impl Shard {
 /// `{_id}`.
 pub(crate) fn id_of(body: &[u8]) -> Document {
     let mut id = RawDocumentBuf::new();
-    id.append(bson::raw::cstr!("_id"), field(trusted(body), "_id").expect("stored documents have an _id"));
+    id.append(bson::raw::cstr!("_id"), field(trusted(body), "_id").unwrap_or(bson::RawBsonRef::Null));
     id.into_bytes().into()
 }

@@ -310,7 +310,7 @@ impl Shard {
             view.scan(Scan { table: Table::Indexes, start: &start, end: &end, reverse: false, one_document: false });
         while holder.document.is_none() && rows.advance()? {
             view.note_seen(rows.reveal_after());
-            let other = EntryKey::from_row(rows.key());
+            let other = EntryKey::from_row(rows.key()).ok_or_else(|| crate::halt::damaged("an index entry's key"))?;
             match IndexEntry::decode(rows.value()) {
                 IndexEntry::DeadSince(time) => holder.released_at = holder.released_at.max(time),
                 IndexEntry::Live if other == *entry || own_change(&other) == Some(false) => {}

@@ -101,6 +101,11 @@ impl Timeline {
         self.newest_write = self.newest_write.max(time);
     }
 
+    /// Keeps `time` readable for a whole `history` more, so that a backup outlives the router that was holding it.
+    pub(crate) fn hold(&mut self, time: Timestamp) {
+        self.samples.iter_mut().rev().take_while(|sample| sample.1 > time).for_each(|sample| sample.1 = time);
+    }
+
     /// Moves the horizon to where the clock was `history` ago, or to `still_needed` if that is earlier.
     pub(crate) fn advance_horizon(
         &mut self,

@@ -114,10 +114,13 @@ impl Shard {
         let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(self.routers.oldest_snapshot());
         // A prepared deletion must not land behind the point that removal has reached.
         let still_needed = snapshots
-            .chain(self.sealed.oldest_prepared().map(|time| Timestamp(time.0 - 1)))
+            .chain(self.sealed.oldest_prepared().map(|time| Timestamp(time.0.saturating_sub(1))))
             .min()
             .unwrap_or(Timestamp::MAX);
         self.timeline.advance_horizon(&mut self.overlay, self.now, self.config.history, still_needed);
+        if let Some(time) = self.routers.oldest_snapshot() {
+            self.timeline.hold(time);
+        }
 
         // Only a time that was used for a write will do: a successor's clock is sure to start above that.
         let sealed_from = self.sealed.oldest().unwrap_or(self.sealed.newest());
@@ -129,7 +132,7 @@ impl Shard {
 
     /// Removes the last traces of documents deleted at or before the horizon.
     fn remove_deleted(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        let until = Timestamp(self.timeline.horizon().0 + 1);
+        let until = Timestamp(self.timeline.horizon().0.saturating_add(1));
         if self.marks.deletions_from >= until || self.timeline.horizon() == Timestamp::ZERO {
             return Ok(());
         }

@@ -23,6 +23,14 @@ enum Command {
     /// Make a cluster's authority, and a certificate for each machine
     #[command(after_help = certificates::HELP)]
     Certificates(certificates::Args),
+    /// Copy a running cluster's collections, indexes and users, all at one time, into a directory
+    Backup(waybill_backup::BackupArgs),
+    /// Verify a backup, and load it into a cluster of any size
+    Restore(waybill_backup::RestoreArgs),
+    /// Load mongodump's files, or JSON lines
+    Import(waybill_backup::ImportArgs),
+    /// Write collections as mongodump's files, or as JSON lines
+    Export(waybill_backup::ExportArgs),
     /// Load any MongoDB-compatible server, check every answer, and audit the result
     Bench(waybill_bench::Args),
     /// Move pallets on a throwaway cluster, kill a primary under them, and audit
@@ -35,6 +43,10 @@ fn main() -> ExitCode {
         Command::Node(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Router(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Certificates(args) => certificates::run(&args).map(|()| ExitCode::SUCCESS),
+        Command::Backup(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Restore(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Import(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::Export(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench(args),
         Command::Demo(args) => demo::run(&args),
     };

@@ -4,6 +4,7 @@
 //! rules. It never builds a document tree: requests are written straight into a buffer and replies are read in place.
 //! Left out: compression and reads from backups.
 
+mod caller;
 mod connection;
 mod dialer;
 mod error;
@@ -14,6 +15,7 @@ mod transaction;
 mod uri;
 mod writer;
 
+pub use caller::{Caller, Deployment};
 pub(crate) use error::Error;
 pub(crate) use pool::Pool;
 pub(crate) use session::{ClusterTime, Command, ReadConcern, Session};

@@ -25,6 +25,7 @@ mod lookup;
 mod pins;
 mod results;
 mod scan;
+mod snapshot;
 
 pub(crate) use aggregate::Aggregation;
 pub use aggregate::NO_COLLECTION;
@@ -34,3 +35,4 @@ pub use cursor::{Batch, Batching, CursorId};
 pub(crate) use pins::Pins;
 pub(crate) use results::shared;
 pub(crate) use scan::{Scan, ScanPlan};
+pub use snapshot::SnapshotPage;

@@ -297,7 +297,7 @@ impl Stream {
         self.resume = page.resume.filter(|_| self.limit != Some(0));
         self.documents = page.documents.into();
         self.ordered = page.ordered;
-        self.matched += page.matched;
+        self.matched = self.matched.saturating_add(page.matched);
         self.index = page.index;
     }
 }

@@ -107,6 +107,7 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
         ..ReplicaConfig::new(config.group.0, config.member, process::random())
     });
     core.shard.transaction_lifetime = std::time::Duration::from_secs(settings.transaction_lifetime_s);
+    core.shard.history = std::time::Duration::from_secs(settings.history_s);
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
 }

@@ -4,6 +4,7 @@
 //! waits in a process's inbox until the process wakes, so batching and pauses come about as they do on a machine.
 
 mod clients;
+mod forgery;
 mod links;
 mod nodes;
 mod replacements;
@@ -59,6 +60,7 @@ pub(crate) struct World {
     /// The share of clients' calls whose connection breaks.
     pub client_trouble: f64,
     pub watch: watch::Watch,
+    pub forger: Option<crate::Forger>,
     agenda: Agenda<Event>,
     links: Vec<links::Link>,
     clients: Vec<clients::ClientHost>,
@@ -112,6 +114,7 @@ impl World {
             ledger: SharedLedger::default(),
             client_trouble: 0.0,
             watch: watch::Watch::default(),
+            forger: None,
             agenda: Agenda::default(),
             links: Vec::new(),
             clients: Vec::new(),
@@ -170,7 +173,10 @@ impl World {
     fn dispatch(&mut self, event: Event) -> Result<(), Violation> {
         match event {
             Event::Wake(process) => return self.wake(process),
-            Event::Packet(packet) => self.deliver(packet),
+            Event::Packet(packet) => {
+                self.deliver_forgery_of(&packet);
+                self.deliver(packet);
+            }
             Event::Dial(dialer) => self.dial(dialer),
             Event::LogJobDone { node, run } => self.finish_log_job(node, run),
             Event::Upkeep { node } => return self.keep_up(node),

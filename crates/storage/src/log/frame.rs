@@ -12,7 +12,7 @@
 
 use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{FORMAT_VERSION, LogIndex, Roster, Term, encode_into};
+use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Roster, Term, encode_into};
 
 use crate::{LogPosition, Standing};
 
@@ -100,7 +100,7 @@ impl FrameHeader {
     pub(super) fn parse(mut bytes: &[u8]) -> Option<Self> {
         Some(Self {
             salt: u64::from_le_bytes(take(&mut bytes)?),
-            sync: u64::from_le_bytes(take(&mut bytes)?),
+            sync: take_count(&mut bytes)?,
             frame_bytes: FRAME_HEADER_BYTES + u32::from_le_bytes(take(&mut bytes)?) as usize,
             checksum: u32::from_le_bytes(take(&mut bytes)?),
         })
@@ -132,8 +132,8 @@ impl<'a> Record<'a> {
         let mut payload = bytes.split_off(..length).filter(|payload| crc32c(payload) == checksum)?;
         Some(match take(&mut payload)? {
             [ENTRY] => {
-                let index = LogIndex(u64::from_le_bytes(take(&mut payload)?));
-                let term = Term(u64::from_le_bytes(take(&mut payload)?));
+                let index = LogIndex(take_count(&mut payload)?);
+                let term = Term(take_count(&mut payload)?);
                 Self::Entry(LogPosition { term, index }, payload)
             }
             [STATE] => match waybill_protocol::decode(payload) {
@@ -143,6 +143,11 @@ impl<'a> Record<'a> {
             _ => Self::OtherFormat,
         })
     }
+}
+
+/// Syncs, entries and their terms are all numbered from 1.
+fn take_count(bytes: &mut &[u8]) -> Option<u64> {
+    take(bytes).map(u64::from_le_bytes).filter(|count| (1..=COUNT_MAX).contains(count))
 }
 
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {

@@ -79,7 +79,7 @@ pub(super) fn recover(
     }
 
     let mut replay = Replay::new(salt);
-    replay.last_sync = state.oldest_sync - 1;
+    replay.last_sync = state.oldest_sync.saturating_sub(1);
     let mut missing_sync = None;
     for head in heads.iter().filter(|head| head.header.salt == salt && head.header.sync >= state.oldest_sync) {
         if head.header.sync != replay.last_sync + 1 {

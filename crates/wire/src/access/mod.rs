@@ -9,7 +9,7 @@ mod privileges;
 use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_catalog::{Action, User};
+use waybill_catalog::{Action, STAGING_DATABASE, User};
 use waybill_document::{Code, Error, Result, trusted};
 use waybill_protocol::SessionId;
 use waybill_router::{Account, Owner};
@@ -127,9 +127,11 @@ impl Call<'_> {
                 let database = |name: Option<RawBsonRef<'_>>| Some(name?.as_str()?.split('.').next()?.to_owned());
                 // Across databases it would hand the documents to the target's readers.
                 let moves = targets().any(|target| database(target) != database(subject));
+                let is_restored =
+                    database(subject).is_some_and(|it| it == STAGING_DATABASE) && user.may_on_cluster(Action::Restore);
+                let may_read = is_restored || on_namespace(Action::Read, subject);
                 targets().chain([subject]).all(|name| on_namespace(Action::Define, name))
-                    && (!moves
-                        || on_namespace(Action::Read, subject) && targets().all(|it| on_namespace(Action::Write, it)))
+                    && (!moves || may_read && targets().all(|it| on_namespace(Action::Write, it)))
             }
         }
     }

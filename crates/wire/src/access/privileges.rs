@@ -63,6 +63,9 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "rolesInfo" => Need::Database(&[ViewUsers]),
         "createRole" => Need::Database(&[ManageUsers]),
 
+        "holdSnapshot" => Need::Cluster(Backup),
+        "readSnapshot" => Need::Database(&[Read]),
+
         "configureFailPoint" => Need::Cluster(Test),
         _ => return None,
     })

@@ -1,5 +1,6 @@
 //! Every command that Waybill answers. To add one, write its handler in the file of its family and add a row below.
 
+mod backups;
 mod bulk_write;
 mod cluster_status;
 mod collections;
@@ -129,6 +130,9 @@ commands! {
     "moveChunk" | "movechunk": Other, admin, operation(sharding::move_chunk);
     "moveRange": Other, admin, operation(sharding::move_range);
     "locate": Other, any, operation(sharding::locate);
+
+    "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
+    "readSnapshot": Read, any, operation(backups::read_snapshot);
 
     "hello": Handshake, any, direct(handshake::hello);
     "isMaster" | "ismaster": Handshake, any, direct(handshake::hello);

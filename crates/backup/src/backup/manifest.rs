@@ -1,0 +1,136 @@
+//! What a backup holds.
+
+use std::io::{Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bson::{Document, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::checksums::{Summed, Sums};
+use crate::definition::Definition;
+use crate::json;
+
+pub(super) const MANIFEST: &str = "manifest.json";
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Manifest {
+    format: u32,
+    /// The cluster's time, as seconds and ticks.
+    pub(super) time: (u32, u32),
+    pub(super) collections: Vec<Collection>,
+    /// As `usersInfo` shows them, with their credentials.
+    pub(super) users: Vec<Extended>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Collection {
+    database: String,
+    name: String,
+    options: Extended,
+    indexes: Vec<Extended>,
+    shard_key: Option<Extended>,
+    pub(super) boundaries: Vec<Extended>,
+    pub(super) files: Vec<DataFile>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DataFile {
+    pub(super) path: String,
+    pub(super) documents: u64,
+    /// Before compression.
+    pub(super) bytes: u64,
+}
+
+/// A document that is kept as Extended JSON, or as its bytes if that would change it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "serde_json::Value", into = "serde_json::Value")]
+pub(super) struct Extended(pub(super) Document);
+
+impl Manifest {
+    pub(super) fn new(time: Timestamp, collections: Vec<Collection>, users: Vec<Document>) -> Self {
+        Self { format: FORMAT, time: (time.time, time.increment), collections, users: extend(users) }
+    }
+
+    /// Returns its sum.
+    pub(super) fn write(&self, directory: &Path) -> Result<String> {
+        let mut file = Summed::create(&directory.join(MANIFEST))?;
+        file.write_all(&serde_json::to_vec_pretty(self)?)?;
+        file.finish()
+    }
+
+    pub(super) fn read(directory: &Path, sums: &Sums) -> Result<Self> {
+        let (mut file, mut text) = (Summed::open(&directory.join(MANIFEST))?, Vec::new());
+        file.read_to_end(&mut text)?;
+        sums.check(MANIFEST, file)?;
+        let value = json::parse(&text)?;
+        let format = value.get("format").context("it names no format")?;
+        ensure!(*format == FORMAT, "it has format {format}, and this version of Waybill reads only {FORMAT}");
+        Ok(serde_json::from_value(value)?)
+    }
+
+    pub(super) fn files(&self) -> impl Iterator<Item = &DataFile> {
+        self.collections.iter().flat_map(|collection| &collection.files)
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.files().map(|file| file.bytes).sum()
+    }
+
+    pub(super) fn summary(&self) -> String {
+        let documents: u64 = self.files().map(|file| file.documents).sum();
+        let time = bson::DateTime::from_millis(i64::from(self.time.0) * 1000).try_to_rfc3339_string();
+        let (collections, users, time) = (self.collections.len(), self.users.len(), time.unwrap_or_default());
+        format!("{documents} documents in {collections} collections and {users} users, as of {time}")
+    }
+}
+
+impl Collection {
+    pub(super) fn new(definition: Definition, boundaries: Vec<Document>) -> Self {
+        let Definition { database, name, options, indexes, shard_key, .. } = definition;
+        let (options, indexes, shard_key) = (Extended(options), extend(indexes), shard_key.map(Extended));
+        Self { database, name, options, indexes, shard_key, boundaries: extend(boundaries), files: Vec::new() }
+    }
+
+    pub(super) fn definition(&self) -> Definition {
+        Definition {
+            database: self.database.clone(),
+            name: self.name.clone(),
+            options: self.options.0.clone(),
+            indexes: plain(&self.indexes),
+            shard_key: self.shard_key.clone().map(|key| key.0),
+            ..Definition::default()
+        }
+    }
+}
+
+fn extend(documents: Vec<Document>) -> Vec<Extended> {
+    documents.into_iter().map(Extended).collect()
+}
+
+pub(super) fn plain(documents: &[Extended]) -> Vec<Document> {
+    documents.iter().map(|document| document.0.clone()).collect()
+}
+
+impl From<Extended> for serde_json::Value {
+    fn from(Extended(document): Extended) -> Self {
+        let bytes = document.to_vec().expect("it came from BSON");
+        let is_exact = json::write(waybill_document::trusted(&bytes)).is_ok();
+        if is_exact { json::of(document) } else { bytes.into() }
+    }
+}
+
+impl TryFrom<serde_json::Value> for Extended {
+    type Error = anyhow::Error;
+
+    fn try_from(value: serde_json::Value) -> Result<Self> {
+        if !value.is_array() {
+            return json::to_document(value).map(Self);
+        }
+        Ok(Self(waybill_document::validate(&serde_json::from_value::<Vec<u8>>(value)?)?.try_into()?))
+    }
+}

@@ -1,0 +1,16 @@
+//! The whole cluster at one time.
+//!
+//! ```text
+//! data/0-g0.bson.zst   one group's documents of one collection
+//! manifest.json        the time, the collections with their indexes and keys, the users, and what each file holds
+//! SHA256SUMS           of all the others; written last, so that without it a backup is partial
+//! ```
+
+mod checksums;
+mod manifest;
+mod restore;
+mod take;
+mod verify;
+
+pub use restore::RestoreArgs;
+pub use take::BackupArgs;

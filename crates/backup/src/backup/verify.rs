@@ -1,0 +1,51 @@
+//! Reading a backup's files, none of which is believed until its sum and its counts are found right.
+
+use std::io::BufReader;
+use std::path::{Component, Path};
+
+use anyhow::{Context, Result, ensure};
+use bson::RawDocumentBuf;
+
+use super::checksums::{Summed, Sums};
+use super::manifest::{DataFile, MANIFEST, Manifest};
+use crate::progress::Progress;
+use crate::records::{Format, Records};
+use crate::threads::share;
+
+/// Reads every byte.
+pub(super) fn verify_contents(directory: &Path, sums: &Sums, jobs: u16) -> Result<Manifest> {
+    let manifest = Manifest::read(directory, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))?;
+    let (files, progress) = (Vec::from_iter(manifest.files()), Progress::new(manifest.bytes(), None));
+    let verify = |_: &mut (), file: &&DataFile, failure: &crate::threads::Failure| {
+        read_file(directory, sums, file, |document| {
+            progress.add(1, document.as_bytes().len() as u64);
+            failure.check()
+        })
+    };
+    progress.show_during("Verifying checksums", || share(&files, jobs, |_| Ok(()), verify))?;
+    Ok(manifest)
+}
+
+/// An error may come after some documents have been passed on.
+pub(super) fn read_file(
+    directory: &Path,
+    sums: &Sums,
+    file: &DataFile,
+    mut visit: impl FnMut(RawDocumentBuf) -> Result<()>,
+) -> Result<()> {
+    let damaged = || format!("{} is damaged or missing", file.path);
+    let is_inside = Path::new(&file.path).components().all(|part| matches!(part, Component::Normal(_)));
+    ensure!(is_inside, "{} is outside the backup", file.path);
+    let mut input = Summed::open(&directory.join(&file.path)).with_context(damaged)?;
+    let mut records = Records::new(BufReader::new(zstd::Decoder::new(&mut input)?), Format::Bson);
+    let mut count = 0;
+    for (position, document) in &mut records {
+        visit(document.with_context(|| position.to_string()).with_context(damaged)?)?;
+        count += 1;
+    }
+    let found = (count, records.offset());
+    drop(records);
+    sums.check(&file.path, input).with_context(damaged)?;
+    ensure!(found == (file.documents, file.bytes), "{}: it has {count} documents, not {}", damaged(), file.documents);
+    Ok(())
+}

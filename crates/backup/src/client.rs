@@ -1,0 +1,205 @@
+//! Commands to a cluster, sent again through any router until they are answered.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bson::{Binary, Document, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use waybill_bench::{Caller, Deployment};
+
+pub(crate) const ADMIN: &str = "admin";
+
+/// Less than the five minutes for which groups remember a backup's hold.
+const PATIENCE: Duration = Duration::from_secs(240);
+/// An index may take this long to build. A router that has died is noticed much sooner.
+const REPLY_LIMIT: Duration = Duration::from_secs(24 * 60 * 60);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// No primary, a shutdown, a time limit inside the cluster, or overload.
+const PASSING: [i32; 14] = [6, 7, 24, 89, 91, 134, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
+
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_DOCUMENTS: usize = 2000;
+
+#[derive(clap::Args)]
+pub(crate) struct Target {
+    /// The cluster. For a login, name the user alone and put the password in WAYBILL_PASSWORD:
+    /// mongodb://USER@HOST:PORT/?tls=true&tlsCAFile=ca.pem
+    #[arg(long, env = "WAYBILL_URI", hide_env_values = true, default_value = "mongodb://127.0.0.1:27017/")]
+    uri: String,
+}
+
+pub(crate) struct Client {
+    caller: Caller,
+    session: RawDocumentBuf,
+    writes: i64,
+    cluster_time: Option<RawDocumentBuf>,
+    pub(crate) is_sharded: bool,
+}
+
+/// The server's answer to a command or to one document.
+#[derive(Debug, thiserror::Error)]
+#[error("{message} (error {code})")]
+pub(crate) struct Refusal {
+    pub(crate) code: i32,
+    message: String,
+}
+
+/// Documents to insert together.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub(crate) documents: Vec<RawDocumentBuf>,
+    bytes: usize,
+}
+
+impl Target {
+    pub(crate) fn connect(&self) -> Result<Deployment> {
+        let login = self.uri.trim_start_matches("mongodb://").split('/').next().and_then(|it| it.rsplit_once('@'));
+        if login.is_some_and(|(login, _)| login.contains(':')) && std::env::args().any(|it| it.ends_with(&self.uri)) {
+            eprintln!("warning: other users can read a command line; put the password in WAYBILL_PASSWORD");
+        }
+        Deployment::discover(&self.uri)
+    }
+}
+
+impl Client {
+    pub(crate) fn new(deployment: &Deployment, number: usize) -> Result<Self> {
+        Ok(Self {
+            caller: deployment.caller(number)?,
+            session: rawdoc! { "id": Binary::from_uuid(Uuid::new()) },
+            writes: 0,
+            cluster_time: None,
+            is_sharded: deployment.is_sharded(),
+        })
+    }
+
+    /// For a command that is safe to repeat.
+    pub(crate) fn run(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
+        let mut failing_since = None;
+        loop {
+            match self.run_once(database, command) {
+                Err(error)
+                    if code_of(&error).is_none_or(|code| PASSING.contains(&code))
+                        && failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+                {
+                    sleep(RETRY_PAUSE);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn run_once(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
+        let mut command = command.to_owned();
+        command.append(cstr!("lsid"), &self.session);
+        self.cluster_time.iter().for_each(|time| command.append(cstr!("$clusterTime"), time));
+        let reply = self.caller.call(database, &command, REPLY_LIMIT)?;
+        self.cluster_time = reply.get_document("$clusterTime").ok().map(ToOwned::to_owned).or(self.cluster_time.take());
+        match reply.get_document("writeConcernError").unwrap_or(&reply) {
+            failure if failure.get_str("errmsg").is_ok() => Err(Refusal::read(failure).into()),
+            _ => Ok(reply),
+        }
+    }
+
+    /// Passes on each document of a command's cursor. A cursor does not outlive its router.
+    pub(crate) fn each(
+        &mut self,
+        database: &str,
+        command: &RawDocument,
+        mut visit: impl FnMut(&RawDocument) -> Result<()>,
+    ) -> Result<()> {
+        let (mut reply, mut batch) = (self.run(database, command)?, "firstBatch");
+        loop {
+            let cursor = reply.get_document("cursor")?;
+            documents(cursor, batch)?.into_iter().try_for_each(&mut visit)?;
+            let (id, namespace) = (cursor.get_i64("id")?, cursor.get_str("ns")?);
+            if id == 0 {
+                return Ok(());
+            }
+            let collection = namespace.split_once('.').map_or(namespace, |(_, collection)| collection);
+            (reply, batch) =
+                (self.run_once(database, &rawdoc! {"getMore": id, "collection": collection})?, "nextBatch");
+        }
+    }
+
+    pub(crate) fn all(&mut self, database: &str, command: &RawDocument) -> Result<Vec<Document>> {
+        let mut all = Vec::new();
+        self.each(database, command, |document| {
+            all.push(document.try_into()?);
+            Ok(())
+        })?;
+        Ok(all)
+    }
+
+    /// Inserts each document exactly once, whatever fails meanwhile, and returns the places of those that were refused.
+    pub(crate) fn insert(
+        &mut self,
+        (database, collection): (&str, &str),
+        batch: &Batch,
+        InsertMode { ordered, validated }: InsertMode,
+    ) -> Result<Vec<(usize, Refusal)>> {
+        self.writes += 1;
+        let mut command = rawdoc! {
+            "insert": collection,
+            "ordered": ordered,
+            "bypassDocumentValidation": !validated,
+            "writeConcern": {"w": "majority"},
+            "documents": batch.documents.iter().collect::<RawArrayBuf>(),
+        };
+        if self.has_retryable_writes()? {
+            command.append(cstr!("txnNumber"), self.writes);
+        }
+        let began = Instant::now();
+        loop {
+            let reply = self.run(database, &command)?;
+            let refusal = |error| Ok((RawDocument::get_i32(error, "index")? as usize, Refusal::read(error)));
+            let refusals = documents(&reply, "writeErrors").unwrap_or_default().into_iter().map(refusal);
+            let refusals = refusals.collect::<Result<Vec<_>>>()?;
+            if began.elapsed() > PATIENCE || !refusals.iter().any(|(_, refusal)| PASSING.contains(&refusal.code)) {
+                return Ok(refusals);
+            }
+            sleep(RETRY_PAUSE);
+        }
+    }
+
+    /// A MongoDB server that stands alone has none.
+    fn has_retryable_writes(&mut self) -> Result<bool> {
+        Ok(self.is_sharded || self.run(ADMIN, &rawdoc! {"hello": 1})?.get_str("setName").is_ok())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct InsertMode {
+    pub(crate) ordered: bool,
+    pub(crate) validated: bool,
+}
+
+impl Refusal {
+    fn read(failure: &RawDocument) -> Self {
+        Self { code: failure.get_i32("code").unwrap_or(0), message: failure.get_str("errmsg").unwrap_or("").into() }
+    }
+}
+
+impl Batch {
+    pub(crate) fn has_room_for(&self, document: &RawDocument) -> bool {
+        self.documents.is_empty()
+            || self.documents.len() < BATCH_DOCUMENTS && self.bytes + document.as_bytes().len() <= BATCH_BYTES
+    }
+
+    pub(crate) fn push(&mut self, document: RawDocumentBuf) {
+        self.bytes += document.as_bytes().len();
+        self.documents.push(document);
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+}
+
+/// Absent unless the server answered.
+pub(crate) fn code_of(error: &anyhow::Error) -> Option<i32> {
+    error.downcast_ref::<Refusal>().map(|refusal| refusal.code)
+}
+
+pub(crate) fn documents<'a>(parent: &'a RawDocument, field: &str) -> Result<Vec<&'a RawDocument>> {
+    parent.get_array(field)?.into_iter().map(|item| item?.as_document().context("a malformed reply")).collect()
+}

@@ -1,0 +1,169 @@
+//! All of a collection but its documents: reading that from one cluster, and making it in another.
+
+use anyhow::{Context, Result};
+use bson::{Bson, Document, RawDocumentBuf, doc, rawdoc};
+pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
+
+use crate::client::{ADMIN, Client, code_of, documents};
+
+const LIFETIME: &str = "expireAfterSeconds";
+const UNAUTHORIZED: i32 = 13;
+const NAMESPACE_NOT_FOUND: i32 = 26;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Definition {
+    pub(crate) database: String,
+    pub(crate) name: String,
+    /// `collection`, unless it comes from MongoDB.
+    pub(crate) kind: String,
+    pub(crate) uuid: Option<Vec<u8>>,
+    pub(crate) options: Document,
+    pub(crate) indexes: Vec<Document>,
+    pub(crate) shard_key: Option<Document>,
+}
+
+impl Definition {
+    /// The collections of one database, or of all but those in which a server keeps its own affairs.
+    pub(crate) fn list(client: &mut Client, database: Option<&str>, name: Option<&str>) -> Result<Vec<Self>> {
+        let databases = match database {
+            Some(database) => vec![database.to_owned()],
+            None => list_databases(client)?,
+        };
+        let keys = match client.all("config", &rawdoc! {"find": "collections"}) {
+            Err(error) if database.is_some() && code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
+            keys => keys.context("cannot list the shard keys")?,
+        };
+        let mut definitions = Vec::new();
+        for database in databases {
+            let filter = name.map_or(rawdoc! {}, |name| rawdoc! {"name": name});
+            for entry in client.all(&database, &rawdoc! {"listCollections": 1, "filter": filter})? {
+                let (name, kind) = (entry.get_str("name")?, entry.get_str("type")?);
+                let indexes = match client.all(&database, &rawdoc! {"listIndexes": name}) {
+                    Err(error) if kind == "view" || code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Vec::new(),
+                    indexes => indexes?,
+                };
+                let namespace = format!("{database}.{name}");
+                let sharding = keys.iter().find(|entry| entry.get_str("_id").is_ok_and(|id| id == namespace));
+                definitions.push(Self {
+                    uuid: match entry.get_document("info").ok().and_then(|info| info.get("uuid")) {
+                        Some(Bson::Binary(uuid)) => Some(uuid.bytes.clone()),
+                        _ => None,
+                    },
+                    options: entry.get_document("options").cloned().unwrap_or_default(),
+                    shard_key: sharding.and_then(|entry| entry.get_document("key").ok()).cloned(),
+                    database: database.clone(),
+                    name: name.to_owned(),
+                    kind: kind.to_owned(),
+                    indexes,
+                });
+            }
+        }
+        Ok(definitions)
+    }
+
+    pub(crate) fn namespace(&self) -> String {
+        format!("{}.{}", self.database, self.name)
+    }
+
+    pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
+        let mut command = doc! {"create": &self.name};
+        command.extend(self.options.clone());
+        run(client, &self.database, command)
+    }
+
+    pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &Document> {
+        self.indexes.iter().filter(|index| index.get_str("name").ok() != Some("_id_"))
+    }
+
+    pub(crate) fn create_index(&self, client: &mut Client, mut index: Document) -> Result<()> {
+        // Older versions of MongoDB list these, and nothing depends on them.
+        for obsolete in ["ns", "background"] {
+            index.remove(obsolete);
+        }
+        run(client, &self.database, doc! {"createIndexes": &self.name, "indexes": [index]})
+    }
+
+    /// TTL indexes expire nothing until `start_expiry`.
+    pub(crate) fn create_indexes_without_expiry(&self, client: &mut Client) -> Result<()> {
+        self.secondary_indexes().cloned().try_for_each(|mut index| {
+            index.remove(LIFETIME);
+            self.create_index(client, index)
+        })
+    }
+
+    pub(crate) fn start_expiry(&self, client: &mut Client) -> Result<()> {
+        for index in self.secondary_indexes() {
+            if let Some(lifetime) = index.get(LIFETIME) {
+                let index = doc! {"name": index.get_str("name")?, LIFETIME: lifetime};
+                run(client, &self.database, doc! {"collMod": &self.name, "index": index})?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A hashed key spreads an empty collection over all groups by itself.
+    pub(crate) fn shard(&self, client: &mut Client) -> Result<()> {
+        let Some(key) = self.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
+        run(client, ADMIN, doc! {"shardCollection": self.namespace(), "key": key})
+    }
+
+    /// Where the ranges of a key that is not hashed begin, but for the first.
+    pub(crate) fn boundaries(&self, client: &mut Client) -> Result<Vec<Document>> {
+        let first_field = self.shard_key.as_ref().and_then(|key| key.values().next());
+        if first_field.is_none_or(|kind| kind.as_str().is_some()) {
+            return Ok(Vec::new());
+        }
+        let find = rawdoc! {"find": "chunks", "filter": {"ns": self.namespace()}, "sort": {"min": 1}};
+        let ranges = client.all("config", &find)?;
+        ranges.iter().skip(1).map(|range| Ok(range.get_document("min")?.clone())).collect()
+    }
+
+    /// Gives each group an equal run of these ranges. For a user who may not, the balancer spreads them later.
+    pub(crate) fn spread(&self, client: &mut Client, boundaries: &[Document]) -> Result<()> {
+        if boundaries.is_empty() {
+            return Ok(());
+        }
+        let listing = client.run(ADMIN, &rawdoc! {"listShards": 1})?;
+        let mut groups = documents(&listing, "shards")?;
+        groups.retain(|group| !group.get_bool("draining").unwrap_or(false));
+        let (ranges, namespace) = (boundaries.len() + 1, self.namespace());
+        let least: Document = boundaries[0].keys().map(|field| (field.clone(), Bson::MinKey)).collect();
+        let greatest: Document = boundaries[0].keys().map(|field| (field.clone(), Bson::MaxKey)).collect();
+        let bounds: Vec<_> = [&least].into_iter().chain(boundaries).chain([&greatest]).collect();
+        for (place, group) in groups.iter().enumerate() {
+            let (min, max) = (bounds[place * ranges / groups.len()], bounds[(place + 1) * ranges / groups.len()]);
+            let command = doc! {"moveRange": &namespace, "min": min, "max": max, "toShard": group.get_str("_id")?};
+            match (min != max).then(|| run(client, ADMIN, command)) {
+                Some(Err(error)) if code_of(&error) == Some(UNAUTHORIZED) => break,
+                outcome => outcome.unwrap_or(Ok(()))?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn drop(&self, client: &mut Client) -> Result<()> {
+        match run(client, &self.database, doc! {"drop": &self.name}) {
+            Err(error) if code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Ok(()),
+            outcome => outcome,
+        }
+    }
+}
+
+pub(crate) fn list_databases(client: &mut Client) -> Result<Vec<String>> {
+    // Without `authorizedDatabases: false`, a user with too few rights would be shown some of them, and no error.
+    let listing = client.run(ADMIN, &rawdoc! {"listDatabases": 1, "nameOnly": true, "authorizedDatabases": false})?;
+    let names = documents(&listing, "databases")?.into_iter().map(|entry| Ok(entry.get_str("name")?.to_owned()));
+    let mut names = names.collect::<Result<Vec<_>>>()?;
+    names.retain(|name| name != "config");
+    Ok(names)
+}
+
+/// Only names, which is all that some roles may see.
+pub(crate) fn list_names(client: &mut Client, database: &str) -> Result<Vec<String>> {
+    let entries = client.all(database, &rawdoc! {"listCollections": 1, "nameOnly": true})?;
+    entries.iter().map(|entry| Ok(entry.get_str("name")?.to_owned())).collect()
+}
+
+pub(crate) fn run(client: &mut Client, database: &str, command: Document) -> Result<()> {
+    client.run(database, &RawDocumentBuf::try_from(&command)?).map(drop)
+}

@@ -1,0 +1,148 @@
+//! `waybill export`. Each collection is read at a time of its own, as by mongodump. A file has its name only when whole.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+
+use super::Problems;
+use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write_metadata};
+use crate::client::{Client, Target};
+use crate::definition::{Definition, STAGING};
+use crate::json;
+use crate::progress::Progress;
+use crate::records::Format;
+use crate::threads::{Failure, share};
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    target: Target,
+    /// A directory, laid out as by mongodump. For one collection, it may be a file that ends in .bson, .json or .jsonl,
+    /// with or without .gz; or - for standard output
+    #[arg(long, short, visible_alias = "to", alias = "dir", alias = "file", value_name = "PATH")]
+    out: PathBuf,
+    /// Only this database
+    #[arg(long, short, visible_alias = "database")]
+    db: Option<String>,
+    /// Only this collection
+    #[arg(long, short, requires = "db")]
+    collection: Option<String>,
+    /// Only the documents that match this filter, in Extended JSON
+    #[arg(long, short, requires = "collection", value_parser = |text: &str| json::read(text.as_bytes()))]
+    query: Option<RawDocumentBuf>,
+    /// [default: as the file's name says; bson in a directory; json on standard output]
+    #[arg(long, alias = "type")]
+    format: Option<Format>,
+    /// Compress each file
+    #[arg(long)]
+    gzip: bool,
+    /// How many collections to read at once
+    #[arg(long, default_value_t = 4)]
+    jobs: u16,
+}
+
+struct Export<'a> {
+    args: &'a ExportArgs,
+    format: Format,
+    is_compressed: bool,
+    progress: Progress,
+    problems: Problems,
+}
+
+impl ExportArgs {
+    pub fn run(self) -> Result<()> {
+        let (name, is_stream) = (Name::of(&self.out).filter(|_| !self.out.is_dir()), self.out == *STANDARD_STREAM);
+        let is_single = is_stream || name.is_some();
+        ensure!(!is_single || self.collection.is_some(), "one file holds one collection: give --db and --collection");
+        let deployment = self.target.connect()?;
+        let mut client = Client::new(&deployment, 0)?;
+        let mut definitions = Definition::list(&mut client, self.db.as_deref(), self.collection.as_deref())?;
+        definitions.retain(|it| self.collection.is_some() || !is_internal(it) && it.database != STAGING);
+        ensure!(!definitions.is_empty() || self.db.is_none(), "there is no such database or collection");
+
+        let usual = if is_stream { Format::Json } else { Format::Bson };
+        let export = Export {
+            args: &self,
+            format: self.format.or(name.as_ref().and_then(|name| name.format)).unwrap_or(usual),
+            is_compressed: self.gzip || name.is_some_and(|name| name.is_compressed),
+            progress: Progress::new(0, None),
+            problems: Problems::default(),
+        };
+        let work = |client: &mut Client, definition: &Definition, _: &Failure| {
+            let written = if is_single {
+                export.write_file(&self.out, |output| export.write_documents(client, definition, output))
+            } else {
+                export.write_collection(client, definition)
+            };
+            written.with_context(|| format!("cannot export {}", definition.namespace()))
+        };
+        let connect = |number| Client::new(&deployment, number);
+        export.progress.show_during("Exporting", || share(&definitions, self.jobs, connect, work))?;
+        export.problems.verdict()
+    }
+}
+
+impl Export<'_> {
+    fn write_collection(&self, client: &mut Client, definition: &Definition) -> Result<()> {
+        let (directory, stem) = (self.args.out.join(&definition.database), stem_of(&definition.name));
+        ensure!(!definition.database.contains(['/', '.']), "that is not a database's name");
+        fs::create_dir_all(&directory)?;
+        let path = |ending| directory.join(format!("{stem}{ending}{}", if self.is_compressed { ".gz" } else { "" }));
+        if definition.kind != "view" {
+            let ending = if self.format == Format::Bson { ".bson" } else { ".jsonl" };
+            self.write_file(&path(ending), |output| self.write_documents(client, definition, output))?;
+        }
+        self.write_file(&path(METADATA), |output| Ok(output.write_all(write_metadata(definition).as_bytes())?))
+    }
+
+    fn write_documents(&self, client: &mut Client, definition: &Definition, output: &mut dyn Write) -> Result<()> {
+        let filter = self.args.query.clone().unwrap_or_default();
+        let find = rawdoc! {"find": definition.name.as_str(), "filter": filter};
+        client.each(&definition.database, &find, |document| {
+            match self.format {
+                Format::Bson => output.write_all(document.as_bytes())?,
+                Format::Json => match json::write(document) {
+                    Ok(line) => writeln!(output, "{line}")?,
+                    Err(problem) => {
+                        self.problems.report(format_args!("{}, _id {}", definition.namespace(), id(document)), problem);
+                        return Ok(());
+                    }
+                },
+            }
+            self.progress.add(1, document.as_bytes().len() as u64);
+            Ok(())
+        })
+    }
+
+    fn write_file(&self, path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+        if path == STANDARD_STREAM {
+            return self.write_stream(&mut io::stdout().lock(), fill);
+        }
+        let unfinished = path.with_file_name(format!(".{}.partial", bson::oid::ObjectId::new()));
+        let mut file = File::create(&unfinished).with_context(|| format!("cannot create {}", path.display()))?;
+        let written = self.write_stream(&mut file, fill).and_then(|()| Ok(file.sync_all()?));
+        written.and_then(|()| Ok(fs::rename(&unfinished, path)?)).inspect_err(|_| _ = fs::remove_file(&unfinished))
+    }
+
+    fn write_stream(&self, output: &mut dyn Write, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+        let mut output = BufWriter::with_capacity(1 << 16, output);
+        if self.is_compressed {
+            let mut encoder = BufWriter::with_capacity(1 << 16, GzEncoder::new(&mut output, Compression::fast()));
+            fill(&mut encoder)?;
+            encoder.into_inner().map_err(|error| error.into_error())?.finish()?;
+        } else {
+            fill(&mut output)?;
+        }
+        Ok(output.flush()?)
+    }
+}
+
+fn id(document: &RawDocument) -> String {
+    let id = document.get("_id").ok().flatten().and_then(|id| bson::Bson::try_from(id).ok());
+    id.unwrap_or_default().into_relaxed_extjson().to_string()
+}

@@ -1,0 +1,20 @@
+//! Getting data out of a cluster and back in. These are clients: they speak to routers, under a user's own rights.
+//!
+//! `backup` takes and restores the whole cluster at one time, in files of its own. `exchange` reads and writes
+//! MongoDB's formats, and works against MongoDB too.
+
+mod backup;
+mod client;
+mod definition;
+mod exchange;
+mod json;
+mod progress;
+mod records;
+mod threads;
+
+pub use backup::{BackupArgs, RestoreArgs};
+pub use exchange::{ExportArgs, ImportArgs};
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}

@@ -1,0 +1,59 @@
+//! The client as plain blocking calls, for the tools that ship beside the generator.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bson::{RawDocument, RawDocumentBuf};
+use tokio::runtime::{Builder, Runtime};
+
+use super::connection::{body, frame};
+use super::{Pool, Topology, block_on};
+
+/// The servers of one connection string. Clone it for each thread.
+#[derive(Clone)]
+pub struct Deployment(Arc<Topology>);
+
+/// One thread's connection. It keeps to one server, as a cursor must, until that fails.
+pub struct Caller {
+    pool: Rc<Pool>,
+    server: Option<usize>,
+    runtime: Runtime,
+}
+
+impl Deployment {
+    pub fn discover(uri: &str) -> anyhow::Result<Self> {
+        block_on(Topology::discover(uri, None)).map(Self)
+    }
+
+    pub fn is_sharded(&self) -> bool {
+        self.0.is_sharded
+    }
+
+    /// Callers with consecutive numbers start on different routers.
+    pub fn caller(&self, number: usize) -> anyhow::Result<Caller> {
+        let server = Some(number % self.0.servers.len()).filter(|&server| self.0.servers[server].is_available());
+        Ok(Caller {
+            pool: Pool::new(self.0.clone(), 2),
+            server,
+            runtime: Builder::new_current_thread().enable_all().build()?,
+        })
+    }
+}
+
+impl Caller {
+    /// Sends a command once. An error means that no reply came; the reply may itself report a failure.
+    pub fn call(&mut self, database: &str, command: &RawDocument, limit: Duration) -> anyhow::Result<RawDocumentBuf> {
+        let (mut request, mut reply, deadline) = (Vec::new(), Vec::new(), Instant::now() + limit);
+        frame(&mut request, |writer| _ = writer.fields_of(command).str("$db", database), None);
+        self.runtime.block_on(async {
+            let server = match self.server.take().filter(|&server| self.pool.topology.servers[server].is_available()) {
+                Some(server) => server,
+                None => self.pool.select(None, deadline).await?,
+            };
+            self.pool.round_trip(server, &mut request, &mut reply, deadline).await?;
+            self.server = Some(server);
+            Ok(body(&reply)?.to_owned())
+        })
+    }
+}

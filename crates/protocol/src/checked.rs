@@ -1,0 +1,43 @@
+//! Checks made while decoding, so that a message or a record which decodes is one that the cores can trust not to
+//! make them panic. Every field that holds a `Document` has `#[serde(deserialize_with = "well_formed")]`.
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+use waybill_document::is_well_formed;
+
+use crate::Document;
+
+pub fn well_formed<'de, D: Deserializer<'de>, T: Deserialize<'de> + Documents>(input: D) -> Result<T, D::Error> {
+    let documents = T::deserialize(input)?;
+    if documents.are_well_formed() { Ok(documents) } else { Err(D::Error::custom("malformed BSON")) }
+}
+
+pub trait Documents {
+    fn are_well_formed(&self) -> bool;
+}
+
+impl Documents for Document {
+    fn are_well_formed(&self) -> bool {
+        is_well_formed(self)
+    }
+}
+
+impl<T: Documents> Documents for Option<T> {
+    fn are_well_formed(&self) -> bool {
+        self.iter().all(T::are_well_formed)
+    }
+}
+
+impl<T: Documents> Documents for Vec<T> {
+    fn are_well_formed(&self) -> bool {
+        self.iter().all(T::are_well_formed)
+    }
+}
+
+/// No count that rises by ones gets this far, and one beneath it can be added to without overflow.
+pub const COUNT_MAX: u64 = 1 << 60;
+
+pub fn countable<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+    let count = u64::deserialize(input)?;
+    if count <= COUNT_MAX { Ok(count) } else { Err(D::Error::custom("an impossible count")) }
+}
