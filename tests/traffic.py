@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+from datetime import datetime, timezone
 
 from harness import eventually, shard
 from pymongo import MongoClient
@@ -39,14 +40,14 @@ class Traffic:
                 traffic.stopping.set()
                 for worker in workers:
                     worker.join()
-            assert not traffic.errors
+            assert not traffic.errors, traffic.errors
             traffic.audit()
             client.drop_database("traffic")
 
     def flows(self):
         before = list(self.rounds)
         eventually(lambda: self.errors or all(now > then + 2 for now, then in zip(self.rounds, before)), "traffic flows")
-        assert not self.errors
+        assert not self.errors, self.errors
 
     def work(self, number):
         keys = list(range(number * ACCOUNTS_EACH, (number + 1) * ACCOUNTS_EACH))
@@ -68,7 +69,7 @@ class Traffic:
                 assert seen == [self.rounds[number] + 1] * ACCOUNTS_EACH, seen
                 self.rounds[number] += 1
             except (PyMongoError, AssertionError) as error:
-                return self.errors.append(error)
+                return self.errors.append(f"{datetime.now(timezone.utc):%T.%f} {error!r}")
 
     def audit(self):
         found = [(account["n"], account["visits"]) for account in self.accounts.find(sort=[("_id", 1)])]

@@ -9,12 +9,13 @@
 //!
 //! Call `flush` once after `open`, too.
 
+mod departure;
 mod primary;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, Instant, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term};
+use waybill_protocol::{GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term};
 use waybill_replica::Replica;
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -23,6 +24,7 @@ pub use waybill_shard::{HotDocument, ShardConfig, ShardStatus};
 use waybill_shard::{Shard, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
+use crate::departure::Reason;
 use crate::primary::Primary;
 
 pub struct Node<S, F: LogFiles, M> {
@@ -30,6 +32,7 @@ pub struct Node<S, F: LogFiles, M> {
     shard_config: ShardConfig,
     replica: Replica<S, F, M>,
     primary: Option<Primary>,
+    is_retiring: bool,
     links: BTreeSet<LinkId>,
     /// What the links were last told, and those that are owed the news or an answer.
     announced: (Term, Option<MemberId>),
@@ -82,6 +85,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             shard_config,
             replica: Replica::open(replica, store, files, mark, now.instant)?,
             primary: None,
+            is_retiring: false,
             links: BTreeSet::new(),
             announced: Default::default(),
             announced_roster: 0,
@@ -98,6 +102,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     pub fn handle_router_message(&mut self, now: Now, link: LinkId, message: RouterMessage) {
         self.links.insert(link);
         self.drop_deposed_primary();
+        if let RouterMessage::HandOver { term, successor } = message
+            && self.lead().is_some_and(|lead| lead.term == term && lead.successors.iter().any(|it| it.0 == successor))
+            && let Some(primary) = &mut self.primary
+        {
+            primary.departure.begin(Reason::Balance(successor));
+        }
         let misdirected = self.primary.is_none() && matches!(message, RouterMessage::Request { .. });
         if misdirected || matches!(message, RouterMessage::Ping { .. }) {
             self.to_tell.insert(link);
@@ -138,10 +148,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.vouch(now.instant)
     }
 
-    /// Prepares to exit: a primary hands over, and the node never stands for election again. Keep driving it until
-    /// `is_retired`, which takes two seconds at most.
+    /// Prepares to exit: a primary lets its transactions finish and hands over, and the node never stands for election
+    /// again. Keep driving it until `is_retired`, which takes seven seconds at most.
     pub fn retire(&mut self, now: Now) {
-        self.replica.retire(now.instant);
+        self.is_retiring = true;
+        match &mut self.primary {
+            Some(primary) if self.replica.has_successor() => primary.departure.begin(Reason::Leaving),
+            _ => self.replica.retire(now.instant),
+        }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -161,6 +175,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             }
         }
         self.with_primary(|primary, replica| primary.exchange(replica, now));
+        self.tend_departure(now.instant);
 
         let leadership = (self.replica.term(), self.replica.primary());
         let roster = self.replica.roster().version();
@@ -188,6 +203,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                 if self.announced_roster > 0 {
                     self.postscripts.push_back((link, NodeMessage::Roster(self.roster().clone())));
                 }
+                self.postscripts.extend(self.lead().map(|lead| (link, NodeMessage::Lead(lead))));
                 (link, NodeMessage::Leadership { term, primary, clock })
             }
             None => self.primary.as_mut()?.shard.poll_message()?,
@@ -239,6 +255,30 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Reports damage or a failure that the driver has learnt of by itself, as from a compaction.
     pub fn handle_store_error(&mut self, error: StoreError) {
         self.replica.handle_store_error(error);
+    }
+
+    fn lead(&self) -> Option<Lead> {
+        let is_resting = self.primary.as_ref()?.departure.is_resting();
+        self.replica.lead().map(|lead| if is_resting { Lead { successors: Vec::new(), ..lead } } else { lead })
+    }
+
+    fn tend_departure(&mut self, now: Instant) {
+        let is_to_be_replaced = self.replica.poll_request_to_give_way();
+        let due = match &mut self.primary {
+            Some(primary) => {
+                if is_to_be_replaced && primary.departure.is_idle() && self.replica.has_successor() {
+                    primary.departure.begin(Reason::Leaving);
+                }
+                primary.departure.advance(&mut primary.shard, now)
+            }
+            None => self.is_retiring.then_some(Reason::Leaving),
+        };
+        match due {
+            Some(Reason::Leaving) if self.is_retiring => self.replica.retire(now),
+            Some(Reason::Leaving) => self.replica.give_way(None),
+            Some(Reason::Balance(successor)) => self.replica.give_way(Some(successor)),
+            None => {}
+        }
     }
 
     /// Its unanswered requests go with it. Their entries may yet commit, so it has nothing certain to say of them.

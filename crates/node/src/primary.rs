@@ -8,9 +8,12 @@ use waybill_replica::Replica;
 use waybill_shard::{EntryNumber, Round, Shard};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore, StoreError};
 
+use crate::departure::Departure;
+
 pub(crate) struct Primary {
     pub(crate) term: Term,
     pub(crate) shard: Shard,
+    pub(crate) departure: Departure,
     /// Proposed and not yet applied, oldest first.
     in_flight: VecDeque<Proposal>,
     /// Whether the last entry was applied within `PACE`.
@@ -34,7 +37,15 @@ const PACE: Duration = Duration::from_millis(4);
 
 impl Primary {
     pub(crate) fn new(term: Term, shard: Shard) -> Self {
-        Self { term, shard, in_flight: VecDeque::new(), is_brisk: true, paced_until: None, confirming: None }
+        Self {
+            term,
+            shard,
+            departure: Departure::default(),
+            in_flight: VecDeque::new(),
+            is_brisk: true,
+            paced_until: None,
+            confirming: None,
+        }
     }
 
     /// Only while the replica is still primary in this term, which makes its entries at these indexes ours.
@@ -73,6 +84,6 @@ impl Primary {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.shard.poll_timeout().into_iter().chain(self.paced_until).min()
+        self.shard.poll_timeout().into_iter().chain(self.paced_until).chain(self.departure.poll_timeout()).min()
     }
 }

@@ -10,6 +10,7 @@ mod collection;
 mod commit;
 mod ids;
 mod message;
+mod place;
 mod read;
 mod roster;
 mod rule;
@@ -18,7 +19,7 @@ mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
-pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into};
+pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into, unknown_format};
 pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
 pub use ids::{
@@ -26,6 +27,7 @@ pub use ids::{
     TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
+pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, Footprint, GroupId, InDoubt, IndexId, Install, LiveSession,
+    Attempt, CollectionId, CollectionRef, Decision, Footprint, GroupId, InDoubt, IndexId, Install, Lead, LiveSession,
     MemberId, Page, Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage,
     Sighting, SightingKey, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write, Written,
 };
@@ -20,6 +20,8 @@ pub enum RouterMessage {
     },
     /// May be resent under the same `id`, and may then be answered more than once.
     Request { id: RequestId, request: Request },
+    /// Primaries would be spread better if that backup led. A hint, which may be lost or declined.
+    HandOver { term: Term, successor: MemberId },
     /// Nobody waits for this request any more. If it is still queued for a lock, it is dropped.
     Cancel { id: RequestId },
     /// A hint, which may be lost.
@@ -109,6 +111,8 @@ pub enum NodeMessage {
     InDoubt(InDoubt),
     /// Follows `Leadership`, if the group has ever replaced a member.
     Roster(Roster),
+    /// Follows a primary's `Leadership`, unless its whole group is in one place.
+    Lead(Lead),
     /// This router's transactions that have been open here for a while. It releases those that it has ended: a
     /// `Release` may have been lost, or overtaken by the statement that opened one.
     StillOpen(Vec<(TransactionId, Attempt)>),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{GroupId, MemberId};
+use waybill_protocol::{GroupId, MemberId, Place};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -14,6 +14,7 @@ pub struct ReplicaConfig {
     pub addresses: Vec<String>,
     /// This node is to replace the one at that address, as `member`. It has no effect once it has.
     pub replaces: Option<String>,
+    pub place: Place,
     /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
     pub seed: u64,
     /// The operator is forming a new group, so an empty disk is new rather than lost. It has no effect on a disk
@@ -48,6 +49,7 @@ impl ReplicaConfig {
             members: (1..=3).map(MemberId).collect(),
             addresses: (1..=3).map(|member| format!("member-{member}")).collect(),
             replaces: None,
+            place: Place::default(),
             seed,
             bootstrap: false,
             log_retention_bytes: 1024 * MIB,

@@ -4,7 +4,7 @@
 //! three round trips.
 
 use raft::eraftpb::MessageType;
-use waybill_protocol::{Instant, MemberId, Term};
+use waybill_protocol::{Instant, Lead, MemberId, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -18,11 +18,15 @@ pub(crate) struct Handover {
     asked: Option<MemberId>,
     /// When it stops waiting for a successor and exits anyway.
     retire_by: Option<Instant>,
+    /// A node has applied to replace this one, which must first stop leading.
+    pub(crate) is_wanted: bool,
 }
 
 // In election timeouts.
 const ATTEMPT: f64 = 0.6;
 const RETIREMENT: f64 = 1.8;
+/// About five seconds. A machine that keeps failing is given no primaries, and no group moves more often than this.
+const STEADY_HEARTBEATS: u32 = 32;
 
 impl Handover {
     pub(crate) fn is_retiring(&self) -> bool {
@@ -61,6 +65,24 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         {
             self.transfer_to(successor);
         }
+    }
+
+    /// Whether `give_way` has been asked for since the last call.
+    pub fn poll_request_to_give_way(&mut self) -> bool {
+        std::mem::take(&mut self.handover.is_wanted)
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.choose_successor().is_some()
+    }
+
+    /// `None` unless it leads a group that is in more than one place.
+    pub fn lead(&self) -> Option<Lead> {
+        let (backups, place) = (&self.leading.as_ref()?.backups, self.config.place);
+        let elsewhere = || backups.iter().filter(|backup| backup.health.place != place);
+        let steady = elsewhere().filter(|backup| backup.is_fit() && backup.steady_heartbeats >= STEADY_HEARTBEATS);
+        let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
+        elsewhere().next().map(|_| Lead { term: self.term(), place, successors })
     }
 
     /// Makes one attempt to hand over, to that backup or else to the best.

@@ -179,7 +179,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
         } else if member == self.config.member {
             // Its successor decides, and can answer.
-            self.give_way(None);
+            self.handover.is_wanted = self.mistake_in(&application).is_none();
         } else if let Some(reason) = self.mistake_in(&application).or_else(|| self.danger_in_replacing(member)) {
             self.counters.replacements_refused += 1;
             self.send(member, Body::Refusal { application, reason });
@@ -202,7 +202,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Until the newcomer has caught up, the other two are the only majority.
     fn danger_in_replacing(&self, member: MemberId) -> Option<String> {
         let backups = self.leading.as_ref()?.backups.iter();
-        let unfit = backups.filter(|backup| backup.member != member).find(|backup| !backup.is_fit());
+        let mut others = backups.filter(|backup| backup.member != member);
+        let unfit = others.find(|backup| !backup.is_fit() || backup.steady_heartbeats == 0);
         let unfit = if self.has_disk_trouble() { self.config.member } else { unfit?.member };
         Some(format!(
             "a majority needs member {member}, because member {unfit} is down, catching up or has disk trouble; \

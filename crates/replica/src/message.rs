@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, LogIndex, MemberId, Roster, Term};
+use waybill_protocol::{GroupId, LogIndex, MemberId, Place, Roster, Term};
 use waybill_storage::{CheckpointFile, LogPosition, TermHistory};
 
 /// Opaque to drivers: carry it with `waybill_protocol::encode`. It may be lost, repeated, delayed or reordered.
@@ -169,6 +169,7 @@ pub(crate) struct Heartbeat {
 pub(crate) struct Health {
     pub(crate) electable: bool,
     pub(crate) caught_up: bool,
+    pub(crate) place: Place,
     pub(crate) disk_trouble: bool,
     pub(crate) disk_full: bool,
     /// Its log ends before the primary's begins, so entries are no use to it yet.

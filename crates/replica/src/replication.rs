@@ -28,6 +28,7 @@ pub(crate) struct Leading {
     /// Own entries that are not yet both applied and synced here, with their sizes.
     unsettled: VecDeque<(LogIndex, usize)>,
     unsettled_bytes: usize,
+    committed_at_last_heartbeat: LogIndex,
     /// The last roster that it proposed.
     pub(crate) roster_entry: LogIndex,
 }
@@ -37,6 +38,8 @@ pub(crate) struct Backup {
     pub(crate) health: Health,
     /// Counted rather than timed, so that a primary that was itself paused does not blame its backups.
     unanswered_heartbeats: u32,
+    /// Rises at each heartbeat at which it is fit, and holds all that was committed at the one before.
+    pub(crate) steady_heartbeats: u32,
     pub(crate) confirmed_round: u64,
     delayed: Option<(Append, Instant)>,
 }
@@ -56,6 +59,7 @@ pub(crate) struct Following {
 
 /// No more is proposed beyond this, whether backups, the store or the primary's own disk are behind.
 const UNSETTLED_BYTES_MAX: usize = 64 << 20;
+const STEADY_HEARTBEATS_MAX: u32 = 64;
 /// In election timeouts: by then the backups have had time to replace it.
 const ISOLATION_MAX: f64 = 1.5;
 
@@ -71,7 +75,14 @@ impl Leading {
 
 impl Backup {
     fn new(member: MemberId) -> Self {
-        Self { member, health: Health::default(), unanswered_heartbeats: 0, confirmed_round: 0, delayed: None }
+        Self {
+            member,
+            health: Health::default(),
+            unanswered_heartbeats: 0,
+            steady_heartbeats: 0,
+            confirmed_round: 0,
+            delayed: None,
+        }
     }
 
     pub(crate) fn is_responsive(&self) -> bool {
@@ -124,6 +135,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             first_backup: self.config.member,
             unsettled: VecDeque::new(),
             unsettled_bytes: 0,
+            committed_at_last_heartbeat: LogIndex(0),
             roster_entry: LogIndex(0),
         });
         // Backups learn of their standing, and the primary of their health, without waiting for the next tick.
@@ -299,7 +311,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             tracing::warn!("no backup answers");
             return self.become_follower(self.term());
         }
+        let pace = std::mem::replace(&mut leading.committed_at_last_heartbeat, LogIndex(self.raft.raft_log.committed));
         for backup in &mut leading.backups {
+            let keeps_pace = self.raft.prs().get(backup.member.0).is_some_and(|progress| progress.matched >= pace.0);
+            // A stall or two under load must not start the count again.
+            backup.steady_heartbeats = match backup.is_fit() && keeps_pace {
+                true => backup.steady_heartbeats.saturating_add(1).min(STEADY_HEARTBEATS_MAX),
+                false => backup.steady_heartbeats / 2,
+            };
             backup.unanswered_heartbeats = backup.unanswered_heartbeats.saturating_add(1);
         }
         let starved = leading.backups.iter().filter(|b| b.is_responsive() && !b.health.out_of_reach).count() < needed;
@@ -343,6 +362,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         Health {
             electable: self.is_electable(),
             caught_up: self.following.caught_up,
+            place: self.config.place,
             disk_trouble: self.has_disk_trouble(),
             disk_full: self.is_disk_full(),
             out_of_reach: self.unreachable_base().is_some(),

@@ -1,6 +1,7 @@
 //! The store's directories, and replacing the live one so that a crash leaves the old store or the new.
 //!
 //! ```text
+//! format.N         empty: the version is in the name, which cannot be torn and does not rot
 //! live/            the store
 //! staged/          a peer's checkpoint, as it arrives
 //! next/            the successor of `live`. Making it is the moment of replacement: whoever finds it finishes the job
@@ -12,6 +13,7 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 
+use waybill_protocol::{FORMAT_VERSION, unknown_format};
 use waybill_storage::CheckpointFile;
 
 /// Unsynced bytes would otherwise pile up, for `install` or the log's next sync to wait on.
@@ -24,11 +26,24 @@ pub(crate) struct Directories {
 impl Directories {
     pub(crate) fn open(root: &Path) -> io::Result<Self> {
         let directories = Self { root: std::path::absolute(root)? };
+        directories.check_format()?;
         remove(&directories.checkpoints())?;
         fs::create_dir_all(directories.checkpoints())?;
         directories.root.parent().map(sync).transpose()?;
         directories.finish_replacing()?;
         Ok(directories)
+    }
+
+    /// Before anything is touched: a store that RocksDB cannot open is taken for a damaged one, and replaced.
+    fn check_format(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.root)?;
+        let known = FORMAT_VERSION.to_string();
+        for CheckpointFile { name, .. } in list(&self.root)? {
+            if let Some(found) = name.strip_prefix("format.").filter(|found| *found != known) {
+                return Err(io::Error::other(unknown_format("the store", found, FORMAT_VERSION)));
+            }
+        }
+        File::create(self.root.join(format!("format.{known}"))).map(drop)
     }
 
     pub(crate) fn live(&self) -> PathBuf {

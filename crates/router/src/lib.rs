@@ -16,6 +16,7 @@ mod read;
 mod router;
 mod routing;
 mod runtime;
+mod spread;
 mod survey;
 mod transaction;
 mod worker;

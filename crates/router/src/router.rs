@@ -14,6 +14,7 @@ use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::read::{Cursors, Pins};
 use crate::routing::{Directory, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
+use crate::spread::Spread;
 use crate::transaction::{Holds, Sessions};
 
 /// Cheap to clone, `Send` and `Sync`.
@@ -60,6 +61,7 @@ pub(crate) struct Process {
     pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
     pub(crate) rosters: Rosters,
+    pub(crate) spread: Spread,
     pub(crate) routes: Routes,
     pub(crate) sessions: Sessions,
     pub(crate) cursors: Cursors,
@@ -108,6 +110,7 @@ impl Router {
             accounts: Accounts::default(),
             directory: Directory::default(),
             rosters: Rosters::default(),
+            spread: Spread::default(),
             routes: Routes::new(),
             sessions: Sessions::default(),
             cursors: Cursors::default(),

@@ -93,6 +93,7 @@ impl Worker {
             }
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
+            NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
             NodeMessage::Report { id, report } => self.0.inspections.borrow_mut().handle_report(from, id, report),
@@ -240,6 +241,7 @@ impl Worker {
             *due = now + HOUSEKEEPING_INTERVAL;
         }
         self.expire_sessions();
+        self.spread_primaries();
         process.cursors.expire(now, &process.config);
         let mut expiry_due = lock(&process.expiry_due);
         if now >= *expiry_due {

@@ -57,13 +57,15 @@ pub(crate) fn reserve_descriptors(count: usize) {
     }
 }
 
-/// Calls `stop` on SIGTERM or SIGINT. A second signal ends the process at once.
-pub(crate) fn on_termination(stop: impl FnOnce() + Send + 'static) -> io::Result<()> {
+/// Calls `stop` with the signal, on SIGTERM or SIGINT. A second signal ends the process at once.
+pub(crate) fn on_termination(stop: impl FnOnce(i32) + Send + 'static) -> io::Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     spawn("signals", move || {
         let mut signals = signals.forever();
-        signals.next();
-        stop();
+        let first = signals.next().unwrap_or(SIGINT);
+        if spawn("stopping", move || stop(first)).is_err() {
+            exit(1);
+        }
         signals.next();
         exit(1);
     })

@@ -27,6 +27,7 @@ pub struct Settings {
     pub client_timeout_s: u64,
     pub client_buffers_mib: u64,
     pub transaction_lifetime_s: u64,
+    pub drain_s: u64,
     pub log_format: LogFormat,
     pub slow_command_ms: u64,
     pub test_commands: bool,
@@ -62,6 +63,8 @@ impl Default for Settings {
             client_timeout_s: 60,
             client_buffers_mib: 2048,
             transaction_lifetime_s: 60,
+            // Drivers take up to ten to notice.
+            drain_s: 15,
             log_format: LogFormat::Text,
             slow_command_ms: 100,
             test_commands: false,
@@ -91,6 +94,7 @@ cursors_max          open cursors of one router; with auth, one user may have ha
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
+drain_s              the longest that a router, on SIGTERM, waits for its clients to move to others [15]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 slow_command_ms      a router logs commands that take this long, without their values [100]
 auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
@@ -149,6 +153,7 @@ test_commands        allow fail points; never in production [false]";
             ("client_timeout_s", settings.client_timeout_s, 1..=1 << 24),
             ("client_buffers_mib", settings.client_buffers_mib, 64..=1 << 24),
             ("transaction_lifetime_s", settings.transaction_lifetime_s, 1..=240),
+            ("drain_s", settings.drain_s, 0..=3600),
             ("connections_max", settings.connections_max as u64, 1..=1 << 24),
         ];
         for (name, value, range) in ranges {

@@ -15,6 +15,7 @@ mod define;
 mod delta;
 mod describe;
 mod documents;
+mod drain;
 mod edit;
 mod effort;
 mod entries;

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Instant, Participation, Rule, SessionId, Stall, StatementResult, Timestamp, TransactionId,
-    Written,
+    Attempt, CollectionId, Failure, Instant, Participation, Rule, SessionId, Stall, StatementResult, Timestamp,
+    TransactionId, Written,
 };
 use waybill_storage::Store;
 
+use crate::drain::Drain;
 use crate::edit::{Edit, EntryChange, ROW_OVERHEAD_BYTES};
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey};
@@ -185,6 +186,9 @@ impl Shard {
             return Err(aborted("its status was asked for, or its session has moved on"));
         }
         self.supersede_open(id);
+        if self.drain != Drain::Off {
+            return Err(Failure::Overloaded.into());
+        }
         if self.open.of_session(id.session).is_some() {
             return Err(aborted("its session has the same or a later transaction open elsewhere"));
         }

@@ -15,6 +15,7 @@ use crate::ShardConfig;
 use crate::collections::Collections;
 use crate::contention::Contention;
 use crate::documents::Documents;
+use crate::drain::Drain;
 use crate::escrow::Escrow;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
@@ -69,6 +70,7 @@ pub struct Shard {
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
+    pub(crate) drain: Drain,
     /// Rows worked through since the last break.
     pub(crate) effort: usize,
     pub(crate) history_due: Instant,
@@ -178,6 +180,7 @@ impl Shard {
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
+            drain: Drain::Off,
             effort: 0,
             history_due: now.instant,
             upkeep_due: now.instant,
@@ -217,6 +220,8 @@ impl Shard {
                     self.run_or_defer(store, task)?;
                 }
             }
+            // The node has dealt with it.
+            RouterMessage::HandOver { .. } => {}
             RouterMessage::Cancel { id } => self.waiting.cancel(&mut self.locks, link, id),
             RouterMessage::Stalled { attempt, stall } => self.note_stall(attempt, stall),
             RouterMessage::Abandon { id } => self.abandon_open(id),

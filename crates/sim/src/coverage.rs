@@ -46,6 +46,7 @@ paths! {
     StaleRouting,
     SnapshotTooOld,
     OutOfDiskSpace,
+    Spread,
     // In nodes' own counters.
     InheritedPrepare,
     Wounded,

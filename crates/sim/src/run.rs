@@ -23,7 +23,7 @@ pub struct Report {
     pub coverage: Coverage,
 }
 
-/// These also replace members. They are kept apart so that every other seed has the faults that it always had.
+/// These also replace members, and spread primaries. They are kept apart so that every other seed has the faults that it always had.
 pub const MEMBERSHIP_SEEDS: std::ops::Range<u64> = 700_000_000..800_000_000;
 
 /// The promised time for a group to take writes again.
@@ -41,7 +41,7 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
 fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
-    let shape = Shape::draw(&mut dice.fork());
+    let shape = Shape { has_zones: MEMBERSHIP_SEEDS.contains(&seed), ..Shape::draw(&mut dice.fork()) };
     let workload = Rc::new(Workload::draw(&mut dice.fork(), shape.groups));
     let mut weather = Weather::draw(&mut dice.fork());
     if MEMBERSHIP_SEEDS.contains(&seed) {

@@ -13,6 +13,7 @@ impl Shape {
             groups,
             routers,
             workers: 1,
+            has_zones: false,
             latency_max: micros(500),
             sync_time_max: millis(1),
             node: NodeConfig::new(ReplicaConfig::new(GroupId(0), MemberId(1), 0)),

@@ -102,7 +102,9 @@ pub struct TmpfsMark {
     file: File,
 }
 
-const MARK_BYTES: usize = 20;
+/// In every format, the first four bytes are the version and the last four a checksum of the rest.
+const MARK_FORMAT: u32 = 2;
+const MARK_BYTES: usize = 24;
 
 impl TmpfsMark {
     /// Creates the file and its directory if need be.
@@ -110,7 +112,15 @@ impl TmpfsMark {
         if let Some(parent) = path.as_ref().parent() {
             fs::create_dir_all(parent)?;
         }
-        Ok(Self { file: open_for_writing(path.as_ref())? })
+        let file = open_for_writing(path.as_ref())?;
+        let bytes = fs::read(&path)?;
+        let intact = bytes.split_last_chunk().filter(|(rest, sum)| crc32c::crc32c(rest) == u32::from_le_bytes(**sum));
+        match intact.and_then(|(rest, _)| rest.first_chunk()).map(|version| u32::from_le_bytes(*version)) {
+            Some(version) if version != MARK_FORMAT => {
+                Err(io::Error::other(waybill_protocol::unknown_format(path.as_ref().display(), version, MARK_FORMAT)))
+            }
+            _ => Ok(Self { file }),
+        }
     }
 }
 
@@ -118,8 +128,8 @@ impl MarkFile for TmpfsMark {
     fn load(&self) -> Option<Mark> {
         let mut bytes = [0; MARK_BYTES];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
-        let token = u64::from_le_bytes(*bytes.first_chunk()?);
-        let mark = Mark { token, syncs: u64::from_le_bytes(*bytes[8..].first_chunk()?) };
+        let token = u64::from_le_bytes(*bytes[4..].first_chunk()?);
+        let mark = Mark { token, syncs: u64::from_le_bytes(*bytes[12..].first_chunk()?) };
         (encode_mark(mark) == bytes).then_some(mark)
     }
 
@@ -133,10 +143,11 @@ impl MarkFile for TmpfsMark {
 
 fn encode_mark(mark: Mark) -> [u8; MARK_BYTES] {
     let mut bytes = [0; MARK_BYTES];
-    bytes[..8].copy_from_slice(&mark.token.to_le_bytes());
-    bytes[8..16].copy_from_slice(&mark.syncs.to_le_bytes());
-    let checksum = crc32c::crc32c(&bytes[..16]);
-    bytes[16..].copy_from_slice(&checksum.to_le_bytes());
+    bytes[..4].copy_from_slice(&MARK_FORMAT.to_le_bytes());
+    bytes[4..12].copy_from_slice(&mark.token.to_le_bytes());
+    bytes[12..20].copy_from_slice(&mark.syncs.to_le_bytes());
+    let checksum = crc32c::crc32c(&bytes[..20]);
+    bytes[20..].copy_from_slice(&checksum.to_le_bytes());
     bytes
 }
 

@@ -34,7 +34,15 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let dir = tempfile::Builder::new().prefix("waybill-demo-").tempdir()?;
     say(&format!("Starting {GROUPS} replica groups of three nodes, a catalog group and two routers."));
     let (groups, port) = (Some(GROUPS), Some(args.port));
-    let plan = up::Args { dir: dir.path().into(), groups, routers: None, port, detach: true, settings: Vec::new() };
+    let plan = up::Args {
+        dir: dir.path().into(),
+        groups,
+        routers: None,
+        port,
+        zones: false,
+        detach: true,
+        settings: Vec::new(),
+    };
     let (layout, _children) = up::bring_up(&plan, &*up::watch_for_interruption()?)?;
     let status = ClusterStatus::gather(&layout);
     eprintln!("{}", status.table());

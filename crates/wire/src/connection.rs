@@ -36,6 +36,8 @@ pub(crate) struct Connection {
     /// Of its latest command.
     pub(crate) outcome: Cell<Outcome>,
     pub(crate) login: RefCell<Login>,
+    /// Its latest command was not a `hello`.
+    pub(crate) is_working: Cell<bool>,
     inbox: RefCell<Inbox>,
     owes_reply: Cell<bool>,
     last_reply_id: Cell<i32>,
@@ -52,9 +54,9 @@ struct Inbox {
 
 impl Connection {
     pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
-        let (application, time_shown, login, inbox, owes_reply, last_reply_id) = Default::default();
+        let (application, time_shown, login, is_working, inbox, owes_reply, last_reply_id) = Default::default();
         let outcome = Cell::new(Outcome::Succeeded);
-        Self { host, id, serial, application, outcome, time_shown, login, inbox, owes_reply, last_reply_id }
+        Self { host, id, serial, application, outcome, time_shown, login, is_working, inbox, owes_reply, last_reply_id }
     }
 
     /// Whether there is room for more.

@@ -112,6 +112,12 @@ async fn run(
         }
     }
 
+    if connection.host.shared.leaving.is_set() {
+        Box::pin(crate::leaving::delay(command, &call)).await;
+    }
+    connection.is_working.set(command.kind != Kind::Handshake);
+    connection.host.has_worked.update(|worked| worked || connection.is_working.get());
+
     let fault = if test_commands { connection.host.shared.fail_points.fault(command, &call) } else { None };
     if let Some(fault) = &fault
         && let Some(answer) = fault.strike(command, &mut call).await

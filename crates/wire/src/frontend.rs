@@ -1,6 +1,6 @@
 //! What a server or a simulator drives: frames from clients go in, and frames for clients come out.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,6 +13,7 @@ use crate::connection::Connection;
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;
 use crate::frame::Malformed;
+use crate::leaving::LeavingFlag;
 use crate::refusal::{Refusal, STRANGER_BYTES_MAX};
 
 /// The client connections of one router thread. Commands run as tasks of that thread's `Worker`.
@@ -20,12 +21,12 @@ use crate::refusal::{Refusal, STRANGER_BYTES_MAX};
 /// Its driver loops: pass in what has arrived (`handle_*`), call `Worker::run`, then call `drain_effects`.
 pub struct Frontend {
     pub(crate) host: Rc<Host>,
-    connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
+    pub(crate) connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
 }
 
 /// What the frontends of one router process share. Make one with `default`, and clone it for each thread.
 #[derive(Clone, Default)]
-pub struct Service(Arc<Shared>);
+pub struct Service(pub(crate) Arc<Shared>);
 
 /// Chosen by the driver, and never reused on one frontend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +46,7 @@ pub enum Effect {
 #[derive(Default)]
 pub(crate) struct Shared {
     pub(crate) fail_points: FailPoints,
+    pub(crate) leaving: LeavingFlag,
     pub(crate) connections_opened: AtomicU64,
     pub(crate) connections_open: AtomicU64,
 }
@@ -54,14 +56,21 @@ pub(crate) struct Host {
     pub(crate) worker: Worker,
     pub(crate) shared: Arc<Shared>,
     pub(crate) effects: RefCell<Vec<Effect>>,
+    /// A command other than `hello` has begun since `poll_activity`.
+    pub(crate) has_worked: Cell<bool>,
     /// Absent unless the driver collects them.
     pub(crate) finished: RefCell<Option<Vec<Finished>>>,
 }
 
 impl Frontend {
     pub fn new(service: &Service, worker: Worker) -> Self {
-        let host =
-            Host { worker, shared: service.0.clone(), effects: RefCell::default(), finished: RefCell::default() };
+        let host = Host {
+            worker,
+            shared: service.0.clone(),
+            effects: RefCell::default(),
+            has_worked: Cell::default(),
+            finished: RefCell::default(),
+        };
         Self { host: Rc::new(host), connections: FxHashMap::default() }
     }
 

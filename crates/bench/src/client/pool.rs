@@ -73,7 +73,8 @@ impl Pool {
             .map(|step| first.wrapping_add(step) % count)
             .filter(|&index| self.topology.servers[index].is_available())
             .min_by_key(|&index| {
-                (Some(index) == avoid, !self.topology.servers[index].is_near, self.lanes[index].in_flight.get())
+                let server = &self.topology.servers[index];
+                (Some(index) == avoid, server.is_slow(), !server.is_near, self.lanes[index].in_flight.get())
             })
     }
 

@@ -32,11 +32,14 @@ pub(super) struct Server {
     pub(super) is_near: bool,
     /// It answers, and is a router or the primary.
     available: AtomicBool,
+    /// Its last heartbeat was slow. Drivers avoid such a server, and a router that is about to stop relies on that.
+    is_slow: AtomicBool,
     /// Rises when the server is lost, so that connections made before are not used again.
     generation: AtomicU64,
 }
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
+const SLOW_HEARTBEAT: Duration = Duration::from_millis(450);
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Topology {
@@ -55,6 +58,7 @@ impl Topology {
             address,
             dialer: dialer.clone(),
             available: false.into(),
+            is_slow: false.into(),
             generation: 0.into(),
         };
         let topology = Arc::new(Self {
@@ -95,6 +99,10 @@ impl Server {
         self.available.load(Relaxed)
     }
 
+    pub(super) fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
+    }
+
     pub(super) fn generation(&self) -> u64 {
         self.generation.load(Relaxed)
     }
@@ -129,9 +137,10 @@ async fn monitor(topology: Weak<Topology>, index: usize) {
     let mut connection = None;
     while let Some(topology) = topology.upgrade() {
         let server = &topology.servers[index];
-        let generation = server.generation();
+        let (generation, asked_at) = (server.generation(), std::time::Instant::now());
         match timeout(CONNECT_TIMEOUT, takes_writes(server, &mut connection)).await {
             Ok(Ok(true)) => {
+                server.is_slow.store(asked_at.elapsed() > SLOW_HEARTBEAT, Relaxed);
                 server.available.store(true, Relaxed);
                 topology.became_available.notify_waiters();
             }

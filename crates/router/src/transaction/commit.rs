@@ -29,6 +29,8 @@ struct Commit {
     receipt: Option<(GroupId, Receipt)>,
 }
 
+const HANDOVER_TIME_MAX: std::time::Duration = std::time::Duration::from_millis(100);
+
 impl Worker {
     /// Calls `report` as soon as the outcome is known, and tells the groups afterwards.
     pub(crate) fn commit(
@@ -57,6 +59,9 @@ impl Commit {
     async fn run(self, report: impl FnOnce(Outcome)) {
         let (worker, attempt) = (&self.worker, self.transaction.attempt);
         self.park(HoldPoint::BeforePrepare).await;
+        if self.doomed_by().is_some() {
+            Box::pin(self.await_handover()).await;
+        }
         if let Some(group) = self.doomed_by() {
             worker.discard(&self.transaction);
             let name = GroupEntry::name_of(group);
@@ -84,6 +89,15 @@ impl Commit {
         // A lone group's vote is its commit, unless an increment must wait its turn.
         if self.groups.len() > 1 || self.transaction.shared {
             worker.announce(attempt, &self.groups, tally.decision).await;
+        }
+    }
+
+    /// A primary that hands over waits for the transactions that it holds, but not for those that need only its vote.
+    async fn await_handover(&self) {
+        let holds_nothing = |group| self.transaction.participation(group).term.is_none();
+        let deadline = self.worker.now().instant + HANDOVER_TIME_MAX;
+        while self.doomed_by().is_some_and(holds_nothing) && self.worker.now().instant < deadline {
+            self.worker.sleep(HANDOVER_TIME_MAX / 20).await;
         }
     }
 

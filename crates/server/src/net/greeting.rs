@@ -1,7 +1,7 @@
 //! The first frame each way on a link. It keeps a wrong address from joining two clusters, or two groups, together.
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{FORMAT_VERSION, GroupId, MemberId};
+use waybill_protocol::{FORMAT_VERSION, GroupId, MemberId, decode};
 
 /// What a process calls itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ impl std::fmt::Display for Party {
     }
 }
 
-/// Sent by the side that dials. Its shape never changes, so that any two versions can tell that they differ.
+/// Sent by the side that dials. The version comes first in every version, and is read before the rest.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub format_version: u32,
@@ -32,11 +32,21 @@ pub(crate) struct Greeting {
 pub(crate) type Answer = Result<(), String>;
 
 impl Greeting {
-    pub(crate) fn answer(&self, cluster: &str, own: Party) -> Answer {
-        let Self { format_version, caller, callee, .. } = self;
-        if *format_version != FORMAT_VERSION {
-            return Err(format!("the caller speaks format {format_version}, and the node called {FORMAT_VERSION}"));
+    /// Who the caller is, or the reason for hanging up.
+    pub(crate) fn admit(payload: &[u8], cluster: &str, own: Party) -> Result<Party, String> {
+        let version: u32 = decode(payload).map_err(|error| error.to_string())?;
+        if version != FORMAT_VERSION {
+            return Err(format!(
+                "the caller speaks format version {version}, and the node called knows only version {FORMAT_VERSION}; \
+                 run builds of Waybill that agree"
+            ));
         }
+        let greeting: Self = decode(payload).map_err(|error| error.to_string())?;
+        greeting.answer(cluster, own).map(|()| greeting.caller)
+    }
+
+    fn answer(&self, cluster: &str, own: Party) -> Answer {
+        let Self { caller, callee, .. } = self;
         if self.cluster != cluster {
             return Err(format!("the caller is of cluster {:?}, and the node called of {cluster:?}", self.cluster));
         }

@@ -240,9 +240,9 @@ impl Links {
                         continue;
                     }
                     Stage::Accepted => {
-                        let greeting: Greeting = frame::decode(payload)?;
-                        answer.insert(greeting.answer(&self.cluster, self.own)).clone().map_err(frame::invalid)?;
-                        greeting.caller
+                        let caller = Greeting::admit(payload, &self.cluster, self.own);
+                        answer = Some(caller.clone().map(drop));
+                        caller.map_err(frame::invalid)?
                     }
                     Stage::Dialled(callee) => {
                         frame::decode::<Answer>(payload)?.map_err(frame::invalid)?;

@@ -14,6 +14,7 @@ use std::sync::mpsc::{self, Sender};
 use anyhow::Context;
 use mio::Poll;
 use waybill_node::{Node, ReplicaConfig};
+use waybill_protocol::Place;
 use waybill_rocks::RocksStore;
 use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
 
@@ -65,7 +66,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let core = Node::open(core_config(&config, settings), store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
     let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone(), vitals)?;
-    process::on_termination(move || mailbox.post(Mail::Stop))?;
+    process::on_termination(move |_| mailbox.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
     let own = Party::Node(group, member);
@@ -99,6 +100,10 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     let mut core = waybill_node::NodeConfig::new(ReplicaConfig {
         bootstrap: config.new_group,
         addresses: config.members.clone(),
+        place: Place {
+            zone: crc32c::crc32c(config.zone.as_bytes()),
+            machine: crc32c::crc32c(config.machine.as_bytes()),
+        },
         replaces: config.replaces.clone(),
         log_retention_bytes: settings.log_retention_mib << 20,
         disk_reserve_bytes: settings.disk_reserve_mib << 20,

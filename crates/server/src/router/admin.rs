@@ -23,6 +23,7 @@ pub struct RouterStatus {
 
 pub(super) struct Admin {
     pub router: Router,
+    pub service: waybill_wire::Service,
     pub links: LinkMetrics,
     /// Of each worker.
     pub connections: Vec<Gauge>,
@@ -61,6 +62,9 @@ impl Admin {
                 Response::text("200 OK", "alive")
             }
             ("GET", "/health" | "/healthz") => Response::text("503 Service Unavailable", "a worker thread is stuck"),
+            ("GET", "/ready" | "/readyz") if self.service.is_leaving() => {
+                Response::text("503 Service Unavailable", "it is draining its clients, and will then stop")
+            }
             ("GET", "/ready" | "/readyz") => match reach(&self.console.worker) {
                 // One group's election is the same through every router, and must not take them all out of service.
                 Some(Reach { groups, groups_without_primary: lost }) if 2 * lost <= groups => {

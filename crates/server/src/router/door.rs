@@ -21,6 +21,7 @@ const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
 /// So many may be waiting to be told why they are refused. Any more are just closed.
 const TURNED_AWAY_MAX: i64 = 64;
 
+#[derive(Clone)]
 pub(super) struct WorkerThread {
     pub mailbox: Mailbox<Mail>,
     pub connections: Gauge,

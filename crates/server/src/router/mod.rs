@@ -6,6 +6,7 @@ mod allowance;
 mod clients;
 mod console;
 mod door;
+mod drain;
 mod event_loop;
 mod scratch;
 mod slow_log;
@@ -35,6 +36,7 @@ use allowance::Allowance;
 use clients::Clients;
 use console::Console;
 use door::WorkerThread;
+use drain::Drain;
 use event_loop::EventLoop;
 use scratch::TemporaryFiles;
 use traffic::Traffic;
@@ -91,10 +93,15 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let mailboxes: Vec<_> = workers.iter().map(|worker| worker.mailbox.clone()).collect();
     let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
     let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic };
-    let admin = Admin { router, links, connections, workers: mailboxes, console };
+    let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
+    let admin = Admin { router, service, links, connections, workers: mailboxes, console };
     http::serve(config.http, settings, move |request| admin.respond(&request))?;
-    // A router has nothing to hand over. Its links close, and the groups settle what it had begun.
-    process::on_termination(|| {
+    // Whatever the drain leaves, the groups settle once the links close.
+    let drain_time = Duration::from_secs(settings.drain_s);
+    process::on_termination(move |signal| {
+        if signal == signal_hook::consts::SIGTERM {
+            drain.run(drain_time);
+        }
         tracing::info!("stopped");
         process::exit(0)
     })?;

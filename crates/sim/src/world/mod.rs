@@ -42,6 +42,8 @@ pub(crate) struct Shape {
     pub groups: u32,
     pub routers: usize,
     pub workers: usize,
+    /// Each member of a group is in a zone of its own, so routers spread the primaries.
+    pub has_zones: bool,
     pub latency_max: Duration,
     pub sync_time_max: Duration,
     /// Each node's identity and seed are filled in when it starts.

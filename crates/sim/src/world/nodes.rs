@@ -133,6 +133,7 @@ impl World {
         (config.replica.seed, config.replica.bootstrap) = (self.dice.seed(), host.machine.run == 1);
         (config.replica.addresses, config.replica.replaces) = (Self::addresses(host.group), host.replaces.clone());
         config.replica.addresses[host.member.0 as usize - 1].clone_from(&host.address);
+        config.replica.place.zone = if self.shape.has_zones { host.member.0 as u32 } else { 0 };
         let store = SimulatedStore::open(host.disk.clone());
         match Node::open(config, store, host.disk.clone(), host.disk.clone(), host.machine.clock.read(now)) {
             Ok(core) => host.process = Some(NodeProcess { core, inbox: Vec::new(), log_job: None, retiring: false }),

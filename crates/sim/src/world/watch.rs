@@ -63,6 +63,7 @@ impl World {
             RouterMessage::Request { request: Request::Seal(_), .. } => (Some(Stage::Seal), None),
             RouterMessage::Request { request: Request::Poll { .. }, .. } => (Some(Stage::Poll), None),
             RouterMessage::Request { request: Request::Decide { .. }, .. } => (Some(Stage::Decide), None),
+            RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Forget { .. } => (Some(Stage::Forget), None),
             RouterMessage::Stalled { stall: Stall::Waiting, .. } => (None, Some(Path::Waiting)),
             RouterMessage::Stalled { stall: Stall::Stranded, .. } => (None, Some(Path::Stranded)),
@@ -76,7 +77,7 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
-            NodeMessage::Roster(_) => (None, None),
+            NodeMessage::Roster(_) | NodeMessage::Lead(_) => (None, None),
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {
                 Ok(Reply::Vote(Vote::Prepared { .. })) => (Some(Stage::Vote), Some(Path::Prepared)),

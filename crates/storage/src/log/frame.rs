@@ -122,7 +122,7 @@ pub(super) enum Record<'a> {
     Entry(LogPosition, &'a [u8]),
     State(State),
     /// Intact, but written by a version that this one cannot read.
-    OtherFormat,
+    OtherFormat(Option<u32>),
 }
 
 impl<'a> Record<'a> {
@@ -138,9 +138,9 @@ impl<'a> Record<'a> {
             }
             [STATE] => match waybill_protocol::decode(payload) {
                 Ok((FORMAT_VERSION, state)) => Self::State(state),
-                _ => Self::OtherFormat,
+                _ => Self::OtherFormat(waybill_protocol::decode(payload).ok().filter(|it| *it != FORMAT_VERSION)),
             },
-            _ => Self::OtherFormat,
+            _ => Self::OtherFormat(None),
         })
     }
 }

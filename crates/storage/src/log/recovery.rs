@@ -9,6 +9,8 @@
 use std::collections::VecDeque;
 use std::io;
 
+use waybill_protocol::{FORMAT_VERSION, unknown_format};
+
 use super::frame::{FRAME_HEADER_BYTES, FrameHeader, Record, State};
 use super::index::Index;
 use super::segments::{Segment, cut_from};
@@ -146,7 +148,7 @@ impl Replay {
                 match record {
                     Record::Entry(position, entry) => self.entry(position, entry, used + offset),
                     Record::State(state) => self.state = Some(state),
-                    Record::OtherFormat => return Err(other_format(file)),
+                    Record::OtherFormat(version) => return Err(other_format(file, version)),
                 }
             }
             self.last_sync += 1;
@@ -175,7 +177,7 @@ fn read_head(files: &impl LogFiles, file: FileNumber, file_bytes: u64) -> Result
     let bytes = read(files, file, 0, header.frame_bytes)?;
     match header.verify(&bytes).and_then(|records| records.into_iter().next()) {
         Some((_, Record::State(state))) => Ok(Some(Head { file, file_bytes, header, state })),
-        Some((_, Record::OtherFormat)) => Err(other_format(file)),
+        Some((_, Record::OtherFormat(version))) => Err(other_format(file, version)),
         _ => Ok(None),
     }
 }
@@ -201,6 +203,7 @@ fn has_frame_after(bytes: &[u8], salt: u64, sync: u64) -> bool {
     })
 }
 
-fn other_format(file: FileNumber) -> LogError {
-    LogError::Failed(format!("file {} was written by an incompatible version of Waybill", file.0))
+fn other_format(file: FileNumber, version: Option<u32>) -> LogError {
+    let version = version.map_or("unknown".to_owned(), |version| version.to_string());
+    LogError::Failed(unknown_format(format_args!("file {}", file.0), version, FORMAT_VERSION))
 }

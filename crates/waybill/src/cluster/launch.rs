@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process};
 use waybill_protocol::GroupId;
-use waybill_server::{GroupName, NODE_PORT};
+use waybill_server::{GroupName, NODE_PORT, Settings};
 
 use super::layout::{Kind, Layout, Process};
 use super::sizing;
@@ -33,6 +33,7 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
             .args(["--listen", &format!("{}:{NODE_PORT}", process.ip)])
             .args(["--members", &layout.addresses_for(process).join(",")])
             .args(layout.predecessor(process).into_iter().flat_map(|old| ["--replaces".to_owned(), old.address()]))
+            .args(layout.zone(member).into_iter().flat_map(|zone| ["--zone".to_owned(), zone]))
             .arg("--mark-dir")
             .arg(layout.mark_dir(process))
             .args((start == Start::First).then_some("--new-group"))
@@ -88,13 +89,23 @@ pub(crate) fn pid(layout: &Layout, process: &Process) -> Option<i32> {
 
 /// Asks each process to stop, and kills those that do not.
 pub(crate) fn stop(layout: &Layout, processes: &[Process]) -> anyhow::Result<()> {
+    end(layout, processes, Signal::INT, STOP_TIME_MAX)
+}
+
+/// Like `stop`, but a router first sees its clients off.
+pub(crate) fn drain(layout: &Layout, process: &Process) -> anyhow::Result<()> {
+    let drain_time = Duration::from_secs(Settings::from_table(layout.settings.clone())?.drain_s);
+    end(layout, std::slice::from_ref(process), Signal::TERM, STOP_TIME_MAX + drain_time)
+}
+
+fn end(layout: &Layout, processes: &[Process], request: Signal, patience: Duration) -> anyhow::Result<()> {
     // A paused process must wake to see the request.
-    for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
+    for signals in [&[request, Signal::CONT][..], &[Signal::KILL]] {
         for pid in processes.iter().filter_map(|process| pid(layout, process).and_then(Pid::from_raw)) {
             // It may have just exited; one that stays is reported below.
             signals.iter().for_each(|signal| _ = kill_process(pid, *signal));
         }
-        if wait_until_gone(layout, processes, STOP_TIME_MAX) {
+        if wait_until_gone(layout, processes, patience) {
             return Ok(());
         }
     }

@@ -14,10 +14,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, MemberId};
+use waybill_protocol::{GroupId, MemberId, unknown_format};
 use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, mark_file};
 
 const FILE_NAME: &str = "cluster.toml";
+/// Of that file.
+pub(crate) const FORMAT: u32 = 2;
 const MEMBER_LETTERS: [char; 3] = ['a', 'b', 'c'];
 const ESCAPED_IN_OPTIONS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.').remove(b'-').remove(b'_');
 const ADDRESSES_PER_PORT: u32 = 254;
@@ -27,11 +29,14 @@ const ADDRESSES_PER_PORT: u32 = 254;
 pub(crate) struct Layout {
     #[serde(skip)]
     pub dir: PathBuf,
+    pub format: u32,
     /// Random, so that a cluster never mistakes an earlier one's processes or marks for its own.
     pub name: String,
     pub port: u16,
     pub groups: u32,
     pub routers: u16,
+    #[serde(default)]
+    pub zones: bool,
     /// Only those that were asked for.
     pub settings: toml::Table,
     /// Oldest first.
@@ -68,8 +73,13 @@ impl Layout {
         let shown = dir.display();
         ensure!(Self::exists(dir), "{shown} holds no cluster; make one with `waybill cluster up --dir {shown}`");
         let path = dir.join(FILE_NAME);
-        let read = || anyhow::Ok(toml::from_str::<Self>(&std::fs::read_to_string(&path)?)?);
-        let layout = read().with_context(|| format!("cannot read {}", path.display()))?;
+        let unreadable = || format!("cannot read {}", path.display());
+        let read = || anyhow::Ok(std::fs::read_to_string(&path)?.parse::<toml::Table>()?);
+        let table = read().with_context(unreadable)?;
+        // The first format did not name itself.
+        let format = table.get("format").cloned().unwrap_or(1.into());
+        ensure!(format == FORMAT.into(), unknown_format(path.display(), format, FORMAT));
+        let layout: Self = table.try_into().with_context(unreadable)?;
         layout.check()?;
         Ok(Self { dir: std::path::absolute(dir)?, ..layout })
     }
@@ -209,6 +219,10 @@ impl Layout {
         Ipv4Addr::new(127, high, low, (index % ADDRESSES_PER_PORT) as u8 + 1)
     }
 
+    pub(crate) fn zone(&self, member: MemberId) -> Option<String> {
+        self.zones.then(|| format!("zone-{}", MEMBER_LETTERS[member.0 as usize - 1]))
+    }
+
     pub(crate) fn file(&self) -> PathBuf {
         self.dir.join(FILE_NAME)
     }
@@ -275,6 +289,8 @@ mod tests {
     fn layout(port: u16, groups: u32, routers: u16) -> Layout {
         Layout {
             dir: PathBuf::new(),
+            format: FORMAT,
+            zones: false,
             name: String::new(),
             port,
             groups,

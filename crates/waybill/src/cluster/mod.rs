@@ -5,6 +5,7 @@ pub(crate) mod layout;
 mod register;
 mod remote;
 mod replace;
+mod restart;
 mod sizing;
 pub(crate) mod status;
 mod table;
@@ -57,6 +58,16 @@ pub(crate) enum Command {
         /// The node, such as g0-a or catalog-c
         name: String,
     },
+    /// Restart processes one at a time, so that clients do not notice. They come back as this build of Waybill
+    Restart {
+        #[command(flatten)]
+        cluster: Existing,
+        /// As `status` shows them [default: all]
+        names: Vec<String>,
+        /// A setting for every process, remembered for later starts
+        #[arg(long = "set", value_name = "KEY=VALUE", long_help = waybill_server::Settings::HELP)]
+        settings: Vec<waybill_server::Setting>,
+    },
     /// Stop every process, and keep the data
     Down {
         #[command(flatten)]
@@ -95,6 +106,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
         Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
+        Command::Restart { cluster, names, settings } => restart::run(&cluster.dir, &names, &settings),
         Command::Down { cluster } => {
             let layout = Layout::load(&cluster.dir)?;
             launch::stop(&layout, &layout.processes_past_and_present())

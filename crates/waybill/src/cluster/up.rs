@@ -19,7 +19,7 @@ use waybill_protocol::GroupId;
 use waybill_server::{GroupName, Setting, Settings};
 
 use super::launch::Start;
-use super::layout::{Layout, Process};
+use super::layout::{FORMAT, Layout, Process};
 use super::status::{ClusterStatus, ProcessStatus};
 use super::{launch, register};
 
@@ -44,6 +44,9 @@ pub(crate) struct Args {
     /// The first router's port on 127.0.0.1; the others follow it [default: 27017]
     #[arg(long, value_name = "P")]
     pub port: Option<u16>,
+    /// Pretend that each group's members are in three zones, a in one, b in the next; primaries are then spread over them
+    #[arg(long)]
+    pub zones: bool,
     /// Return once the cluster serves, and leave it running. Nothing restarts a process that dies
     #[arg(long)]
     pub detach: bool,
@@ -95,6 +98,7 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     let _claim = is_new.then(|| claim_port(args.port.unwrap_or(DEFAULT_PORT))).transpose()?;
     let mut layout = if is_new { plan(args)? } else { reload(args)? };
     let had_auth = layout.is_on("auth");
+    layout.zones |= args.zones;
     layout.settings.extend(args.settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
     Settings::from_table(layout.settings.clone())?;
     if layout.is_on("auth") && !had_auth {
@@ -140,10 +144,12 @@ fn claim_port(port: u16) -> anyhow::Result<UnixListener> {
 fn plan(args: &Args) -> anyhow::Result<Layout> {
     let layout = Layout {
         dir: std::path::absolute(&args.dir)?,
+        format: FORMAT,
         name: format!("local-{:016x}", getrandom::u64()?),
         port: args.port.unwrap_or(DEFAULT_PORT),
         groups: args.groups.unwrap_or(3),
         routers: args.routers.unwrap_or(2),
+        zones: args.zones,
         replacements: Vec::new(),
         settings: toml::Table::new(),
     };

@@ -17,6 +17,7 @@ const WIRE_VERSION_MAX: i32 = 25;
 
 /// Keeps a client that asks for no wait from making its stream spin.
 const STREAM_PAUSE_MIN: Duration = Duration::from_millis(50);
+const LEAVING_PAUSE_MS: u64 = 200;
 
 /// Unknown fields are ignored here alone: drivers add them without asking, and rely on that.
 pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
@@ -63,6 +64,9 @@ async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
         (Some(version), Some(millis)) => {
             call.streams = true;
             if call.is_repeat || version.get_object_id("processId").is_ok_and(|known| known == process_id) {
+                // A driver acts on its timings only when its monitor hears something.
+                let millis =
+                    if call.connection.host.shared.leaving.is_set() { LEAVING_PAUSE_MS.min(millis) } else { millis };
                 call.worker().sleep(Duration::from_millis(millis).max(STREAM_PAUSE_MIN)).await;
             }
         }

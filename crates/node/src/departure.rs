@@ -1,0 +1,106 @@
+//! Giving up the lead without any client noticing: the shard drains, and only then does the replica hand over.
+//!
+//! New transactions wait while it drains, so one that dawdles must not hold them for long. A drain that runs out of
+//! time is called off, and the next is given twice as long.
+
+use std::time::Duration;
+
+use waybill_protocol::{Instant, MemberId};
+use waybill_shard::Shard;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reason {
+    /// A router would like this backup to lead. That is never worth a transaction.
+    Balance(MemberId),
+    /// This node is to stop, or to be replaced. In the end it goes whatever is still open.
+    Leaving,
+}
+
+#[derive(Default)]
+pub(crate) struct Departure {
+    reason: Option<Reason>,
+    stage: Stage,
+    /// Drains in this term that ran out of time.
+    failures: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Serving,
+    Draining {
+        until: Instant,
+    },
+    /// If it still leads then, the handover has failed.
+    HandingOver {
+        until: Instant,
+    },
+    Resting {
+        until: Instant,
+    },
+}
+
+const FIRST_DRAIN: Duration = Duration::from_millis(250);
+const HANDOVER: Duration = Duration::from_millis(600);
+/// The drains then add up to 3.75 s.
+const DRAINS_BEFORE_LEAVING: u32 = 4;
+const BALANCE_DOUBLINGS_MAX: u32 = 2;
+/// For each failure so far, up to a minute.
+const BALANCE_REST: Duration = Duration::from_secs(5);
+
+impl Departure {
+    pub(crate) fn begin(&mut self, reason: Reason) {
+        match (reason, self.reason) {
+            (_, Some(Reason::Leaving)) if !matches!(self.stage, Stage::HandingOver { .. }) => {}
+            (Reason::Leaving, _) => *self = Self { reason: Some(reason), ..Self::default() },
+            (Reason::Balance(_), _) if self.is_idle() => self.reason = Some(reason),
+            (Reason::Balance(_), _) => {}
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.reason.is_none() && matches!(self.stage, Stage::Serving)
+    }
+
+    /// It has just failed to hand over, and another group should be asked.
+    pub(crate) fn is_resting(&self) -> bool {
+        matches!(self.stage, Stage::Resting { .. })
+    }
+
+    /// Returns the reason at the moment to hand over.
+    pub(crate) fn advance(&mut self, shard: &mut Shard, now: Instant) -> Option<Reason> {
+        if matches!(self.stage, Stage::Resting { until } if until <= now) {
+            self.stage = Stage::Serving;
+        }
+        let reason = self.reason?;
+        if matches!(self.stage, Stage::Serving) {
+            let doublings =
+                if reason == Reason::Leaving { self.failures } else { self.failures.min(BALANCE_DOUBLINGS_MAX) };
+            self.stage = Stage::Draining { until: now + FIRST_DRAIN * (1 << doublings.min(DRAINS_BEFORE_LEAVING - 1)) };
+            shard.set_draining(true);
+        }
+        let is_last_chance = reason == Reason::Leaving && self.failures + 1 >= DRAINS_BEFORE_LEAVING;
+        match self.stage {
+            Stage::Draining { until } if shard.poll_drained() || until <= now && is_last_chance => {
+                self.stage = Stage::HandingOver { until: now + HANDOVER };
+                return Some(reason);
+            }
+            Stage::Draining { until } | Stage::HandingOver { until } if until <= now => {
+                shard.set_draining(false);
+                self.failures += 1;
+                let gives_up = reason != Reason::Leaving || matches!(self.stage, Stage::HandingOver { .. });
+                let rest = if reason == Reason::Leaving { FIRST_DRAIN } else { BALANCE_REST * self.failures.min(12) };
+                (self.reason, self.stage) = (self.reason.filter(|_| !gives_up), Stage::Resting { until: now + rest });
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        match self.stage {
+            Stage::Serving => None,
+            Stage::Draining { until } | Stage::HandingOver { until } | Stage::Resting { until } => Some(until),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! `waybill cluster restart`: every process in turn, each only once the one before is back.
+//!
+//! An interruption takes effect between two processes, so it leaves none stopped.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use waybill_server::{Setting, Settings};
+
+use super::layout::{Layout, Process};
+use super::status::{ClusterStatus, ProcessStatus};
+use super::{launch, up};
+
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// A backup says that it has caught up one heartbeat before its primary knows.
+const HEARTBEATS: Duration = Duration::from_millis(300);
+
+/// Restarts those that are named, or all.
+pub(crate) fn run(dir: &Path, names: &[String], settings: &[Setting]) -> anyhow::Result<()> {
+    let interrupted = up::watch_for_interruption()?;
+    let _lock = Layout::lock(dir)?;
+    let mut layout = Layout::load(dir)?;
+    let order = order(&layout, names)?;
+    order.iter().try_for_each(|process| check_spare(&layout, process))?;
+    layout.settings.extend(settings.iter().map(|setting| (setting.key.clone(), setting.value.clone())));
+    Settings::from_table(layout.settings.clone())?;
+    layout.save()?;
+    if layout.routers == 1 && order.iter().any(|process| process.group().is_none()) {
+        eprintln!("This cluster has only one router, so its clients will have to reconnect.");
+    }
+
+    let started = Instant::now();
+    for (done, process) in order.iter().enumerate() {
+        let rest: Vec<_> = order[done..].iter().map(|process| process.name.as_str()).collect();
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted; not restarted: {}", rest.join(" "));
+        let left = estimate(started.elapsed(), &order[..done], &order[done..]).map(|left| left.as_secs() + 1);
+        let estimate = left.map(|seconds| format!(", about {seconds} s left")).unwrap_or_default();
+        eprintln!("restarting {} ({} of {}{estimate})", process.name, done + 1, order.len());
+        check_spare(&layout, process)?;
+        launch::drain(&layout, process)?;
+        launch::start(&layout, process, launch::Start::Again)?;
+        wait_until_back(&layout, process, &interrupted)?;
+    }
+    eprintln!("Restarted {} processes in {} s.", order.len(), started.elapsed().as_secs());
+    Ok(())
+}
+
+/// Routers come last, and take as long as drivers do to notice.
+fn estimate(elapsed: Duration, done: &[Process], rest: &[Process]) -> Option<Duration> {
+    const ROUTER: Duration = Duration::from_secs(12);
+    let routers = rest.iter().filter(|process| process.group().is_none()).count() as u32;
+    Some(elapsed.checked_div(done.len() as u32)? * (rest.len() as u32 - routers) + ROUTER * routers)
+}
+
+/// Backups come first, so that each group hands over only once.
+fn order(layout: &Layout, names: &[String]) -> anyhow::Result<Vec<Process>> {
+    let mut statuses = ClusterStatus::gather(layout).processes;
+    if let Some(name) = names.iter().find(|name| statuses.iter().all(|status| status.process.name != **name)) {
+        bail!("this cluster has no process {name:?}; `waybill cluster status` lists them");
+    }
+    statuses.retain(|status| names.is_empty() || names.contains(&status.process.name));
+    statuses.sort_by_key(|status| (status.process.group().is_none(), status.is_primary()));
+    Ok(statuses.into_iter().map(|status| status.process).collect())
+}
+
+/// Refuses to stop a member that a majority needs, or the last router that is up.
+fn check_spare(layout: &Layout, process: &Process) -> anyhow::Result<()> {
+    let name = &process.name;
+    let others = layout.processes().into_iter().filter(|other| other.group() == process.group() && other.name != *name);
+    let (well, unwell): (Vec<_>, Vec<_>) =
+        others.map(|other| ProcessStatus::ask(layout, other)).partition(ProcessStatus::is_healthy);
+    match unwell.first().filter(|_| launch::pid(layout, process).is_some()) {
+        Some(other) if process.group().is_some() => {
+            bail!("{name} was not restarted: a majority needs it, because {}", other.complaint())
+        }
+        Some(other) if well.is_empty() => {
+            bail!("{name} was not restarted: clients need it, because {}", other.complaint())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn wait_until_back(layout: &Layout, process: &Process, interrupted: &AtomicBool) -> anyhow::Result<()> {
+    let mut reported_at = Instant::now();
+    loop {
+        let status = ProcessStatus::ask(layout, process.clone());
+        ensure!(status.pid.is_some(), launch::last_words(layout, process));
+        if status.is_healthy() || interrupted.load(Ordering::Relaxed) {
+            std::thread::sleep(HEARTBEATS);
+            return Ok(());
+        }
+        if reported_at.elapsed() >= REPORT_EVERY {
+            eprintln!("{}", status.complaint());
+            reported_at = Instant::now();
+        }
+        std::thread::sleep(CHECK_EVERY);
+    }
+}

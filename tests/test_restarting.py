@@ -1,0 +1,161 @@
+"""Rolling restarts and the spreading of primaries, neither of which a client may notice; and format versions."""
+
+import os
+import re
+import signal
+import socket
+import struct
+import subprocess
+import time
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from harness import WAYBILL, Cluster, eventually
+from test_bench import bench
+from test_operations import kill, members, refusal, wait_until_healthy
+from test_replacement import by_hand, command_of
+from traffic import Traffic
+
+pytestmark = pytest.mark.waybill_only
+
+
+@pytest.fixture
+def own():
+    with Cluster.running(groups=1) as running:
+        yield running
+
+
+def primaries(cluster):
+    return {p["group"]: (p["name"], p["term"]) for p in cluster.processes() if p["state"] == "primary"}
+
+
+def test_no_error_reaches_an_application_during_a_rolling_restart():
+    with Cluster.running(groups=2) as cluster, Traffic.running(cluster.uri) as traffic:
+        before = {process["pid"] for process in cluster.processes()}
+        with bench(cluster.uri, traffic.client.peak, "--rate", 300, "--seconds", 1000) as job:
+            job.wait_for("move p99")
+            subprocess.run([WAYBILL, "cluster", "restart", "--dir", cluster.directory], check=True, timeout=600)
+            job.process.send_signal(signal.SIGINT)
+            report = job.finish(0)
+        assert (report["failures"], report["wrong_answers"]) == (0, 0)
+        assert not before & {process["pid"] for process in cluster.processes()}
+
+
+def test_a_stopping_router_and_primary_let_an_open_transaction_commit(own):
+    with own.router(0) as client:
+        client.db.pallets.insert_one({"_id": 7})
+        for name, says in [(own.primary("g0"), "asked to stop"), ("router-0", "draining")]:
+            process = own.process(name)
+            with client.start_session() as session, session.start_transaction():
+                client.db.pallets.update_one({"_id": 7}, {"$inc": {"moves": 1}}, session=session)
+                os.kill(process["pid"], signal.SIGTERM)
+                eventually(lambda p=process, says=says: says in Path(p["log_file"]).read_text(), "it begins to stop")
+                client.db.pallets.update_one({"_id": 7}, {"$inc": {"moves": 1}}, session=session)
+            eventually(lambda name=name: own.process(name)["pid"] is None, "it has stopped")
+            own.run("start", name)
+        assert client.db.pallets.find_one() == {"_id": 7, "moves": 4}
+
+
+def test_a_transaction_that_never_ends_does_not_keep_a_primary_from_stopping(own):
+    with own.router(0) as client, client.start_session() as session:
+        session.start_transaction()
+        client.db.pallets.insert_one({"_id": 7}, session=session)
+        primary = own.process(own.primary("g0"))
+        own.run("restart", primary["name"])
+        assert "handing over" in Path(primary["log_file"]).read_text()
+
+
+def test_a_restart_refuses_to_stop_what_is_needed_and_can_be_interrupted(own):
+    with own.killed("g0-a"):
+        assert "a majority needs it, because g0-a" in refusal("cluster", "restart", "--dir", own.directory)
+    with own.killed("router-0"):
+        assert "clients need it" in refusal("cluster", "restart", "--dir", own.directory, "router-1")
+    wait_until_healthy(own)
+    with by_hand([WAYBILL, "cluster", "restart", "--dir", own.directory]) as command:
+        assert any("s left" in line for line in command.stderr)
+        command.send_signal(signal.SIGINT)
+        assert re.search("not restarted: .*router-1", command.stderr.read())
+    wait_until_healthy(own)
+
+
+def test_primaries_spread_over_zones_after_an_outage_and_then_stay():
+    with Cluster.running(groups=6) as cluster:
+        cluster.run("down")
+        cluster.run("up", "--detach", "--zones")
+        zone = [process for process in cluster.processes() if process["name"].endswith("-c")]
+        kill(cluster, *zone)
+        eventually(lambda: len(primaries(cluster)) == 7, "every group has a primary")
+
+        def spread():
+            return Counter(name[-1] for group, (name, _) in primaries(cluster).items() if group != "catalog")
+
+        with Traffic.running(cluster.uri):
+            for process in zone:
+                cluster.run("start", process["name"])
+            eventually(lambda: spread() == {"a": 2, "b": 2, "c": 2}, "the primaries are even")
+            settled = primaries(cluster)
+            # Longer than a group waits before it offers to hand over again.
+            time.sleep(8)
+            assert primaries(cluster) == settled
+
+
+def test_in_one_place_a_member_that_returns_causes_no_election(own):
+    with own.killed(old := own.primary("g0")):
+        eventually(lambda: own.primary("g0") != old, "another is elected")
+        elected = primaries(own)
+    time.sleep(8)
+    assert primaries(own) == elected
+
+
+def crc32c(data):
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return struct.pack("<I", crc ^ 0xFFFFFFFF)
+
+
+def log_segment_of_version(version):
+    """One frame, holding one state record."""
+    payload = bytes([1, version])
+    record_header = struct.pack("<I", len(payload)) + crc32c(payload)
+    header = struct.pack("<QQI", 7, 1_000_000, len(record_header + payload))
+    return header + crc32c(record_header + header) + record_header + payload
+
+
+def test_every_file_of_an_unknown_version_is_refused_and_left_alone(own):
+    node = members(own)[0]
+    command, data = [word for word in command_of(node)[1:] if word != "--new-group"], Path(node["data_dir"])
+    mark = struct.pack("<I", 99) + bytes(30)
+    files = {
+        data / "log/00009999.log": log_segment_of_version(99),
+        data / "store/format.99": b"",
+        Path(node["mark_file"]): mark + crc32c(mark),
+    }
+    with own.killed(node["name"]):
+        eventually(lambda: own.process(node["name"])["pid"] is None, "it is gone")
+        for path, contents in files.items():
+            original = path.read_bytes() if path.exists() else None
+            path.write_bytes(contents)
+            assert "has format version 99, and this build of Waybill knows only" in refusal(*command), path
+            assert path.read_bytes() == contents
+            path.unlink() if original is None else path.write_bytes(original)
+
+    layout = own.directory / "cluster.toml"
+    original = layout.read_text()
+    layout.write_text(re.sub(r"format = \d+", "format = 99\nunheard_of = true", original))
+    try:
+        assert "has format version 99" in refusal("cluster", "status", "--dir", own.directory)
+    finally:
+        layout.write_text(original)
+
+
+def test_a_link_of_an_unknown_version_is_refused(own):
+    node = members(own)[0]
+    greeting = bytes([99]) + b"whatever that version goes on to say"
+    with socket.create_connection((node["ip"], 7400), timeout=30) as link:
+        link.sendall(struct.pack("<I", len(greeting)) + crc32c(greeting) + greeting)
+        assert b"the caller speaks format version 99" in link.makefile("rb").read()
+    eventually(lambda: "format version 99" in Path(node["log_file"]).read_text(), "the node logs it")
