@@ -2,6 +2,7 @@
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 
+use crate::regex::RegexBudget;
 use crate::{Error, Filter, Result, field, value::Value};
 
 #[derive(Clone, Debug)]
@@ -20,6 +21,7 @@ impl Validator {
 
     /// From a collection's options. There is none if they check nothing.
     pub fn parse(options: &RawDocument) -> Result<Option<Self>> {
+        let _budget = RegexBudget::open();
         let options = Value::from(options);
         let choice = |name: &str, legal: &[&'static str]| {
             let Some(value) = options.get(name).present() else { return Ok(legal[0]) };

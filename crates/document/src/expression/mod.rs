@@ -44,6 +44,7 @@ pub(crate) use self::{
 use crate::{
     Error, Result, path,
     regex::Regex,
+    regex::RegexBudget,
     validate::check_computed_depth,
     value::{ArrayWriter, Kind, Value, ValueBuf, Writer},
     work::STEP_WORK,
@@ -124,11 +125,15 @@ impl<'a> Scope<'a> {
 
 impl Expression {
     pub(crate) fn parse(expression: Value) -> Result<Self> {
+        let _budget = RegexBudget::open();
         parse::Parser::default().expression(expression)
     }
 
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
-        let Some(work) = scope.work else { return self.evaluate(&Scope { work: Some(&Cell::new(0)), ..*scope }) };
+        let Some(work) = scope.work else {
+            let _budget = RegexBudget::open();
+            return self.evaluate(&Scope { work: Some(&Cell::new(0)), ..*scope });
+        };
         let result = self.compute(scope)?;
         let step = STEP_WORK + result.view().bytes.len();
         work.set(work.get() + step);

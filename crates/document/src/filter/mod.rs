@@ -20,6 +20,7 @@ pub(crate) use self::{
 use crate::{
     Result,
     expression::{Expression, Scope},
+    regex::RegexBudget,
     value::{Value, ValueBuf},
     work,
 };
@@ -42,6 +43,7 @@ pub(crate) enum Condition {
 
 impl Filter {
     pub fn parse(filter: &RawDocument) -> Result<Self> {
+        let _budget = RegexBudget::open();
         Ok(Self { root: Parser::TOP_LEVEL.filter(filter.into())? })
     }
 
@@ -67,6 +69,7 @@ impl Filter {
 
     /// The index of the array item that made the document match, which is what `$` stands for in a path.
     pub(crate) fn position(&self, document: Value) -> Result<Option<usize>> {
+        let _budget = RegexBudget::open();
         let mut position = None;
         let matched = self.root.evaluate(&Scope::new(document, None), &mut position)?;
         Ok(position.filter(|_| matched))
@@ -89,6 +92,7 @@ impl Condition {
     }
 
     pub(crate) fn matches(&self, document: Value) -> Result<bool> {
+        let _budget = RegexBudget::open();
         self.holds(&Scope::new(document, None).metered(&Cell::new(0)))
     }
 

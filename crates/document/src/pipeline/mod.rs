@@ -41,6 +41,7 @@ pub use self::{
     partial::Partial,
     source::Source,
 };
+use crate::regex::RegexBudget;
 use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, value::Value};
 
 pub struct Pipeline {
@@ -102,6 +103,7 @@ const PARSED_GROWTH: usize = 8;
 impl Pipeline {
     /// Without a namespace, the first stage must be `$documents`. Variables must have been bound.
     pub fn parse(namespace: Option<&str>, stages: &RawArray, environment: Environment) -> Result<Self> {
+        let _budget = RegexBudget::open();
         let context = Context { environment: Arc::new(environment), depth: 0 };
         let mut specs = stages::split(stages.into())?;
         let last = specs.pop_if(|(name, _)| matches!(*name, "$out" | "$merge"));

@@ -13,6 +13,7 @@ use super::{
     chain::{Chain, Locality, Stage, Step},
     stages,
 };
+use crate::regex::RegexBudget;
 use crate::{Result, WorkMeter, value::Value};
 
 pub struct Partial<'a> {
@@ -33,6 +34,7 @@ const PROCESSED: u8 = 1;
 impl<'a> Partial<'a> {
     /// From `Source::partial`.
     pub fn parse(partial: &'a RawDocument) -> Result<Self> {
+        let _budget = RegexBudget::open();
         let mut specs = stages::split(Value::from(partial).get("stages"))?;
         let context = Context { environment: Arc::new(Environment::default()), depth: 0 };
         let mut stages = stages::parse(&specs, &context)?;

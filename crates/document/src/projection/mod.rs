@@ -14,6 +14,7 @@ use crate::{
     Filter, Result,
     expression::{Expression, Scope, check_size},
     path,
+    regex::RegexBudget,
     validate::check_computed_depth,
     value::{IndexName, Kind, Value, ValueBuf, Writer},
 };
@@ -51,6 +52,7 @@ enum Rule {
 
 impl Projection {
     pub fn parse(projection: &RawDocument) -> Result<Self> {
+        let _budget = RegexBudget::open();
         Self::parse_as(projection.into(), Dialect::Find)
     }
 

@@ -16,6 +16,7 @@ use crate::{
     DOCUMENT_BYTES_MAX, Error, Filter, Result,
     expression::Scope,
     pipeline::Reshape,
+    regex::RegexBudget,
     validate::{check_depth, check_id, with_id},
     value::{Kind, Value, ValueBuf},
 };
@@ -40,6 +41,7 @@ pub struct UpdateContext {
 impl Update {
     /// Reads `u` and `arrayFilters` from an update statement.
     pub fn parse(statement: &RawDocument) -> Result<Self> {
+        let _budget = RegexBudget::open();
         let statement = Value::from(statement);
         let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
         Ok(Self(match update.kind {
@@ -64,6 +66,7 @@ impl Update {
 
     /// The filter is the one that the document matched, which the positional operator consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
+        let _budget = RegexBudget::open();
         let updated = self.run(document.into(), Some(filter), context)?;
         check_size(updated)
     }

@@ -1,16 +1,22 @@
-//! MongoDB's regular expressions are PCRE's. They run here on `fancy_regex`, which takes linear time unless a pattern
-//! looks around or refers back, and then gives up at a limit. Where the two dialects read the same text differently,
-//! the pattern is rewritten first.
+//! MongoDB's regular expressions are PCRE's. They run here on `fancy_regex`, within a budget. Where the two dialects
+//! read the same text differently, the pattern is rewritten first.
+
+mod budget;
+mod engine;
+mod shape;
 
 use std::fmt::Write;
+use std::sync::Arc;
 
-use crate::{Error, Result, value::Value};
+use crate::{Result, value::Value};
+pub(crate) use budget::RegexBudget;
+use engine::Engine;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Regex {
     pattern: String,
     options: String,
-    compiled: Box<fancy_regex::Regex>,
+    compiled: Arc<Engine>,
 }
 
 const PATTERN_BYTES_MAX: usize = 32764;
@@ -40,17 +46,15 @@ impl Regex {
         let multiline = options.contains('m') || has_inline_multiline(pattern);
         // Between lines, PCRE's `^` does not match after a final newline.
         translate(pattern, if multiline { [r"(?:\A|^(?!\z))", "$"] } else { ["^", end] }, &mut source);
-        let compiled =
-            fancy_regex::Regex::new(&source).map_err(|e| error!(51091, "Regular expression is invalid: {e}"))?;
-        Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Box::new(compiled) })
+        Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Arc::new(Engine::compile(source)?) })
     }
 
     pub(crate) fn is_match(&self, text: &str) -> Result<bool> {
-        self.compiled.is_match(text).map_err(gave_up)
+        self.compiled.is_match(text)
     }
 
     pub(crate) fn captures<'t>(&self, text: &'t str, start: usize) -> Result<Option<fancy_regex::Captures<'t>>> {
-        self.compiled.captures_from_pos(text, start).map_err(gave_up)
+        self.compiled.captures(text, start)
     }
 
     /// Whether a stored regular expression is this one.
@@ -89,10 +93,6 @@ impl PartialEq for Regex {
     fn eq(&self, other: &Self) -> bool {
         (&self.pattern, &self.options) == (&other.pattern, &other.options)
     }
-}
-
-fn gave_up(error: fancy_regex::Error) -> Error {
-    error!(51156, "Error occurred while executing the regular expression: {error}")
 }
 
 fn has_inline_multiline(pattern: &str) -> bool {
