@@ -114,6 +114,8 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
         }
         Table::Indexes => options.set_compaction_filter_factory(sweepers),
         Table::Records => {
+            // Most of what stays here is status, whose sparse bits LZ4 can do little with.
+            options.set_bottommost_compression_type(DBCompressionType::Zstd);
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
             blocks.set_bloom_filter(10.0, false);

@@ -39,6 +39,8 @@ pub struct Config {
     pub sightings_from_groups: usize,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
+    /// With more sessions than this, an idle one is remembered only for `transaction_lifetime`.
+    pub sessions_ample: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +48,7 @@ pub struct Stats {
     pub sessions: u64,
     pub open_transactions: u64,
     pub open_cursors: u64,
+    pub cached_routes: u64,
     pub transactions_committed: u64,
     pub transactions_aborted: u64,
     pub snapshots_advanced: u64,
@@ -94,6 +97,7 @@ impl Config {
             sightings_from_groups: 8,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
+            sessions_ample: 50_000,
         }
     }
 }
@@ -147,6 +151,7 @@ impl Router {
             sessions,
             open_transactions,
             open_cursors: self.0.cursors.count(),
+            cached_routes: self.0.routes.count(),
             transactions_committed: self.0.committed.get(),
             transactions_aborted: self.0.aborted.get(),
             snapshots_advanced: self.0.advanced.get(),

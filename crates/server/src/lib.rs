@@ -5,6 +5,7 @@
 
 mod config;
 mod http;
+mod log_file;
 mod mailbox;
 mod metrics;
 mod net;

@@ -10,16 +10,19 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use waybill_protocol::{Now, Timestamp};
 
-use crate::LogFormat;
+use crate::log_file::LogFile;
+use crate::{LogFormat, Settings};
 
 /// Call this once, before starting any thread.
-pub(crate) fn prepare(log_format: LogFormat) -> anyhow::Result<()> {
+pub(crate) fn prepare(settings: &Settings) -> anyhow::Result<()> {
+    let log_format = settings.log_format;
     let levels = match std::env::var("WAYBILL_LOG") {
         Ok(levels) => levels.parse().map_err(|error| anyhow::anyhow!("WAYBILL_LOG: {error}; try `debug`"))?,
         Err(_) => Targets::new().with_default(LevelFilter::INFO),
     };
+    let file = LogFile::new(settings.log_file_mib << 20);
     // A full disk must not turn a log line into a panic.
-    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let lines = tracing_subscriber::fmt::layer().with_writer(move || file.writer()).log_internal_errors(false);
     let lines = match log_format {
         LogFormat::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).boxed(),

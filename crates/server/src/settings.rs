@@ -29,8 +29,11 @@ pub struct Settings {
     pub transaction_lifetime_s: u64,
     pub drain_s: u64,
     pub log_format: LogFormat,
+    pub log_file_mib: u64,
     pub slow_command_ms: u64,
+    pub cursor_history_hours: u64,
     pub test_commands: bool,
+    test_expiry_speedup: u32,
     pub auth: bool,
     pub tls: bool,
     pub insecure_listen_anywhere: bool,
@@ -66,8 +69,11 @@ impl Default for Settings {
             // Drivers take up to ten to notice.
             drain_s: 15,
             log_format: LogFormat::Text,
+            log_file_mib: 32,
             slow_command_ms: 100,
+            cursor_history_hours: 48,
             test_commands: false,
+            test_expiry_speedup: 1,
             auth: false,
             tls: false,
             insecure_listen_anywhere: false,
@@ -96,11 +102,14 @@ client_buffers_mib   unfinished messages and unread replies of one router; stall
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
 drain_s              the longest that a router, on SIGTERM, waits for its clients to move to others [15]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
+log_file_mib         if standard error is a file, it is renamed NAME.1 at this size; 0 for never [32]
+cursor_history_hours the longest that old versions are kept for a cursor or a backup [48]
 slow_command_ms      a router logs commands that take this long, without their values [100]
 auth                 deny every command unless the user's roles allow it; see docs/security.md [false]
 tls                  require TLS of drivers and of HTTP callers [false]
 secrets_dir          this machine's, from `waybill certificates`; links then use mutual TLS [`cluster up` makes them]
 insecure_listen_anywhere  listen beyond loopback without auth and tls, open to anyone [false]
+test_expiry_speedup  with test_commands: history, receipts, sessions and cursors expire this much sooner [1]
 test_commands        allow fail points; never in production [false]";
 
     /// A primary's cache of latest documents has three quarters. The store's blocks, which hold keys and deltas but
@@ -136,6 +145,13 @@ test_commands        allow fail points; never in production [false]";
         self.secrets().as_ref().map(LinkTls::load).transpose()
     }
 
+    /// Lets a test see hours of clearing up in minutes.
+    pub(crate) fn hasten<const N: usize>(&self, lifetimes: [&mut std::time::Duration; N]) {
+        for lifetime in lifetimes.into_iter().filter(|_| self.test_commands) {
+            *lifetime /= self.test_expiry_speedup;
+        }
+    }
+
     pub fn from_table(table: toml::Table) -> anyhow::Result<Self> {
         let settings: Self =
             table.try_into().map_err(|error| anyhow!("{}", error.to_string().trim().replace('\n', " ")))?;
@@ -146,6 +162,9 @@ test_commands        allow fail points; never in production [false]";
             ("disk_reserve_mib", settings.disk_reserve_mib, 0..=1 << 24),
             ("resync_mib_per_s", settings.resync_mib_per_s, 1..=1 << 24),
             ("election_timeout_ms", settings.election_timeout_ms, 300..=60_000),
+            ("log_file_mib", settings.log_file_mib, 0..=1 << 24),
+            ("cursor_history_hours", settings.cursor_history_hours, 1..=1 << 16),
+            ("test_expiry_speedup", settings.test_expiry_speedup.into(), 1..=1000),
             ("router_threads", settings.router_threads as u64, 1..=256),
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
             ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),

@@ -8,6 +8,8 @@ pub struct ShardConfig {
     pub cache_bytes: usize,
     /// How long replaced versions stay readable.
     pub history: Duration,
+    /// How long a cursor or a backup can keep them for. Without this, one that is read slowly for ever would fill the disk.
+    pub history_max: Duration,
     /// How far the logged ceiling runs ahead of the clock. A successor's clock may jump by this much.
     pub ceiling_lead: Duration,
     /// How many deltas may follow a whole version. A cold read pays for each.
@@ -35,6 +37,7 @@ impl Default for ShardConfig {
         Self {
             cache_bytes: 64 << 20,
             history: Duration::from_secs(300),
+            history_max: Duration::from_secs(48 * 60 * 60),
             ceiling_lead: Duration::from_millis(500),
             deltas_max: 16,
             rows_per_turn: 1000,

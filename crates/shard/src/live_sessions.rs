@@ -86,6 +86,9 @@ impl Shard {
             }
         }
         self.retirement.sweep = next.map(|next| (next, idle_since));
+        if self.now.instant >= self.retirement.mark_due {
+            self.hurry_upkeep();
+        }
         Ok(())
     }
 

@@ -74,7 +74,7 @@ pub struct Shard {
     /// Rows worked through since the last break.
     pub(crate) effort: usize,
     pub(crate) history_due: Instant,
-    upkeep_due: Instant,
+    pub(crate) upkeep_due: Instant,
     builds_due: Instant,
     /// When the lingering entry goes to the log regardless.
     linger_until: Option<Instant>,

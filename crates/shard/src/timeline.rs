@@ -26,6 +26,8 @@ pub(crate) struct Timeline {
     horizon: Timestamp,
     /// What the clock read at moments in the recent past.
     samples: VecDeque<(Instant, Timestamp)>,
+    /// A few such readings over a much longer past, which no pin changes.
+    milestones: VecDeque<(Instant, Timestamp)>,
     /// Once the horizon has passed this, moving it frees nothing, and an idle group stops logging.
     newest_write: Timestamp,
 }
@@ -45,7 +47,8 @@ impl Timeline {
         let coasting =
             if ceiling > now.wall { Coasting::starting_at(ceiling, now.instant) } else { Coasting::default() };
         let ceilings = VecDeque::from([(ceiling, EntryNumber::NONE)]);
-        Ok(Self { coasting, clock, lead, ceilings, horizon, samples: VecDeque::new(), newest_write: ceiling })
+        let (samples, milestones) = Default::default();
+        Ok(Self { coasting, clock, lead, ceilings, horizon, samples, milestones, newest_write: ceiling })
     }
 
     pub(crate) fn clock(&self) -> Timestamp {
@@ -104,6 +107,18 @@ impl Timeline {
     /// Keeps `time` readable for a whole `history` more, so that a backup outlives the router that was holding it.
     pub(crate) fn hold(&mut self, time: Timestamp) {
         self.samples.iter_mut().rev().take_while(|sample| sample.1 > time).for_each(|sample| sample.1 = time);
+    }
+
+    /// The oldest time that a router may still ask to have kept: where the clock was `history_max` ago.
+    pub(crate) fn pinnable_from(&mut self, now: Instant, history_max: Duration) -> Timestamp {
+        if self.milestones.back().is_none_or(|&(taken, _)| now - taken >= history_max / 64) {
+            self.milestones.push_back((now, self.clock.latest()));
+        }
+        let is_past = |milestone: &&(Instant, Timestamp)| now - milestone.0 >= history_max;
+        while self.milestones.get(1).filter(is_past).is_some() {
+            self.milestones.pop_front();
+        }
+        self.milestones.front().filter(is_past).map_or(Timestamp::ZERO, |&(_, time)| time)
     }
 
     /// Moves the horizon to where the clock was `history` ago, or to `still_needed` if that is earlier.

@@ -14,6 +14,9 @@ use crate::shard::Shard;
 
 pub(crate) const UPKEEP_PERIOD: Duration = Duration::from_millis(100);
 
+/// For clearing up that has fallen a whole cycle behind, and would otherwise never catch up with the writes.
+const HURRIED_PERIOD: Duration = Duration::from_millis(10);
+
 /// How long a router gets to settle a ballot before another is asked.
 const DOUBT_PERIOD: Duration = Duration::from_millis(700);
 
@@ -55,6 +58,10 @@ impl Shard {
         }
         self.retire_idle_sessions(store)?;
         self.remove_deleted(store)
+    }
+
+    pub(crate) fn hurry_upkeep(&mut self) {
+        self.upkeep_due = self.now.instant + HURRIED_PERIOD;
     }
 
     pub(crate) fn abort_abandoned(&mut self) {
@@ -111,14 +118,16 @@ impl Shard {
     }
 
     fn advance_horizon(&mut self) {
-        let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(self.routers.oldest_snapshot());
+        let pinnable_from = self.timeline.pinnable_from(self.now.instant, self.config.history_max);
+        let pinned = self.routers.oldest_snapshot().map(|time| time.max(pinnable_from));
+        let snapshots = self.open.iter().map(|(_, open)| open.snapshot).chain(pinned);
         // A prepared deletion must not land behind the point that removal has reached.
         let still_needed = snapshots
             .chain(self.sealed.oldest_prepared().map(|time| Timestamp(time.0.saturating_sub(1))))
             .min()
             .unwrap_or(Timestamp::MAX);
         self.timeline.advance_horizon(&mut self.overlay, self.now, self.config.history, still_needed);
-        if let Some(time) = self.routers.oldest_snapshot() {
+        if let Some(time) = pinned {
             self.timeline.hold(time);
         }
 
@@ -152,6 +161,8 @@ impl Shard {
         }
         if !more {
             self.marks.deletions_from = until;
+        } else if self.marks.deletions_from.after(self.config.history) < until {
+            self.hurry_upkeep();
         }
         self.overlay.log_record(keys::MARKS, &self.marks);
         Ok(())

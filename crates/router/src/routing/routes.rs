@@ -1,5 +1,6 @@
 //! The cache of routes. "No such collection" is never taken from it: another router may have just made one.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, RwLock};
 
 use bson::rawdoc;
@@ -13,9 +14,19 @@ use crate::error::Cause;
 use crate::operation::Scope;
 use crate::{Operation, Worker};
 
+/// Routes that have gone unused while this many new ones were cached, or half as many as there are, are let go.
+const ARRIVALS_PER_SWEEP: usize = 1024;
+
 pub(crate) struct Routes {
-    by_namespace: RwLock<FxHashMap<String, Arc<Route>>>,
+    cache: RwLock<Cache>,
     system: [Arc<Route>; SystemCollection::ALL.len()],
+}
+
+#[derive(Default)]
+struct Cache {
+    /// Each with whether it has been used since the last sweep.
+    by_namespace: FxHashMap<String, (Arc<Route>, AtomicBool)>,
+    arrivals: usize,
 }
 
 /// For each namespace that this worker is loading, the others that would rather use that load than start their own.
@@ -26,24 +37,39 @@ struct Loading<'a>(&'a Worker, &'a str);
 
 impl Routes {
     pub(crate) fn new() -> Self {
-        Self { by_namespace: RwLock::default(), system: SystemCollection::ALL.map(|system| Arc::new(system.route())) }
+        Self { cache: RwLock::default(), system: SystemCollection::ALL.map(|system| Arc::new(system.route())) }
     }
 
     pub(crate) fn system(&self, collection: SystemCollection) -> Arc<Route> {
         self.system[collection as usize].clone()
     }
 
+    pub(crate) fn count(&self) -> u64 {
+        self.cache.read().expect("another thread of this router has panicked").by_namespace.len() as u64
+    }
+
     fn get(&self, namespace: &str) -> Option<Arc<Route>> {
-        let routes = self.by_namespace.read().expect("another thread of this router has panicked");
-        routes.get(namespace).filter(|route| is_served(route)).cloned()
+        let cache = self.cache.read().expect("another thread of this router has panicked");
+        let (route, is_used) = cache.by_namespace.get(namespace).filter(|(route, _)| is_served(route))?;
+        if !is_used.load(Relaxed) {
+            is_used.store(true, Relaxed);
+        }
+        Some(route.clone())
     }
 
     fn put(&self, route: Arc<Route>) {
-        let mut routes = self.by_namespace.write().expect("another thread of this router has panicked");
+        let Cache { by_namespace, arrivals } = &mut *self.cache.write().expect("another thread has panicked");
         let entry = route.entry();
-        if routes.get(&entry.namespace).is_none_or(|cached| cached.entry().revision < entry.revision) {
-            routes.insert(entry.namespace.clone(), route);
+        match by_namespace.get(&entry.namespace) {
+            Some((cached, _)) if cached.entry().revision >= entry.revision => return,
+            Some(_) => {}
+            None => *arrivals += 1,
         }
+        if *arrivals > ARRIVALS_PER_SWEEP.max(by_namespace.len() / 2) {
+            *arrivals = 0;
+            by_namespace.retain(|_, (route, is_used)| std::mem::take(is_used.get_mut()) && is_served(route));
+        }
+        by_namespace.insert(entry.namespace.clone(), (route, true.into()));
     }
 }
 

@@ -240,6 +240,11 @@ impl Worker {
     pub(crate) fn expire_sessions(&self) {
         let (process, now) = (self.process(), self.now().instant);
         let mut oldest = Timestamp::MAX;
+        // Forgetting early loses nothing, since the groups know every outcome: it is as if another router were asked.
+        let config = &process.config;
+        let is_crowded = process.sessions.0.shards().map(|shard| shard.len()).sum::<usize>() > config.sessions_ample;
+        let idle_limit =
+            config.session_idle_limit.min(if is_crowded { config.transaction_lifetime } else { Duration::MAX });
         for mut shard in process.sessions.0.shards() {
             shard.retain(|_, session| {
                 match session.stage.snapshot() {
@@ -248,10 +253,12 @@ impl Worker {
                         self.abort_session(session, &format!("it was open for more than {limit:?}"));
                     }
                     Some((snapshot, _)) => oldest = oldest.min(snapshot),
-                    None => return now - session.used < process.config.session_idle_limit,
+                    None => return now - session.used < idle_limit,
                 }
                 true
             });
+            let room = 2 * shard.len();
+            shard.shrink_to(room.max(64));
         }
         process.pins.set_oldest_transaction(oldest);
     }

@@ -72,6 +72,7 @@ impl Cluster {
                 test_commands: true,
                 sightings_from_groups: 3,
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
+                sessions_ample: 100,
                 ..Config::new(vec!["catalog".into()])
             };
             cluster.workers.push(Some(Router::new(config, seed).worker(cluster.now)));

@@ -44,7 +44,7 @@ enum Mail {
 }
 
 pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()> {
-    process::prepare(settings.log_format)?;
+    process::prepare(settings)?;
     settings.check_exposure([config.listen, config.http], false)?;
     let tls = settings.link_tls()?;
     let (group, member) = (config.group.0, config.member);
@@ -113,6 +113,8 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     });
     core.shard.transaction_lifetime = std::time::Duration::from_secs(settings.transaction_lifetime_s);
     core.shard.history = std::time::Duration::from_secs(settings.history_s);
+    core.shard.history_max = std::time::Duration::from_secs(3600 * settings.cursor_history_hours);
+    settings.hasten([&mut core.shard.history, &mut core.shard.history_max, &mut core.shard.session_timeout]);
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
 }

@@ -45,7 +45,7 @@ use traffic::Traffic;
 const STAGE_BYTES_MAX: usize = 100 << 20;
 
 pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<()> {
-    process::prepare(settings.log_format)?;
+    process::prepare(settings)?;
     settings.check_exposure([config.listen, config.http], true)?;
     let link_tls = settings.link_tls()?;
     let client_tls = settings.secrets().filter(|_| settings.tls).as_ref().map(net::tls::for_drivers).transpose()?;
@@ -60,7 +60,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         admin_password: crate::admin_password()?,
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
     };
-    let core_config = Config {
+    let mut core_config = Config {
         access,
         resources,
         test_commands: settings.test_commands,
@@ -68,6 +68,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),
         ..Config::new(config.catalog.clone())
     };
+    settings.hasten([&mut core_config.cursor_idle_limit, &mut core_config.session_idle_limit]);
     let router = Router::new(core_config, process::random());
     let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());

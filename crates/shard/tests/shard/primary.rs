@@ -17,6 +17,8 @@ pub(crate) struct Primary {
     pub(crate) shard: Shard,
     pub(crate) collection: Collection,
     pub(crate) now: Now,
+    /// What the router's pings ask to have kept.
+    pub(crate) oldest_snapshot: Option<Timestamp>,
     config: ShardConfig,
     term: Term,
     serial: u64,
@@ -73,6 +75,7 @@ impl Primary {
             config,
             term,
             serial: 0,
+            oldest_snapshot: None,
             clock: Timestamp::ZERO,
             answers: BTreeMap::new(),
         };
@@ -134,7 +137,7 @@ impl Primary {
         for _ in 0..milliseconds {
             let step = Duration::from_millis(1);
             self.now = Now { instant: self.now.instant + step, wall: self.now.wall.after(step) };
-            self.tell(RouterMessage::Ping { router: ROUTER, oldest_snapshot: None });
+            self.tell(RouterMessage::Ping { router: ROUTER, oldest_snapshot: self.oldest_snapshot });
             self.shard.handle_timeout(&self.store, self.now).unwrap();
             self.replicate();
         }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId, unknown_format};
 use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, mark_file};
 
-const FILE_NAME: &str = "cluster.toml";
+pub(super) const FILE_NAME: &str = "cluster.toml";
 /// Of that file.
 pub(crate) const FORMAT: u32 = 2;
 const MEMBER_LETTERS: [char; 3] = ['a', 'b', 'c'];
@@ -110,6 +110,7 @@ impl Layout {
                 .map(std::fs::remove_file)
                 .transpose()?;
         }
+        let _ = std::fs::remove_file(super::marks::link(self));
         Ok(std::fs::remove_file(self.file())?)
     }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod launch;
 pub(crate) mod layout;
+mod marks;
 mod register;
 mod remote;
 mod replace;

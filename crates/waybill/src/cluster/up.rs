@@ -108,6 +108,7 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     }
     layout.secrets().map(|secrets| secrets.create()).transpose()?;
     layout.save()?;
+    super::marks::tidy(&layout);
 
     let stopped: Vec<_> = layout.processes().into_iter().filter(|one| launch::pid(&layout, one).is_none()).collect();
     let start = if is_new { Start::First } else { Start::Again };

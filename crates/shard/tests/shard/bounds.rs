@@ -1,0 +1,83 @@
+//! Nothing that a primary keeps grows without bound.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+use waybill_storage::{Scan, Store, Table};
+
+use crate::primary::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn rows(primary: &Primary, table: Table, start: &[u8], end: &[u8]) -> usize {
+    let mut rows = primary.store.scan(Scan { table, start, end, reverse: false, one_document: false });
+    std::iter::from_fn(|| rows.advance().unwrap().then_some(())).count()
+}
+
+fn records(primary: &Primary, kind: u8) -> usize {
+    rows(primary, Table::Records, &[kind], &[kind + 1])
+}
+
+#[test]
+fn a_cursor_keeps_history_for_a_long_time_but_not_for_ever() {
+    let mut primary = Primary::new(ShardConfig { history: SECOND, history_max: 10 * SECOND, ..ShardConfig::default() });
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1, "count": 0 })));
+    let opened_at = primary.begin().snapshot;
+    primary.oldest_snapshot = Some(opened_at);
+    primary.pass(1);
+    let mut read_after = |seconds| {
+        for _ in 0..seconds {
+            primary.write(update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": 1 } }));
+            primary.pass(1000);
+        }
+        primary.call(Request::Read(primary.read_request(query(rawdoc! {}), ReadTime::At(opened_at), None)))
+    };
+    assert_eq!(page(read_after(8)).documents, [bytes(rawdoc! { "_id": 1, "count": 0 })]);
+    assert!(matches!(read_after(5), Err(Failure::Error(error)) if error.code == Code::SnapshotTooOld));
+}
+
+#[test]
+fn removal_keeps_up_with_deletions_beyond_its_usual_pace() {
+    // Its usual pace is then 100 a second.
+    let mut primary = Primary::new(ShardConfig { history: SECOND, rows_per_turn: 10, ..ShardConfig::default() });
+    let mut next = 0;
+    let mut left_after = |seconds: i32| {
+        for _ in 0..seconds * 250 {
+            next += 1;
+            primary.write(Change::Insert(bytes(rawdoc! { "_id": next })));
+            primary.write(delete(rawdoc! { "_id": next }));
+            primary.pass(2);
+        }
+        records(&primary, b'd')
+    };
+    let (early, late) = (left_after(6), left_after(14));
+    assert!(late < early * 3 / 2, "{early} deletions awaited removal, and later {late}");
+    primary.pass(5000);
+    assert_eq!((records(&primary, b'd'), rows(&primary, Table::Documents, &[0], &[1])), (0, 0));
+}
+
+#[test]
+fn retirement_keeps_up_with_sessions_that_are_used_once_and_leaves_their_status() {
+    let mut primary = Primary::new(ShardConfig { session_timeout: SECOND / 2, ..ShardConfig::default() });
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
+    let first = primary.begin().participation.id;
+    let scope = WriteScope::Alone { id: first, floor: Timestamp::ZERO };
+    primary.call(primary.write_request(scope, update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "n": 1 } }))).unwrap();
+    // 3,000 a second, where the usual pace looks at 2,000.
+    let mut live_after = |milliseconds| {
+        for _ in 0..milliseconds {
+            for _ in 0..3 {
+                let request = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "n": 1 } }));
+                primary.send(request);
+            }
+            primary.pass(1);
+        }
+        records(&primary, b's')
+    };
+    let (early, late) = (live_after(4000), live_after(16_000));
+    assert!(late < early * 2, "{early} sessions were live, and later {late}");
+    assert_eq!(vote(primary.call(Request::Poll { id: first, attempt: None })), Vote::Committed { time: None });
+}

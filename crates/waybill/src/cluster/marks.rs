@@ -1,0 +1,61 @@
+//! Clearing away the restart marks of clusters whose directories have been deleted.
+//!
+//! Marks must outlast their processes, and live apart from the data, so deleting a cluster leaves them until a reboot.
+//! Each cluster leaves a link to its directory beside them, and every `cluster up` looks for links that lead nowhere.
+//! A mistake is no worse than a reboot: a member without its mark waits to hear from its peers.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use waybill_server::MARK_DIR;
+
+use super::layout::Layout;
+
+/// A directory may be out of sight only for a moment, or only from here.
+const GRACE: Duration = Duration::from_secs(10 * 60);
+
+pub(super) fn link(layout: &Layout) -> PathBuf {
+    Path::new(MARK_DIR).join(format!("waybill.{}.home", layout.name))
+}
+
+/// Nothing depends on this, so whatever fails is left for the next time.
+pub(super) fn tidy(layout: &Layout) {
+    // The cluster may have been moved.
+    let _ = fs::remove_file(link(layout));
+    let _ = std::os::unix::fs::symlink(&layout.dir, link(layout));
+
+    let mut clusters = BTreeMap::<_, Vec<_>>::new();
+    for entry in fs::read_dir(MARK_DIR).into_iter().flatten().flatten() {
+        if let ["waybill", cluster, .., "mark" | "home"] =
+            *entry.file_name().to_string_lossy().split('.').collect::<Vec<_>>()
+        {
+            clusters.entry(cluster.to_owned()).or_default().push(entry.path());
+        }
+    }
+    for (name, mut files) in clusters {
+        if is_deleted(&name) && files.iter().all(|file| is_idle(file)) {
+            files.sort_by_key(|file| file.is_symlink());
+            files.iter().for_each(|file| _ = fs::remove_file(file));
+        }
+    }
+}
+
+/// Nodes that were started one by one leave no link, and their marks are never touched.
+fn is_deleted(name: &str) -> bool {
+    let Ok(dir) = fs::read_link(Path::new(MARK_DIR).join(format!("waybill.{name}.home"))) else { return false };
+    match Layout::load(&dir) {
+        Ok(successor) => successor.name != name,
+        Err(_) => {
+            fs::metadata(dir.join(super::layout::FILE_NAME)).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        }
+    }
+}
+
+fn is_idle(file: &Path) -> bool {
+    let age = fs::symlink_metadata(file).ok().and_then(|file| file.modified().ok()?.elapsed().ok());
+    age.is_some_and(|age| age > GRACE)
+        && (file.is_symlink() || File::open(file).is_ok_and(|mark| mark.try_lock().is_ok()))
+}
