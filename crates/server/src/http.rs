@@ -11,6 +11,8 @@ const REQUEST_BYTES_MAX: usize = 8 << 10;
 const CONNECTIONS_MAX: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(5);
 
+const CHALLENGE: &str = "WWW-Authenticate: Basic realm=\"Waybill\", charset=\"UTF-8\"\r\n";
+
 /// A browser may run and load only what this process serves, and may not be handed markup by a script.
 const GUARDS: &str = "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nContent-Security-Policy: \
     default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
@@ -150,7 +152,10 @@ impl<F: Fn(Request<'_>) -> Response> Port<F> {
             }
         };
         let length = body.len();
-        let head = format!("Content-Type: {content_type}\r\nContent-Length: {length}\r\nConnection: close\r\n{GUARDS}");
+        let challenge = if status.starts_with("401") { CHALLENGE } else { "" };
+        let head = format!(
+            "Content-Type: {content_type}\r\nContent-Length: {length}\r\nConnection: close\r\n{challenge}{GUARDS}"
+        );
         connection.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}").as_bytes())
     }
 }

@@ -1,6 +1,9 @@
 //! Commands from inside the router's own process, such as the console's. They pass every check that a driver's do.
 
+use std::sync::Arc;
+
 use bson::RawDocumentBuf;
+use waybill_router::Account;
 
 use crate::connection::Connection;
 use crate::dispatch;
@@ -9,9 +12,15 @@ use crate::frontend::{ConnectionId, Frontend};
 use crate::writer::Writer;
 
 impl Frontend {
-    /// `command` must name its `$db`. `reply` is given the BSON that a driver would be.
-    pub fn run_local(&self, command: RawDocumentBuf, reply: impl FnOnce(Vec<u8>) + 'static) {
+    /// The caller's password has been checked already. `command` must name its `$db`. `reply` is given the BSON that a driver would be.
+    pub fn run_local(
+        &self,
+        caller: Option<Arc<Account>>,
+        command: RawDocumentBuf,
+        reply: impl FnOnce(Vec<u8>) + 'static,
+    ) {
         let connection = Connection::new(self.host.clone(), ConnectionId(0), 0);
+        connection.login.borrow_mut().account = caller;
         self.host.worker.spawn(async move {
             let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });
             let mut answer = Writer::open(Vec::new());

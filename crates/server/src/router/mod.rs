@@ -93,7 +93,8 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let connections = workers.iter().map(|worker| worker.connections.clone()).collect();
     let mailboxes: Vec<_> = workers.iter().map(|worker| worker.mailbox.clone()).collect();
     let (cluster, worker) = (config.cluster.clone(), mailboxes[0].clone());
-    let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic };
+    let logins = settings.auth.then(console::Logins::new).transpose()?;
+    let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic, logins };
     let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
     let admin = Admin { router, service, links, connections, workers: mailboxes, console };
     http::serve(config.http, settings, move |request| admin.respond(&request))?;

@@ -24,6 +24,11 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let given = call.arguments.required("sessionId")?;
     let session = match call.arguments.optional("user")? {
+        // As `clusterStatus` shows it. That may be anyone's, and cannot be turned back into the ID that its client used.
+        None if call.arguments.optional("asStored")? == Some(true) => {
+            call.require(|user| user.may_on_cluster(Action::ManageHosts))?;
+            given
+        }
         None => call.connection.own_session(given),
         Some(user) => match &owners(call, user).await?[..] {
             [owner] => owner.session(given),

@@ -9,6 +9,8 @@ const PATIENCE_MS = 5000;
 const EVENTS_MAX = 60;
 
 let cluster = "";
+// Null while the catalog cannot say.
+let moves = [];
 // The cluster's rates come from the growth of its primaries' counts, so they begin when the page is opened.
 let lastCounts = new Map();
 let clusterRates = [];
@@ -34,14 +36,19 @@ async function refresh() {
   setTimeout(refresh, Math.max(100, started + PERIOD_MS - Date.now()));
 }
 
-function render({ cluster: name, router, version, seconds, status }, now) {
-  const { groups } = status;
+async function refreshMoves() {
+  if (!document.hidden) moves = await call("api/moves").then((answer) => answer.moves, () => null);
+  setTimeout(refreshMoves, PERIOD_MS);
+}
+
+function render({ cluster: name, router, version, user, seconds, groups }, now) {
   cluster = name;
   noteRates(groups, now);
   noteEvents(groups, now);
   document.querySelector("main").className = "";
   announce(...panels.verdict(groups));
-  byId("identity").textContent = `${cluster} · router ${router} · version ${version}`;
+  byId("identity").textContent = `${cluster} · router ${router} · version ${version}${user ? ` · ${user}` : ""}`;
+  byId("owner").hidden = !user;
 
   const series = (tones, value) => tones.map((tone) => ({ name: tone, tone, value: (point) => value(point[tone]) }));
   plot(byId("cluster-plot"), clusterRates, [
@@ -58,7 +65,7 @@ function render({ cluster: name, router, version, seconds, status }, now) {
   byId("groups").className = groups.length > 12 ? "" : "few";
   show(byId("groups"), panels.groupTiles(groups));
   show(byId("hot"), panels.hotDocuments(groups));
-  show(byId("work"), panels.work(status));
+  show(byId("work"), panels.work(groups, moves));
   show(byId("events"), panels.events([...events.values()], now));
 }
 
@@ -98,11 +105,13 @@ function noteEvents(groups, now) {
 async function lookUp(submission) {
   submission.preventDefault();
   const answer = (tone, words) => Object.assign(byId("answer"), { className: `pill ${tone}`, textContent: words });
-  const id = byId("transaction").value.trim().match(/^([0-9a-f-]{32,36})[\s:,/]+(\d+)$/i);
+  const id = byId("transaction").value.trim().match(/^(@?[0-9a-f-]{32,36})[\s:,/]+(\d+)$/i);
   if (!id) return answer("warn", "Give the session's UUID, a colon, and the transaction's number.");
   answer("", "Asking…");
   try {
     const options = { method: "POST", headers: { "Waybill-Cluster": cluster } };
+    const owner = new TextEncoder().encode(byId("owner").value.trim());
+    if (owner.length) options.headers["Waybill-User"] = btoa(String.fromCharCode(...owner));
     const { status } = await call(`api/transactions/${id[1]}:${id[2]}`, options);
     const tones = { committed: "good", aborted: "bad", pending: "warn" };
     answer(tones[status], status === "pending" ? "pending: a group that is needed has no primary" : status);
@@ -113,9 +122,10 @@ async function lookUp(submission) {
 
 byId("lookup").addEventListener("submit", lookUp);
 // This only fills the box in, since asking would abort a transaction that is open.
+// With logins, the groups know a session by an ID other than its client's, which `@` marks.
 byId("hot").addEventListener("click", ({ target }) => {
   if (!target.dataset.transaction) return;
-  byId("transaction").value = target.dataset.transaction;
+  byId("transaction").value = (byId("owner").hidden ? "" : "@") + target.dataset.transaction;
   byId("answer").textContent = "";
   byId("answer").className = "";
   byId("transaction").focus();

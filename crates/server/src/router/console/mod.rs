@@ -1,14 +1,20 @@
-//! The web console: one page, served from the binary, and the two calls that it makes.
+//! The web console: one page, served from the binary, and the few calls that it makes.
 //!
-//! The calls run as ordinary commands, so they can do no more than a driver could. Documents' keys reach the page only
+//! The calls run as ordinary commands of the user who has logged in, so they can do no more than a driver could. Documents' keys reach the page only
 //! as JSON, it puts them only in text nodes, and the policy that `http` sends forbids it to do anything else.
+
+mod login;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bson::raw::cstr;
 use bson::{Binary, Document, RawDocumentBuf, Uuid, rawdoc};
-use serde_json::json;
+use serde_json::{Value, json};
+use waybill_router::Account;
+
+pub(super) use login::Logins;
 
 use super::traffic::Traffic;
 use super::visits::{Mail, visit};
@@ -18,6 +24,9 @@ use crate::mailbox::Mailbox;
 
 /// A transaction's status can wait on an election.
 const PATIENCE: Duration = Duration::from_secs(40);
+
+/// Whose session is asked about, in Base64, if it is not the caller's.
+const USER_HEADER: &str = "Waybill-User";
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: [(&str, &str, &str); 7] = [
@@ -37,17 +46,37 @@ pub(super) struct Console {
     pub http: SocketAddr,
     pub worker: Mailbox<Mail>,
     pub traffic: Arc<Traffic>,
+    /// Absent without authentication.
+    pub logins: Option<Logins>,
 }
+
+/// Absent without authentication.
+type Caller = Option<Arc<Account>>;
 
 impl Console {
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
-        if self.http.ip().is_loopback() && request.header("Host").is_some_and(|host| !names_this_machine(host)) {
+        let is_open_to_loopback = self.logins.is_none() && self.http.ip().is_loopback();
+        if is_open_to_loopback && request.header("Host").is_some_and(|host| !names_this_machine(host)) {
             return Response::text("403 Forbidden", "On loopback, open the console by its address or as localhost.");
         }
+        let caller = match self.logins.as_ref().map(|logins| logins.admit(request, &self.worker)).transpose() {
+            Ok(caller) => caller,
+            Err(refusal) => return refusal,
+        };
         match (request.method, request.path, request.path.strip_prefix("/api/transactions/")) {
-            ("GET", "/api/overview", _) => self.overview(),
+            ("GET", "/api/overview", _) => self.overview(caller),
+            // Apart from the overview, since only this needs the catalog.
+            ("GET", "/api/moves", _) => {
+                let command = rawdoc! { "balancerStatus": 1, "maxTimeMS": 3000, "$db": "admin" };
+                self.run(caller, command, |reply| json!({ "moves": reply.get("moves") }))
+            }
             // Asking settles a transaction, so another site's page must not be able to.
-            ("POST", _, Some(id)) if request.cluster == Some(self.cluster.as_bytes()) => self.transaction(id),
+            ("POST", _, Some(id)) if request.cluster == Some(self.cluster.as_bytes()) => {
+                match status_command(id, request.header(USER_HEADER)) {
+                    Some(command) => self.run(caller, command, |reply| json!({ "status": reply.get("status") })),
+                    None => Response::text("400 Bad Request", "Give the session's UUID, a colon, and a number."),
+                }
+            }
             ("POST", _, Some(_)) => Response::text("403 Forbidden", &format!("Name the cluster in {CLUSTER_HEADER}.")),
             ("GET", path, _) => match FILES.iter().find(|file| file.0 == path) {
                 Some(&(_, content_type, body)) => Response { status: "200 OK", content_type, body: body.to_owned() },
@@ -57,40 +86,49 @@ impl Console {
         }
     }
 
-    fn overview(&self) -> Response {
-        self.run(rawdoc! { "clusterStatus": 1, "$db": "admin" }, |status| {
-            let (router, version) = (self.listen, env!("CARGO_PKG_VERSION"));
-            let seconds = self.traffic.history();
-            json!({ "cluster": self.cluster, "router": router, "version": version, "seconds": seconds, "status": status })
+    fn overview(&self, caller: Caller) -> Response {
+        let user = caller.as_ref().map(|account| account.name.to_string());
+        self.run(caller, rawdoc! { "clusterStatus": 1, "$db": "admin" }, |status| {
+            json!({
+                "cluster": self.cluster,
+                "router": self.listen,
+                "version": env!("CARGO_PKG_VERSION"),
+                "user": user,
+                "seconds": self.traffic.history(),
+                "groups": status.get("groups"),
+            })
         })
     }
 
-    fn transaction(&self, id: &str) -> Response {
-        let parse = |(session, number): (&str, &str)| Some((Uuid::parse_str(session).ok()?, number.parse().ok()?));
-        let Some((session, number)): Option<(_, i64)> = id.split_once(':').and_then(parse) else {
-            return Response::text(
-                "400 Bad Request",
-                "Give the session's UUID, a colon, and the transaction's number.",
-            );
-        };
-        let session = rawdoc! { "id": Binary::from_uuid(session) };
-        let command =
-            rawdoc! { "transactionStatus": 1, "sessionId": session, "transactionNumber": number, "$db": "admin" };
-        self.run(command, |reply| json!({ "status": reply.get("status") }))
-    }
-
-    fn run(&self, command: RawDocumentBuf, present: impl FnOnce(Document) -> serde_json::Value) -> Response {
+    fn run(&self, caller: Caller, command: RawDocumentBuf, present: impl FnOnce(Document) -> Value) -> Response {
         let reply = visit(&self.worker, PATIENCE, |_, frontend, answer| {
-            frontend.run_local(command, move |reply| drop(answer.send(reply)));
+            frontend.run_local(caller, command, move |reply| drop(answer.send(reply)));
         });
-        match reply.and_then(|reply| Document::from_reader(&reply[..]).ok()) {
-            None => Response::text("503 Service Unavailable", "The router did not answer in time."),
-            Some(reply) => match reply.get_str("errmsg") {
-                Ok(message) => Response::text("400 Bad Request", message),
-                Err(_) => Response::json(&present(reply)),
-            },
+        let Some(reply) = reply.and_then(|reply| Document::from_reader(&reply[..]).ok()) else {
+            return Response::text("503 Service Unavailable", "The router did not answer in time.");
+        };
+        match (reply.get_str("codeName"), reply.get_str("errmsg")) {
+            (Ok("Unauthorized"), Ok(message)) => Response::text("403 Forbidden", message),
+            (_, Ok(message)) => Response::text("400 Bad Request", message),
+            _ => Response::json(&present(reply)),
         }
     }
+}
+
+/// `SESSION:NUMBER` as a client knows it, or with `@` before it as the groups do.
+fn status_command(id: &str, user: Option<&str>) -> Option<RawDocumentBuf> {
+    let (session, number) = id.trim_start_matches('@').split_once(':')?;
+    let session = rawdoc! { "id": Binary::from_uuid(Uuid::parse_str(session).ok()?) };
+    let number: i64 = number.parse().ok()?;
+    let mut command = rawdoc! { "transactionStatus": 1, "sessionId": session, "transactionNumber": number };
+    if id.starts_with('@') {
+        command.append(cstr!("asStored"), true);
+    } else if let Some(encoded) = user {
+        let name = login::user_name(&String::from_utf8(waybill_scram::from_base64(encoded).ok()?).ok()?);
+        command.append(cstr!("user"), rawdoc! { "user": name.user, "db": name.database });
+    }
+    command.append(cstr!("$db"), "admin");
+    Some(command)
 }
 
 /// Any other name that leads to loopback is a web site's, which has pointed it here so as to read the answers.

@@ -83,20 +83,23 @@ function parties(some, total) {
   return html("td", {}, total ? lines : quiet("–"), total > shown.length && quiet(`and ${total - shown.length} more`));
 }
 
-export function work({ groups, moves = [] }) {
-  const item = (title, side, progress, detail) => html("li", {},
+export function work(groups, moves) {
+  const item = (title, side, fraction, detail, secondsLeft) => html("li", {},
     html("div", { class: "row" }, html("b", {}, title), quiet(side)),
-    progress && html("progress", { value: progress[0], max: Math.max(progress[1], 1) }),
-    detail && quiet(detail));
+    Number.isFinite(fraction) && html("progress", { value: fraction }),
+    quiet(detail + (secondsLeft ? `, about ${duration(1000 * secondsLeft)} left` : "")));
   const members = groups.flatMap((group) => group.members.filter((member) => member.waiting_for).map((member) => {
-    const [name, resync] = [nameOf(group, member.member), member.resync];
-    if (!resync) return item(name, member.state, null, `Waiting for ${member.waiting_for}`);
+    const { resync, progress, state, waiting_for } = member;
+    const name = nameOf(group, member.member);
+    const fraction = progress ? progress.done / progress.total : null;
+    if (!resync) return item(name, state, fraction, `Waiting for ${waiting_for}`);
     const { done_bytes: done, total_bytes: total, donor } = resync;
-    return item(`${name} is resyncing`, `from ${nameOf(group, donor)}`, [done, total], `${bytes(done)} of ${bytes(total)}`);
+    const detail = `${bytes(done)} of ${bytes(total)}`;
+    return item(`${name} is resyncing`, `from ${nameOf(group, donor)}`, done / total, detail, progress?.seconds_left);
   }));
-  const ranges = moves.map(({ namespace, from, to, stage, done, total }) =>
-    item(namespace, `${from} → ${to}`, [done, total], `${stage}: ${count(done)} of ${count(total)} documents`));
-  const items = [...members, ...ranges];
+  const ranges = moves?.map(({ ns, from, to, phase, bytesCopied, fraction, secondsLeft }) =>
+    item(ns, `${from} → ${to}`, fraction, `${phase}: ${bytes(bytesCopied ?? 0)}`, secondsLeft));
+  const items = [...members, ...(ranges ?? [html("li", {}, quiet("Moves are unknown: the catalog is not answering."))])];
   return items.length ? [html("ul", {}, items)] : empty("Nothing is being copied.");
 }
 
