@@ -14,9 +14,11 @@ pub(crate) struct Primary {
     pub(crate) term: Term,
     pub(crate) shard: Shard,
     pub(crate) departure: Departure,
-    /// Proposed and not yet applied, oldest first.
+    /// Proposed and not yet majority-committed, oldest first.
     in_flight: VecDeque<Proposal>,
-    /// Whether the last entry was applied within `PACE`.
+    /// Majority-committed and not yet in the store.
+    unapplied: VecDeque<Proposal>,
+    /// Whether the last entry was committed within `PACE`.
     is_brisk: bool,
     /// While an entry is in flight, the next waits until then.
     paced_until: Option<Instant>,
@@ -42,6 +44,7 @@ impl Primary {
             shard,
             departure: Departure::default(),
             in_flight: VecDeque::new(),
+            unapplied: VecDeque::new(),
             is_brisk: true,
             paced_until: None,
             confirming: None,
@@ -54,10 +57,14 @@ impl Primary {
         replica: &mut Replica<S, F, M>,
         now: Now,
     ) -> Result<(), StoreError> {
-        while let Some(applied) = self.in_flight.pop_front_if(|proposal| proposal.index <= replica.applied()) {
+        while let Some(committed) = self.in_flight.pop_front_if(|it| it.index <= replica.majority_committed()) {
+            self.shard.handle_committed(committed.number);
+            committed.round.into_iter().for_each(|round| self.shard.handle_confirmed(round));
+            self.is_brisk = now.instant - committed.proposed < PACE;
+            self.unapplied.push_back(committed);
+        }
+        while let Some(applied) = self.unapplied.pop_front_if(|it| it.index <= replica.applied()) {
             self.shard.handle_applied(applied.number);
-            applied.round.into_iter().for_each(|round| self.shard.handle_confirmed(round));
-            self.is_brisk = now.instant - applied.proposed < PACE;
         }
         if let Some(round) = self.confirming.take_if(|_| !replica.is_confirming()) {
             self.shard.handle_confirmed(round);

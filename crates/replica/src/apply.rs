@@ -2,6 +2,9 @@
 //!
 //! An entry is applied once a majority has synced it, whether or not this member is yet among them. If the store then
 //! outlives the log's tail, the next start carries on from the store.
+//!
+//! The store writes by itself, one batch at a time, and wakes nobody when it is done: no request waits for that. A
+//! primary serves from its overlay meanwhile.
 
 use std::time::Duration;
 
@@ -19,20 +22,37 @@ pub(crate) struct Applier {
     /// The store is left alone until a copy replaces it. It is not wiped: were a bug to make every member's store
     /// look damaged in turn, that would destroy the data.
     pub(crate) damage: Option<String>,
+    applying: Option<Applying>,
     gathering_until: Instant,
 }
 
-/// A backlog is applied this much at a time, so that heartbeats are answered in between.
+#[derive(Clone, Copy)]
+struct Applying {
+    through: LogPosition,
+    changes_roster: bool,
+}
+
+impl Applier {
+    pub(crate) fn is_busy(&self) -> bool {
+        self.applying.is_some()
+    }
+}
+
+/// A backlog is read from the log this much at a time, so that heartbeats are answered in between.
 const SLICE_BYTES: usize = 1 << 20;
-/// Nobody reads a backup's store, so it lets entries gather. Rows that replace each other are then written once.
+/// Entries gather for this long. Rows that replace each other are then written once.
 const GATHER: Duration = Duration::from_millis(25);
+/// How soon to look again at a write that is overdue, or that others are waiting for.
+const RECHECK: Duration = Duration::from_millis(1);
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
-    /// When to apply next, if there is anything that can be.
+    /// When to apply next, if there is anything that can be, or to look at the write that is under way.
     pub(crate) fn apply_at(&self) -> Option<Instant> {
         let can_apply = self.applied() < self.majority_committed() && !self.applier.full && self.store_need().is_none();
-        let may_gather = self.leading.is_none() && self.following.caught_up;
-        can_apply.then_some(if may_gather { self.applier.gathering_until.max(self.now) } else { self.now })
+        let may_gather = if self.leading.is_some() { self.is_primary() } else { self.following.caught_up };
+        let earliest = if self.applier.is_busy() { self.now + RECHECK } else { self.now };
+        let due = if may_gather { self.applier.gathering_until.max(earliest) } else { earliest };
+        (can_apply || self.applier.is_busy()).then_some(due)
     }
 
     /// If the log cannot bring this store up to date, the least that a checkpoint must hold.
@@ -42,24 +62,33 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn apply_committed(&mut self) {
+        if let Some(Applying { through, changes_roster }) = self.applier.applying
+            && let Some(result) = self.store.finish_apply()
+        {
+            self.applier.applying = None;
+            match result {
+                Ok(()) => self.applier.applied = through,
+                Err(error) => self.handle_store_error(error),
+            }
+            if changes_roster && self.applier.applied == through {
+                self.load_roster();
+            }
+            self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
+            self.settle_proposals();
+        }
         if self.apply_at() == Some(self.now)
+            && !self.has_stopped()
             && let first = LogIndex(self.applied().0 + 1)
             && let Ok(entries) = self.log().read(first, self.majority_committed(), SLICE_BYTES)
         {
             let index = LogIndex(self.applied().0 + entries.len() as u64);
             let through = LogPosition { term: self.log().term(index).expect("it was just read"), index };
-            match self.store.apply(&entries, through) {
-                Ok(()) => self.applier.applied = through,
-                Err(error) => self.handle_store_error(error),
-            }
-            if self.applied() == index && entries.iter().any(|entry| is_roster_entry(entry)) {
-                self.load_roster();
-            }
-            if self.applied() == self.majority_committed() {
+            let changes_roster = entries.iter().any(|entry| is_roster_entry(entry));
+            self.applier.applying = Some(Applying { through, changes_roster });
+            self.store.start_apply(entries, through);
+            if index == self.majority_committed() {
                 self.applier.gathering_until = self.now + GATHER;
             }
-            self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
-            self.settle_proposals();
         }
         if self.leading.is_some() && self.store_need().is_some() {
             self.resign();

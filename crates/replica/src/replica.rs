@@ -242,7 +242,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.log().term(position.index) == Some(position.term)
     }
 
-    pub(crate) fn majority_committed(&self) -> LogIndex {
+    pub fn majority_committed(&self) -> LogIndex {
         LogIndex(self.raft.raft_log.committed)
     }
 

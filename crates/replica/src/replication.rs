@@ -102,7 +102,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         has_room && self.is_primary() && self.raft.lead_transferee.is_none()
     }
 
-    /// Only if `may_propose`. The entry has taken effect if `applied` reaches its index while this term's
+    /// Only if `may_propose`. The entry has taken effect if `majority_committed` reaches its index while this term's
     /// `is_primary` lasts; otherwise its fate is unknown.
     pub fn propose(&mut self, data: Bytes) -> LogIndex {
         assert!(self.may_propose(), "only a primary with room proposes");

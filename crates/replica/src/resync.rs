@@ -217,6 +217,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if let Some((_, copy)) = self.resync.copy_mut()
             && copy.next.file == copy.offer.files.len()
             && copy.outstanding.is_empty()
+            && !self.applier.is_busy()
         {
             self.install();
         }

@@ -13,6 +13,7 @@ mod rows;
 mod store;
 mod translate;
 mod upkeep;
+mod writer;
 
 use std::io;
 

@@ -52,20 +52,3 @@ impl Rows for RocksRows<'_> {
         self.iterator.value().expect("`advance` found a row")
     }
 }
-
-/// A scan of a store that is not open.
-pub(crate) struct FailedRows(pub StoreError);
-
-impl Rows for FailedRows {
-    fn advance(&mut self) -> Result<bool, StoreError> {
-        Err(self.0.clone())
-    }
-
-    fn key(&self) -> &[u8] {
-        &[]
-    }
-
-    fn value(&self) -> &[u8] {
-        &[]
-    }
-}

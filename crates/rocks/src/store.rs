@@ -5,29 +5,27 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
-use rust_rocksdb::{Range, ReadTier, SizeApproximationFlags as Sizes, WriteBatch};
-use waybill_protocol::{LogIndex, encode};
+use rust_rocksdb::{Range, ReadTier, SizeApproximationFlags as Sizes};
+use waybill_protocol::LogIndex;
 use waybill_storage::{CheckpointFile, LogPosition, ReplicaStore, Rows, Scan, Store, StoreError, Table};
 
-use crate::database::{APPLIED_KEY, Database};
+use crate::database::Database;
 use crate::directories::{self, Directories};
-use crate::rows::{FailedRows, RocksRows};
-use crate::translate::translate;
+use crate::rows::RocksRows;
 use crate::upkeep::{Chore, Upkeep};
+use crate::writer::Writer;
 use crate::{Budget, io_error, store_error};
-
-const KEPT_BATCH_BYTES_MAX: usize = 1 << 20;
 
 pub struct RocksStore {
     directories: Directories,
     budget: Budget,
     /// After a replacement that failed part-way there is no database, only the reason why.
     open: Result<Open, StoreError>,
-    batch: WriteBatch,
     checkpoints_started: u64,
 }
 
 struct Open {
+    writer: Writer,
     upkeep: Upkeep,
     database: Arc<Database>,
     checkpoint: Option<Checkpoint>,
@@ -44,7 +42,7 @@ impl RocksStore {
     pub fn open(directory: &Path, budget: Budget) -> Result<Self, StoreError> {
         let directories = Directories::open(directory).map_err(io_error)?;
         let open = Open::at(&directories.live(), budget);
-        let mut store = Self { directories, budget, open, batch: WriteBatch::new(), checkpoints_started: 0 };
+        let mut store = Self { directories, budget, open, checkpoints_started: 0 };
         if let Err(error @ StoreError::Damaged(_)) = &store.open {
             tracing::error!(%error, "starting from an empty store, to be refilled from the log or a peer");
             store.wipe()?;
@@ -97,7 +95,8 @@ impl RocksStore {
 impl Open {
     fn at(path: &Path, budget: Budget) -> Result<Self, StoreError> {
         let database = Arc::new(Database::open(path, budget)?);
-        Ok(Self { upkeep: Upkeep::start(database.clone())?, database, checkpoint: None })
+        let (writer, upkeep) = (Writer::start(database.clone())?, Upkeep::start(database.clone())?);
+        Ok(Self { writer, upkeep, database, checkpoint: None })
     }
 }
 
@@ -110,7 +109,7 @@ impl Store for RocksStore {
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
         match self.database() {
             Ok(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
-            Err(error) => Box::new(FailedRows(error)),
+            Err(error) => Box::new(error),
         }
     }
 
@@ -127,22 +126,15 @@ impl ReplicaStore for RocksStore {
         self.database()?.applied(ReadTier::All)
     }
 
-    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
+    fn start_apply(&mut self, entries: Vec<Bytes>, through: LogPosition) {
         self.reopen_if_full();
-        let database = &self.open.as_ref().map_err(Clone::clone)?.database;
-        let batch = &mut self.batch;
-        batch.clear();
-        let horizon = translate(entries, database, batch)?;
-        batch.put(APPLIED_KEY, encode(&through));
-        database.write(batch)?;
+        if let Ok(open) = &self.open {
+            open.writer.send(entries, through);
+        }
+    }
 
-        if let Some(row) = horizon {
-            database.background.set_horizon(row);
-        }
-        if batch.size_in_bytes() > KEPT_BATCH_BYTES_MAX {
-            *batch = WriteBatch::new();
-        }
-        Ok(())
+    fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
+        self.open.as_ref().map_or_else(|error| Some(Err(error.clone())), |open| open.writer.take_result())
     }
 
     fn persisted(&self) -> Result<LogIndex, StoreError> {

@@ -64,7 +64,7 @@ fn entry(index: u64) -> Bytes {
 
 fn fill(store: &mut RocksStore, through: u64) {
     for index in store.applied().unwrap().index.0 + 1..=through {
-        store.apply(&[entry(index)], position(index)).unwrap();
+        apply(store, entry(index), position(index)).unwrap();
     }
 }
 
@@ -161,7 +161,7 @@ fn compaction_sweeps_to_the_applied_horizon_also_after_a_restart() {
         batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &400u64.to_be_bytes() });
         let horizon = batch.into_entry();
         model.apply_entry(&horizon).unwrap();
-        store.apply(&[horizon], position(601)).unwrap();
+        apply(&mut store, horizon, position(601)).unwrap();
         if restart {
             persist(&mut store);
             drop(store);
@@ -189,7 +189,7 @@ fn fill_with_large_versions(store: &mut RocksStore) -> MemoryStore {
         }
         let entry = batch.into_entry();
         model.apply_entry(&entry).unwrap();
-        store.apply(&[entry], position(round)).unwrap();
+        apply(store, entry, position(round)).unwrap();
         persist(store);
     }
     store.compact().unwrap();
@@ -306,7 +306,7 @@ fn a_damaged_block_is_never_served_and_is_found_without_a_read() {
 
     let mut store = open(directory.path());
     assert!(matches!(eventually(|| store.persisted().err()), StoreError::Damaged(_)));
-    assert!(matches!(store.apply(&[entry(301)], position(301)), Err(StoreError::Damaged(_))));
+    assert!(matches!(apply(&mut store, entry(301), position(301)), Err(StoreError::Damaged(_))));
     assert!(matches!(rows(&store, whole(Table::Documents)), Err(StoreError::Damaged(_))));
     store.wipe().unwrap();
     fill(&mut store, 10);
@@ -352,14 +352,14 @@ fn a_full_disk_refuses_writes_keeps_reads_and_recovers() {
     let filler = disk.0.path().join("filler");
     std::fs::write(&filler, vec![1; 64 << 20]).unwrap_err();
 
-    let refused = (101..5000).find_map(|index| store.apply(&[entry(index)], position(index)).err());
+    let refused = (101..5000).find_map(|index| apply(&mut store, entry(index), position(index)).err());
     assert!(matches!(refused, Some(StoreError::Full)), "{refused:?}");
     let applied = store.applied().unwrap().index.0;
     assert_same(&store, &model(applied));
     assert!(matches!(store.request_flush(), Ok(()) | Err(StoreError::Full)));
 
     std::fs::remove_file(filler).unwrap();
-    eventually(|| match store.apply(&[entry(applied + 1)], position(applied + 1)) {
+    eventually(|| match apply(&mut store, entry(applied + 1), position(applied + 1)) {
         Err(StoreError::Full) => None,
         outcome => Some(outcome),
     })
@@ -369,4 +369,14 @@ fn a_full_disk_refuses_writes_keeps_reads_and_recovers() {
     persist(&mut store);
     drop(store);
     assert_same(&open(&disk.0.path().join("store")), &model(applied + 200));
+}
+
+fn apply(store: &mut RocksStore, entry: Bytes, through: LogPosition) -> Result<(), StoreError> {
+    store.start_apply(vec![entry], through);
+    loop {
+        match store.finish_apply() {
+            Some(result) => return result,
+            None => std::thread::yield_now(),
+        }
+    }
 }

@@ -30,7 +30,7 @@ pub(crate) struct Outbox {
     awaiting_round: BTreeMap<Round, Vec<Addressed>>,
     ready: VecDeque<Addressed>,
     held: usize,
-    applied: EntryNumber,
+    committed: EntryNumber,
     /// The latest entry that a client is waiting for.
     urgent: EntryNumber,
     started: Round,
@@ -41,7 +41,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn send(&mut self, link: LinkId, message: NodeMessage, gate: Gate) {
         self.held += 1;
-        if gate.entry <= self.applied {
+        if gate.entry <= self.committed {
             return self.pass_entry(gate.round, (link, message));
         }
         if !gate.patient {
@@ -91,8 +91,8 @@ impl Outbox {
         round <= self.confirmed
     }
 
-    pub(crate) fn handle_applied(&mut self, through: EntryNumber) {
-        self.applied = through;
+    pub(crate) fn handle_committed(&mut self, through: EntryNumber) {
+        self.committed = through;
         while let Some(first) = self.awaiting_entry.first_entry().filter(|first| *first.key() <= through) {
             for (round, addressed) in first.remove() {
                 self.pass_entry(round, addressed);

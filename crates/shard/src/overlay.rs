@@ -1,4 +1,4 @@
-//! Rows that this primary has written and a majority may not hold yet.
+//! Rows that this primary has written, and that a majority or its own store may not hold yet.
 //!
 //! Invariant: the store plus the overlay is the state that the log will have if all of it commits. Requests read that
 //! state, so writes to one document need not wait for each other's replication. The price is that a reply must wait
@@ -81,7 +81,7 @@ impl Overlay {
         self.remember(Table::Records, key, None, Secrecy::UntilCommitted);
     }
 
-    /// Logs a change that views will not show, to rows that this primary never reads again.
+    /// Logs a change that views will not show, to rows that this primary does not read until it is applied.
     pub(crate) fn log(&mut self, mutation: Mutation<'_>) {
         let entry = self.open_entry();
         let batch = entry.batch.get_or_insert_default();

@@ -277,10 +277,14 @@ impl Shard {
         self.overlay.take_entry()
     }
 
-    /// The entries up to this one are majority-committed in this term, and applied to the store.
+    /// The entries up to this one are majority-committed in this term.
+    pub fn handle_committed(&mut self, through: EntryNumber) {
+        self.outbox.handle_committed(through);
+    }
+
+    /// They are in the store as well. It may have shown them for some time.
     pub fn handle_applied(&mut self, through: EntryNumber) {
         self.overlay.handle_applied(through);
-        self.outbox.handle_applied(through);
     }
 
     /// A check that this primary still leads, which must start after this call.

@@ -14,9 +14,12 @@ pub trait ReplicaStore: Store {
     /// The last entry applied; the default if none. Asked at the start, and after `install`.
     fn applied(&self) -> Result<LogPosition, StoreError>;
 
-    /// Applies each entry's `Batch::mutations` in order and records `through`, in one atomic, unsynced write. After
-    /// `StoreError::Full` nothing has changed, and the call is made again later.
-    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError>;
+    /// Starts to apply each entry's `Batch::mutations` in order and record `through`, in one atomic, unsynced write.
+    /// Reads may see it at any time from now. There is no second call, nor `install` or `wipe`, until it has finished.
+    fn start_apply(&mut self, entries: Vec<Bytes>, through: LogPosition);
+
+    /// The result of that write, once it has one. After `StoreError::Full` nothing has changed, and it is tried again.
+    fn finish_apply(&mut self) -> Option<Result<(), StoreError>>;
 
     /// An applied index that would survive a power loss. The log is kept from here on. Asked a few times a second.
     fn persisted(&self) -> Result<LogIndex, StoreError>;

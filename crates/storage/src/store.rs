@@ -58,3 +58,18 @@ pub trait Rows {
     fn key(&self) -> &[u8];
     fn value(&self) -> &[u8];
 }
+
+/// A scan that could not begin.
+impl Rows for StoreError {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        Err(self.clone())
+    }
+
+    fn key(&self) -> &[u8] {
+        &[]
+    }
+
+    fn value(&self) -> &[u8] {
+        &[]
+    }
+}

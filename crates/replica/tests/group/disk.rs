@@ -19,6 +19,7 @@ pub(crate) struct Disk(pub(crate) Rc<RefCell<Image>>);
 pub(crate) struct Image {
     pub(crate) log: BTreeMap<FileNumber, Vec<u8>>,
     pub(crate) store: Applied,
+    pub(crate) applying: (Vec<Bytes>, LogPosition),
     /// What a crash leaves of the store.
     pub(crate) flushed: Applied,
     pub(crate) checkpoint: Option<Vec<u8>>,
@@ -104,18 +105,23 @@ impl ReplicaStore for Disk {
         Ok(self.0.borrow().store.0)
     }
 
-    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
+    fn start_apply(&mut self, entries: Vec<Bytes>, through: LogPosition) {
+        self.0.borrow_mut().applying = (entries, through);
+    }
+
+    fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
         let mut image = self.0.borrow_mut();
+        let (entries, through) = std::mem::take(&mut image.applying);
         if image.full {
-            return Err(StoreError::Full);
+            return Some(Err(StoreError::Full));
         }
         assert_eq!(image.store.0.index.0 + entries.len() as u64, through.index.0, "entries are applied in order");
         for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
-            let Mutation::Put { key, .. } = mutation? else { unreachable!() };
+            let Ok(Mutation::Put { key, .. }) = mutation else { unreachable!() };
             image.store.1.push(u64::from_le_bytes(key.try_into().unwrap()));
         }
         image.store.0 = through;
-        Ok(())
+        Some(Ok(()))
     }
 
     fn persisted(&self) -> Result<LogIndex, StoreError> {

@@ -223,6 +223,7 @@ impl Cluster {
             shard.handle_timeout(&group.store, now).unwrap();
             while let Some((number, entry)) = shard.take_entry(now) {
                 group.store.apply_entry(&entry).unwrap();
+                shard.handle_committed(number);
                 shard.handle_applied(number);
             }
             if let Some(round) = shard.take_confirmation() {

@@ -125,6 +125,7 @@ impl Primary {
     pub(crate) fn replicate(&mut self) {
         while let Some((number, entry)) = self.shard.take_entry(self.now) {
             self.store.apply_entry(&entry).unwrap();
+            self.shard.handle_committed(number);
             self.shard.handle_applied(number);
         }
         if let Some(round) = self.shard.take_confirmation() {

@@ -16,6 +16,7 @@ use crate::dice::Dice;
 pub(crate) struct SimulatedStore {
     live: State,
     disk: Disk,
+    applying: Option<Applying>,
     flush_requested: bool,
     checkpoint: Option<(BTreeMap<String, Bytes>, Readiness)>,
     /// Applied since the simulator last looked, for comparing with the other members'.
@@ -26,6 +27,11 @@ pub(crate) struct SimulatedStore {
 struct State {
     rows: MemoryStore,
     applied: LogPosition,
+}
+
+enum Applying {
+    Queued(Vec<Bytes>, LogPosition),
+    Done(Result<(), StoreError>),
 }
 
 #[derive(PartialEq)]
@@ -48,7 +54,7 @@ const POSITION_FILE: &str = "position";
 impl SimulatedStore {
     pub(crate) fn open(disk: Disk) -> Self {
         let live = disk.drive().contents.store.flushed.clone();
-        Self { live, disk, flush_requested: false, checkpoint: None, newly_applied: Vec::new() }
+        Self { live, disk, applying: None, flush_requested: false, checkpoint: None, newly_applied: Vec::new() }
     }
 
     pub(crate) fn rows(&self) -> &MemoryStore {
@@ -82,6 +88,21 @@ impl SimulatedStore {
         self.disk.drive().contents.store.damaged.map(damage)
     }
 
+    /// The rows appear at some time of their own, and the node hears of it later.
+    fn continue_apply(&mut self) {
+        let is_due = self.disk.drive().dice.chance(0.7);
+        if let Some(Applying::Queued(entries, through)) =
+            self.applying.take_if(|it| is_due && matches!(it, Applying::Queued(..)))
+        {
+            let result = self.ensure_space().and_then(|()| self.live.apply(&entries, through));
+            if result.is_ok() {
+                self.disk.drive().contents.store.unflushed.push((entries.clone(), through));
+                self.newly_applied.push((entries, through));
+            }
+            self.applying = Some(Applying::Done(result));
+        }
+    }
+
     fn verify(&self, table: Table) -> Result<(), StoreError> {
         let mut drive = self.disk.drive();
         if drive.contents.store.damaged == Some(table) {
@@ -96,6 +117,7 @@ impl SimulatedStore {
     }
 
     fn replace(&mut self, state: State, staged: BTreeMap<String, Vec<u8>>) {
+        assert!(self.applying.is_none(), "the store was replaced during a write");
         self.disk.drive().contents.store = Files { flushed: state.clone(), staged, ..Files::default() };
         self.live = state;
     }
@@ -110,24 +132,8 @@ impl Store for SimulatedStore {
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
         match self.verify(scan.table) {
             Ok(()) => self.live.rows.scan(scan),
-            Err(error) => Box::new(Unreadable(error)),
+            Err(error) => Box::new(error),
         }
-    }
-}
-
-struct Unreadable(StoreError);
-
-impl Rows for Unreadable {
-    fn advance(&mut self) -> Result<bool, StoreError> {
-        Err(self.0.clone())
-    }
-
-    fn key(&self) -> &[u8] {
-        &[]
-    }
-
-    fn value(&self) -> &[u8] {
-        &[]
     }
 }
 
@@ -136,12 +142,19 @@ impl ReplicaStore for SimulatedStore {
         Ok(self.live.applied)
     }
 
-    fn apply(&mut self, entries: &[Bytes], through: LogPosition) -> Result<(), StoreError> {
-        self.ensure_space()?;
-        self.live.apply(entries, through)?;
-        self.disk.drive().contents.store.unflushed.push((entries.to_vec(), through));
-        self.newly_applied.push((entries.to_vec(), through));
-        Ok(())
+    fn start_apply(&mut self, entries: Vec<Bytes>, through: LogPosition) {
+        assert!(self.applying.replace(Applying::Queued(entries, through)).is_none(), "two writes at once");
+        self.continue_apply();
+    }
+
+    fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
+        match self.applying.take_if(|applying| matches!(applying, Applying::Done(_))) {
+            Some(Applying::Done(result)) => Some(result),
+            _ => {
+                self.continue_apply();
+                None
+            }
+        }
     }
 
     fn persisted(&self) -> Result<LogIndex, StoreError> {

@@ -8,7 +8,7 @@ use waybill_node::ShardStatus;
 use waybill_protocol::{
     Failure, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall, StatementResult, Term, Vote,
 };
-use waybill_storage::LogPosition;
+use waybill_storage::{LogPosition, ReplicaStore};
 
 use super::{MEMBERS, NodeHost, World};
 use crate::counters;
@@ -260,8 +260,10 @@ fn lacked_space(result: &StatementResult) -> bool {
 
 fn check_group_level(group: &[NodeHost]) -> Result<(), Violation> {
     let applied = |host: &NodeHost| host.status().map(|status| status.replica.applied);
+    // A store may already show a write that its node has yet to hear of.
+    let stored = |host: &NodeHost| Some(host.store()?.applied().ok()?.index);
     for host in group {
-        let level = host.has_caught_up() && applied(host) == applied(&group[0]);
+        let level = host.has_caught_up() && applied(host) == applied(&group[0]) && stored(host) == applied(host);
         ensure!(level, Promise::Progress, "{} is {}, and its peer {}", host.name(), host.summary(), group[0].summary());
     }
     Ok(())
