@@ -105,7 +105,9 @@ impl Primary {
         self.shard.handle_timeout(&self.store, self.now).unwrap();
         while let Some((number, entry)) = self.shard.take_entry(self.now) {
             self.serial += 1;
-            self.store.apply(&[entry], LogPosition { term: Term(1), index: LogIndex(self.serial) }).unwrap();
+            self.store.start_apply(vec![entry], LogPosition { term: Term(1), index: LogIndex(self.serial) });
+            std::iter::repeat_with(|| self.store.finish_apply()).flatten().next().unwrap().unwrap();
+            self.shard.handle_committed(number);
             self.shard.handle_applied(number);
         }
         while let Some((_, message)) = self.shard.poll_message() {
