@@ -27,9 +27,9 @@ pub struct Partial<'a> {
 
 const DOCUMENT_WORK_MAX: usize = 4 << 20;
 
-/// Each output ends with one of these.
-const UNTOUCHED: u8 = 0;
-const PROCESSED: u8 = 1;
+/// Each output ends with one of these: a last field with no name, so that it is still a document.
+const UNTOUCHED: &[u8] = &[8, 0, 0, 0];
+const PROCESSED: &[u8] = &[8, 0, 1, 0];
 
 impl<'a> Partial<'a> {
     /// From `Source::partial`.
@@ -89,9 +89,9 @@ impl<'a> Partial<'a> {
         Ok(())
     }
 
-    fn output(&mut self, document: RawDocumentBuf, mark: u8) {
+    fn output(&mut self, document: RawDocumentBuf, mark: &[u8]) {
         let mut output = document.into_bytes();
-        output.push(mark);
+        replace_end(&mut output, 1, mark);
         self.output_bytes += output.len();
         self.outputs.push(output);
     }
@@ -99,11 +99,20 @@ impl<'a> Partial<'a> {
 
 /// Puts an output into the router's chain, whose first `stages` are those that the group ran.
 pub(super) fn receive(mut output: Vec<u8>, stages: usize, chain: &mut Chain) -> Result<()> {
-    let mark = output.pop();
+    let is_processed = output.ends_with(PROCESSED);
+    replace_end(&mut output, PROCESSED.len(), &[0]);
+    // Those bytes may have been a part of some other field.
+    ensure!(crate::is_well_formed(&output), InternalError, "a group sent a malformed result");
     let document = RawDocumentBuf::from_bytes(output)?;
-    if mark == Some(PROCESSED) {
+    if is_processed {
         return chain.push_after(stages, document);
     }
     chain.push(document);
     Ok(())
+}
+
+fn replace_end(document: &mut Vec<u8>, bytes: usize, end: &[u8]) {
+    document.splice(document.len().saturating_sub(bytes).., end.iter().copied());
+    let length = (document.len() as u32).to_le_bytes();
+    document.iter_mut().zip(length).for_each(|(byte, new)| *byte = new);
 }
