@@ -34,4 +34,5 @@ with client.start_session() as session:
 
 # Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
 print("status:", client.admin.command({"transactionStatus": 1, **transaction_id})["status"])
-print("stock:", list(db.stock.find(sort=[("_id", 1)])))
+for stock in db.stock.find(sort=[("_id", 1)]):
+    print(f"{stock['_id']}: {stock['crates']} crates")

@@ -150,6 +150,9 @@ def test_figures_are_real(client, db, collection):
     assert stats["storageSize"] > 0 and stats["indexSizes"]["label_1"] > 0
     stats = db.command("dbStats", scale=1024)
     assert (stats["collections"], stats["objects"], int(stats["dataSize"])) == (1, 1500, size // 1024)
+    stages = [{"$collStats": {"count": {}, "storageStats": {}}}, {"$project": {"count": 1, "size": "$storageStats.size"}}]
+    parts = list(collection.aggregate(stages))
+    assert (sum(part["count"] for part in parts), sum(part["size"] for part in parts)) == (1500, size)
     [listed] = client.list_databases(filter={"name": db.name})
     assert size / 100 < listed["sizeOnDisk"] < size * 10 and not listed["empty"]
 

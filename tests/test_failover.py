@@ -72,14 +72,6 @@ def test_the_peak_hours_audit_can_fail(cluster, db):
     assert job.summary["wrong_answers"] > 0
 
 
-def test_the_pallet_example(cluster):
-    output = subprocess.check_output([sys.executable, ROOT / "examples/move_pallet.py", cluster.uri], text=True)
-    assert output.splitlines() == [
-        "status: committed",
-        "stock: [{'_id': 'oslo', 'crates': 0}, {'_id': 'riga', 'crates': 40}]",
-    ]
-
-
 def test_a_group_writes_again_in_time_and_remembers_its_retries(cluster, sharded, keys):
     change = {"findAndModify": sharded.name, "query": {"_id": keys["g2"]}, "update": {"$inc": {"n": 1}}, "new": True}
     write = {**change, "lsid": new_session(), "txnNumber": Int64(1)}

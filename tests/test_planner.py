@@ -102,3 +102,13 @@ def test_a_hidden_index_serves_nothing_until_it_is_shown(parcels):
     parcels.insert_one({"day": 100})
     hide(False)
     assert plan(parcels, {"day": 100})[1:] == ({"day_1"}, 1)
+
+
+def test_the_uses_of_each_index_are_counted(parcels):
+    def uses():
+        return sum(it["accesses"]["ops"] for it in parcels.aggregate([{"$indexStats": {}}, {"$match": {"name": "day_1"}}]))
+
+    parcels.find_one({"depot": 1})
+    assert uses() == 0
+    parcels.find_one({"day": 1})
+    assert uses() > 0

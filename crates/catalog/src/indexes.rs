@@ -53,6 +53,11 @@ impl CollectionEntry {
         let mut ids = Vec::new();
         for spec in wanted {
             if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {
+                // Passing over it would promise more than `_id` gives under another shard key.
+                if spec.is_unique() || spec.is_sparse() || spec.is_hidden() || spec.partial_filter().is_some() {
+                    let message = "The _id index takes no options: 'unique' and others are not valid for it";
+                    return Err(Error::new(Code::InvalidIndexSpecificationOption, message));
+                }
                 continue;
             }
             if let Some(id) = find_equivalent(spec, &present)? {

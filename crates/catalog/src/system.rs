@@ -20,11 +20,21 @@ pub enum SystemCollection {
     Users,
     /// The secret with which routers sign what they give to clients.
     Keys,
+    /// The long operations of each router that has any.
+    Bulletins,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 7] =
-        [Self::Groups, Self::Collections, Self::Counters, Self::Fences, Self::Nothing, Self::Users, Self::Keys];
+    pub const ALL: [Self; 8] = [
+        Self::Groups,
+        Self::Collections,
+        Self::Counters,
+        Self::Fences,
+        Self::Nothing,
+        Self::Users,
+        Self::Keys,
+        Self::Bulletins,
+    ];
 
     /// Users' collections have ids above this.
     pub const ID_MAX: u32 = 15;
@@ -38,6 +48,7 @@ impl SystemCollection {
             Self::Nothing => "catalog.nothing",
             Self::Users => "catalog.users",
             Self::Keys => "catalog.keys",
+            Self::Bulletins => "catalog.bulletins",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
         Route::new(entry).expect("an unsharded entry has nothing to parse")

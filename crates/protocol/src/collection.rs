@@ -70,4 +70,7 @@ pub struct Placement {
 pub struct Footprint {
     pub documents: u64,
     pub indexes: Vec<(IndexId, u64)>,
+    /// How many reads and writes each index has served since this primary took over.
+    pub uses: Vec<(IndexId, u64)>,
+    pub counted_since: Timestamp,
 }

@@ -71,6 +71,7 @@ impl Worker {
             _ => self.load_finished(&entry.namespace).await?,
         };
         let Some(route) = route else { return Ok(()) };
+        self.resume_index_builds(route.entry());
         for index in route.entry().indexes.iter().filter(|index| !index.building) {
             if let Some(filter) = expired(&IndexSpec::parse(trusted(&index.spec))?, now)? {
                 let query = Query { filter: filter.into_bytes().into(), sort: None, hint: None };

@@ -6,7 +6,7 @@ use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
 use waybill_document::{Code, Filter, IndexSpec, Sort, Validator, trusted};
-use waybill_protocol::{Document, GroupId, Query, Read, ReadTime, Reply, Request, Yield};
+use waybill_protocol::{Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Timestamp, Yield};
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
@@ -32,6 +32,9 @@ pub struct GroupSize {
     pub documents: u64,
     /// By name. The index on `_id` is the order of the documents themselves, and takes nothing.
     pub indexes: Vec<(String, u64)>,
+    /// How many requests each of those has served since the group's last election.
+    pub uses: Vec<u64>,
+    pub counted_since: Timestamp,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -130,12 +133,18 @@ impl Operation {
         else {
             return Err(unexpected_reply());
         };
-        let indexes = collection.indexes.iter().zip(&collection.index_ids).map(|(spec, id)| {
-            let bytes = footprint.indexes.iter().find(|(index, _)| index == id).map_or(0, |(_, bytes)| *bytes);
-            Ok((trusted(spec).get_str("name")?.to_owned(), bytes))
-        });
-        let indexes = indexes.collect::<Result<_, Cause>>()?;
-        Ok(GroupSize { group: GroupEntry::name_of(group), documents: footprint.documents, indexes })
+        let each_index = |figures: &[(IndexId, u64)]| {
+            let of = |id| figures.iter().find(|(index, _)| index == id).map_or(0, |(_, figure)| *figure);
+            collection.index_ids.iter().map(of).collect::<Vec<_>>()
+        };
+        let names = collection.indexes.iter().map(|spec| trusted(spec).get_str("name").unwrap_or_default().to_owned());
+        Ok(GroupSize {
+            group: GroupEntry::name_of(group),
+            documents: footprint.documents,
+            indexes: names.zip(each_index(&footprint.indexes)).collect(),
+            uses: each_index(&footprint.uses),
+            counted_since: footprint.counted_since,
+        })
     }
 
     async fn check_all(&mut self, route: Arc<Route>) -> Result<Validation, Fault> {

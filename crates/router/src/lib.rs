@@ -7,6 +7,7 @@
 //! Nothing here is durable, and nothing needs to be: groups hold the votes, and the catalog holds unfinished changes.
 
 mod access;
+mod bulletin;
 mod ddl;
 mod error;
 mod expiry;
@@ -31,7 +32,7 @@ pub use read::{Batch, Batching, CursorId, Find, NO_COLLECTION, SnapshotPage};
 pub use router::{Config, Router, Stats};
 pub use runtime::{Effect, NodeId, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};
-pub use transaction::{HoldPoint, RecoveryToken, Status};
+pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Status};
 pub use waybill_catalog::{IndexChoice, Modification, RangeChoice};
 pub use worker::Worker;
 pub use write::{Applied, WriteOp, WriteOutcome};

@@ -212,7 +212,7 @@ fn loopback<const PORT: u16>() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, PORT).into()
 }
 
-fn host_name() -> String {
+pub(crate) fn host_name() -> String {
     std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned()
 }
 

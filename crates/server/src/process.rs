@@ -60,6 +60,13 @@ pub(crate) fn reserve_descriptors(count: usize) {
     }
 }
 
+/// In bytes, from one of the kernel's lists of figures in kB. Zero if it is not there.
+pub(crate) fn memory_figure(file: &str, label: &str) -> u64 {
+    let text = std::fs::read_to_string(file).unwrap_or_default();
+    let figure = text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse::<u64>().ok());
+    figure.unwrap_or(0) << 10
+}
+
 /// Calls `stop` with the signal, on SIGTERM or SIGINT. A second signal ends the process at once.
 pub(crate) fn on_termination(stop: impl FnOnce(i32) + Send + 'static) -> io::Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;

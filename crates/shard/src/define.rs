@@ -59,6 +59,7 @@ impl Shard {
             }
         }
         if state.definition.dropped {
+            self.index_uses.forget(id);
             self.delete_prefix(Table::Documents, &collection_prefix(id));
         }
         for index in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {

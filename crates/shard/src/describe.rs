@@ -1,8 +1,9 @@
 //! What a group tells of its collections and its plans, as opposed to their documents.
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
+use rustc_hash::FxHashMap;
 use waybill_document::IndexSpec;
-use waybill_protocol::{CollectionId, Document, Footprint};
+use waybill_protocol::{CollectionId, Document, Footprint, IndexId, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::keys::{collection_prefix, index_prefix, prefix_end};
@@ -13,10 +14,35 @@ use crate::shard::Shard;
 const WEIGHED_ROWS_MAX: usize = 100;
 const WEIGHED_BYTES_MAX: u64 = 256 << 10;
 
+/// How many requests each index has served under this primary.
+pub(crate) struct IndexUses {
+    counts: FxHashMap<(CollectionId, IndexId), u64>,
+    since: Timestamp,
+}
+
+impl IndexUses {
+    pub(crate) fn new(since: Timestamp) -> Self {
+        Self { counts: FxHashMap::default(), since }
+    }
+
+    pub(crate) fn note(&mut self, search: &Search) {
+        let others = search.legs().iter().filter_map(|leg| Some(leg.index.as_ref()?.id));
+        for index in others.chain(search.uses_id_index().then_some(IndexId::PRIMARY)) {
+            *self.counts.entry((search.collection.id(), index)).or_default() += 1;
+        }
+    }
+
+    pub(crate) fn forget(&mut self, collection: CollectionId) {
+        self.counts.retain(|(id, _), _| *id != collection);
+    }
+}
+
 impl Shard {
     pub(crate) fn measure(&mut self, store: &dyn Store, id: CollectionId) -> Result<Footprint, StoreError> {
         let Some(collection) = self.collections.live(id).cloned() else { return Ok(Footprint::default()) };
-        let mut footprint = Footprint::default();
+        let ids = collection.indexes.iter().map(|index| index.id).chain([IndexId::PRIMARY]);
+        let uses = ids.filter_map(|index| Some((index, *self.index_uses.counts.get(&(id, index))?))).collect();
+        let mut footprint = Footprint { uses, counted_since: self.index_uses.since, ..Footprint::default() };
         for index in &collection.indexes {
             footprint.indexes.push((index.id, self.weigh(store, Table::Indexes, &index_prefix(id, index.id))?));
         }

@@ -54,6 +54,9 @@ impl Shard {
         if let Some(participation) = read.transaction.filter(|participation| participation.sequence > 0) {
             self.held_for(&participation).map_err(aborted)?;
         }
+        if bookmark.is_none() {
+            self.index_uses.note(&search);
+        }
         self.page(store, read, &search, bookmark, time)
     }
 

@@ -14,6 +14,7 @@ use waybill_storage::{Store, StoreError};
 use crate::ShardConfig;
 use crate::collections::Collections;
 use crate::contention::Contention;
+use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
 use crate::escrow::Escrow;
@@ -67,6 +68,7 @@ pub struct Shard {
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
+    pub(crate) index_uses: IndexUses,
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
@@ -177,6 +179,7 @@ impl Shard {
             sightings: Sightings::new(config.cache_bytes / 16),
             turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
+            index_uses: IndexUses::new(now.wall),
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,

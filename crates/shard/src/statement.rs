@@ -203,6 +203,7 @@ impl Shard {
             Ok(if sort.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
         self.effort += searched.rows;
+        self.index_uses.note(&search);
         self.check_unshared(&searched)?;
         let located = match first {
             Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => Located::Found(key, body),

@@ -3,7 +3,8 @@
 //! Invariant: no option is silently ignored. A command takes each field that it honours, and `finish` refuses the
 //! command, naming the field, if any is left.
 
-use bson::{RawArray, RawBsonRef, RawDocument};
+use bson::raw::CStr;
+use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use waybill_document::{Code, Error, Result, field, trusted};
@@ -103,6 +104,12 @@ impl<'a> Arguments<'a> {
     /// A document, which is empty unless it is given.
     pub(crate) fn document_or_empty(&mut self, name: &str) -> Result<Document> {
         Ok(self.optional(name)?.unwrap_or(EMPTY_DOCUMENT))
+    }
+
+    /// All that has not been taken, as a document.
+    pub(crate) fn take_rest(&mut self) -> Result<RawDocumentBuf> {
+        let fields = self.fields.drain(..).map(|(name, value)| Ok((<&CStr>::try_from(name)?, value)));
+        Ok(fields.collect::<Result<Vec<_>>>()?.into_iter().collect())
     }
 
     /// Accepts options that cannot change any answer that Waybill gives.

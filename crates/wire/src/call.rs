@@ -2,6 +2,7 @@
 
 use bson::RawBsonRef;
 use smallvec::SmallVec;
+use waybill_catalog::{Action, User};
 use waybill_document::{Code, Error, Result};
 use waybill_protocol::Document;
 use waybill_router::Worker;
@@ -73,6 +74,20 @@ impl<'a> Call<'a> {
             return Err(Error::new(Code::InvalidLength, message));
         }
         Ok(documents)
+    }
+
+    /// Takes `bypassDocumentValidation`, which is for those who could as well remove the validator.
+    pub(crate) fn bypasses_validation(&mut self) -> Result<bool> {
+        let (bypasses, database) = (self.arguments.flag("bypassDocumentValidation")?, self.database);
+        // `bulkWrite` runs on admin, and may write to any database.
+        let is_allowed = |user: &User| match self.name {
+            "bulkWrite" => user.may_on_any_database(Action::Administer),
+            _ => user.may(Action::Administer, database),
+        };
+        if bypasses {
+            self.require(|user| is_allowed(user) || user.may_on_cluster(Action::Restore))?;
+        }
+        Ok(bypasses)
     }
 
     /// Refuses any field that the handler has not taken. It must be called before the command has any effect.

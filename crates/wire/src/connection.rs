@@ -10,6 +10,7 @@ use bytes::Bytes;
 use waybill_protocol::Timestamp;
 
 use crate::access::Login;
+use crate::activity::Tracker;
 use crate::dispatch::{self, Answer};
 use crate::finished::{Outcome, Running};
 use crate::frame::{self, MESSAGE_BYTES_MAX, Malformed};
@@ -29,8 +30,7 @@ pub(crate) struct Connection {
     id: ConnectionId,
     /// The `connectionId` that the client sees, which is unique in the process.
     pub(crate) serial: u64,
-    /// From the handshake. Fail points can single an application out.
-    pub(crate) application: RefCell<Option<String>>,
+    pub(crate) tracker: Tracker,
     /// The cluster time in the last reply.
     pub(crate) time_shown: Cell<Timestamp>,
     /// Of its latest command.
@@ -54,9 +54,9 @@ struct Inbox {
 
 impl Connection {
     pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
-        let (application, time_shown, login, is_working, inbox, owes_reply, last_reply_id) = Default::default();
+        let (tracker, time_shown, login, is_working, inbox, owes_reply, last_reply_id) = Default::default();
         let outcome = Cell::new(Outcome::Succeeded);
-        Self { host, id, serial, application, outcome, time_shown, login, is_working, inbox, owes_reply, last_reply_id }
+        Self { host, id, serial, tracker, outcome, time_shown, login, is_working, inbox, owes_reply, last_reply_id }
     }
 
     /// Whether there is room for more.

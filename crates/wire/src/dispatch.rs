@@ -4,6 +4,8 @@
 //! swallows the error cannot commit half. The router's `Operation` aborts unless it is told of success, and
 //! `abort_refused` covers commands that are refused before they get one.
 
+use std::pin::pin;
+
 use bson::{RawBsonRef, RawDocument};
 use bytes::Bytes;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
@@ -118,14 +120,19 @@ async fn run(
     connection.is_working.set(command.kind != Kind::Handshake);
     connection.host.has_worked.update(|worked| worked || connection.is_working.get());
 
-    let fault = if test_commands { connection.host.shared.fail_points.fault(command, &call) } else { None };
+    let tracked = connection.track(command, &message.body);
+    tracked.unless_killed(pin!(perform(command, &mut call, test_commands))).await
+}
+
+async fn perform(command: &Command, call: &mut Call<'_>, test_commands: bool) -> Result<Answer> {
+    let fault = if test_commands { call.connection.host.shared.fail_points.fault(command, call) } else { None };
     if let Some(fault) = &fault
-        && let Some(answer) = fault.strike(command, &mut call).await
+        && let Some(answer) = fault.strike(command, call).await
     {
         return Ok(answer);
     }
-    execute(command, &mut call).await?;
-    if !fault.is_some_and(|fault| fault.spoil_write_concern(command, &mut call))
+    execute(command, call).await?;
+    if !fault.is_some_and(|fault| fault.spoil_write_concern(command, call))
         && let Some(unmet) = call.options.unmet_write_concern()
     {
         call.reply.object("writeConcernError", |reply| reply::error(reply, &unmet));

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use waybill_router::{TaskId, Worker};
 
+use crate::activity::{Activities, Review};
 use crate::connection::Connection;
 use crate::fail_point::FailPoints;
 use crate::finished::Finished;
@@ -21,12 +22,26 @@ use crate::refusal::{Refusal, STRANGER_BYTES_MAX};
 /// Its driver loops: pass in what has arrived (`handle_*`), call `Worker::run`, then call `drain_effects`.
 pub struct Frontend {
     pub(crate) host: Rc<Host>,
+    pub(crate) review: Review,
     pub(crate) connections: FxHashMap<ConnectionId, (Rc<Connection>, TaskId)>,
 }
 
-/// What the frontends of one router process share. Make one with `default`, and clone it for each thread.
+/// What the frontends of one router process share. Make one, and clone it for each thread.
 #[derive(Clone, Default)]
 pub struct Service(pub(crate) Arc<Shared>);
+
+/// Where the router runs, for the commands that ask.
+#[derive(Clone, Debug, Default)]
+pub struct Machine {
+    /// `host:port`.
+    pub address: String,
+    pub pid: u32,
+    pub cores: usize,
+    pub memory_bytes: u64,
+    pub connections_max: usize,
+    /// Measures the process's resident memory, in bytes.
+    pub resident_bytes: Option<fn() -> u64>,
+}
 
 /// Chosen by the driver, and never reused on one frontend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +60,8 @@ pub enum Effect {
 
 #[derive(Default)]
 pub(crate) struct Shared {
+    pub(crate) machine: Machine,
+    pub(crate) activities: Activities,
     pub(crate) fail_points: FailPoints,
     pub(crate) leaving: LeavingFlag,
     pub(crate) connections_opened: AtomicU64,
@@ -62,6 +79,12 @@ pub(crate) struct Host {
     pub(crate) finished: RefCell<Option<Vec<Finished>>>,
 }
 
+impl Service {
+    pub fn new(machine: Machine) -> Self {
+        Self(Arc::new(Shared { machine, ..Shared::default() }))
+    }
+}
+
 impl Frontend {
     pub fn new(service: &Service, worker: Worker) -> Self {
         let host = Host {
@@ -71,13 +94,14 @@ impl Frontend {
             has_worked: Cell::default(),
             finished: RefCell::default(),
         };
-        Self { host: Rc::new(host), connections: FxHashMap::default() }
+        Self { host: Rc::new(host), review: Review::default(), connections: FxHashMap::default() }
     }
 
     pub fn handle_opened(&mut self, id: ConnectionId) {
         self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
         let connection = Rc::new(Connection::new(self.host.clone(), id, serial));
+        self.host.shared.activities.open(&connection);
         let task = self.host.worker.spawn(connection.clone().serve());
         let earlier = self.connections.insert(id, (connection, task));
         assert!(earlier.is_none(), "{id:?} was opened twice");
@@ -107,6 +131,7 @@ impl Frontend {
     pub fn handle_closed(&mut self, id: ConnectionId) {
         let Some((connection, task)) = self.connections.remove(&id) else { return };
         self.host.shared.connections_open.fetch_sub(1, Ordering::Relaxed);
+        self.host.shared.activities.close(&connection);
         if connection.owes_reply() {
             self.host.worker.cancel(task);
         } else {
@@ -122,6 +147,7 @@ impl Frontend {
 
     /// `apply` may call this frontend.
     pub fn drain_effects(&mut self, mut apply: impl FnMut(&mut Self, Effect)) {
+        self.review();
         let mut effects = self.host.effects.take();
         effects.drain(..).for_each(|effect| apply(self, effect));
         // Only tasks add effects, and none has run since. The buffer goes back for the sake of its capacity.

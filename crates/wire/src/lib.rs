@@ -5,6 +5,7 @@
 //! I/O: a driver feeds it through a [`Frontend`].
 
 mod access;
+mod activity;
 mod arguments;
 mod call;
 mod commands;
@@ -24,6 +25,6 @@ mod writer;
 
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length};
-pub use frontend::{ConnectionId, Effect, Frontend, Service};
+pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service};
 pub use leaving::Leaving;
 pub use refusal::Refusal;

@@ -91,7 +91,7 @@ impl Worker {
         id.try_into().map(CollectionId).map_err(|_| Cause::new(Code::Overflow, "every collection id has been used"))
     }
 
-    fn write_catalog(
+    pub(crate) fn write_catalog(
         &self,
         collection: SystemCollection,
         change: Change,

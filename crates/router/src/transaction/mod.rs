@@ -16,6 +16,7 @@ mod token;
 pub(crate) use commit::Outcome;
 pub use hold::HoldPoint;
 pub(crate) use hold::Holds;
+pub use session::OpenTransaction;
 pub(crate) use session::Sessions;
 pub(crate) use state::{Limit, Transaction};
 pub use status::Status;

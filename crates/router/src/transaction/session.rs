@@ -21,6 +21,12 @@ pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(crate) struct Sessions(pub(super) Sharded<SessionId, Session>);
 
+#[derive(Clone, Copy, Debug)]
+pub struct OpenTransaction {
+    pub id: TransactionId,
+    pub began: Instant,
+}
+
 pub(super) struct Session {
     pub(super) number: u64,
     pub(super) stage: Stage,
@@ -214,6 +220,24 @@ impl Worker {
         if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
             self.abort_session(session, reason);
         }
+    }
+
+    /// The open transactions that had begun by `time`, and are running no statement.
+    pub fn idle_transactions(&self, time: Instant) -> Vec<OpenTransaction> {
+        let (lifetime, mut idle) = (self.process().config.transaction_lifetime, Vec::new());
+        for shard in self.process().sessions.0.shards() {
+            idle.extend(shard.values().filter_map(|session| match &session.stage {
+                Stage::Open(open) if open.expires <= time + lifetime => {
+                    Some(OpenTransaction { id: open.id, began: Instant(open.expires.0.saturating_sub(lifetime)) })
+                }
+                _ => None,
+            }));
+        }
+        idle
+    }
+
+    pub fn kill_transaction(&self, id: TransactionId) {
+        self.abort_open(id, "it was killed with killOp");
     }
 
     /// For `endSessions` and `killSessions`: aborts their open transactions and closes their cursors.

@@ -21,7 +21,7 @@ use mio::Poll;
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_document::Resources;
 use waybill_router::{AccessConfig, Config, Router};
-use waybill_wire::Service;
+use waybill_wire::{Machine, Service};
 
 pub use admin::RouterStatus;
 
@@ -70,7 +70,15 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     };
     settings.hasten([&mut core_config.cursor_idle_limit, &mut core_config.session_idle_limit]);
     let router = Router::new(core_config, process::random());
-    let (service, clocks, links) = (Service::default(), Clocks::start(), LinkMetrics::default());
+    let machine = Machine {
+        address: format!("{}:{}", crate::config::host_name(), config.listen.port()),
+        pid: std::process::id(),
+        cores: std::thread::available_parallelism().map_or(1, usize::from),
+        memory_bytes: process::memory_figure("/proc/meminfo", "MemTotal:"),
+        connections_max: settings.connections_max,
+        resident_bytes: Some(|| process::memory_figure("/proc/self/status", "VmRSS:")),
+    };
+    let (service, clocks, links) = (Service::new(machine), Clocks::start(), LinkMetrics::default());
     let own_ip = config.dial_from.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
 
     let traffic = Traffic::start(Duration::from_millis(settings.slow_command_ms))?;

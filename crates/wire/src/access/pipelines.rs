@@ -14,8 +14,8 @@ pub(super) fn allows(user: &User, database: &str, collection: Option<RawBsonRef>
     let may_start = match (collection.and_then(|it| it.as_str()), first.map(|(name, _)| name.as_str())) {
         (Some(collection), Some("$collStats" | "$indexStats")) => may_use(user, Action::List, database, collection),
         (Some(collection), _) => may_use(user, Action::Read, database, collection),
-        (None, Some("$documents")) => true,
-        // Such as `$currentOp`: they speak of the whole cluster.
+        // The last two ask for more themselves, if they are to show other users' operations.
+        (None, Some("$documents" | "$currentOp" | "$listLocalSessions")) => true,
         (None, _) => user.may_on_cluster(Action::Monitor),
     };
     may_start && allows_stages(user, database, stages)

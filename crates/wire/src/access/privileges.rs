@@ -38,8 +38,8 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "killCursors" => Need::Login,
 
         "startSession" | "refreshSessions" | "endSessions" | "killSessions" => Need::Login,
-        "currentOp" => Need::Cluster(Monitor),
-        "killAllSessions" | "killOp" => Need::Cluster(ManageHosts),
+        "currentOp" | "killOp" => Need::Login,
+        "killAllSessions" | "killAllSessionsByPattern" => Need::Cluster(ManageHosts),
 
         "create" | "drop" | "createIndexes" | "dropIndexes" => Need::Database(&[Define]),
         "renameCollection" => Need::Rename,
@@ -56,7 +56,9 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "hello" | "isMaster" | "ping" | "buildInfo" | "connectionStatus" => Need::Nothing,
         "saslStart" | "saslContinue" | "logout" => Need::Nothing,
         "isdbgrid" | "listCommands" => Need::Login,
-        "getCmdLineOpts" | "getLog" | "getParameter" | "hostInfo" | "serverStatus" => Need::Cluster(Monitor),
+        "getCmdLineOpts" | "getLog" | "getParameter" | "hostInfo" | "serverStatus" | "getDefaultRWConcern" => {
+            Need::Cluster(Monitor)
+        }
 
         "createUser" | "updateUser" | "dropUser" | "dropAllUsersFromDatabase" => Need::Login,
         "grantRolesToUser" | "revokeRolesFromUser" | "usersInfo" => Need::Login,

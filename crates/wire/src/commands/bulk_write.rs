@@ -46,7 +46,7 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
     runs.iter_mut().flat_map(|run| &mut run.writes).try_for_each(|write| variables::bind_write(&variables, write))?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);
-    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
+    operation.unvalidated = call.bypasses_validation()?;
     call.finish_arguments()?;
 
     let (mut totals, mut results) = (Totals::default(), Vec::new());

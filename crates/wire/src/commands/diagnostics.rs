@@ -9,6 +9,7 @@ use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
 use waybill_router::{HoldPoint, Result};
 
 use super::{Kind, NAMES, named};
+use crate::activity::COUNTERS;
 use crate::call::Call;
 
 /// The MongoDB release whose behaviour drivers should expect.
@@ -75,8 +76,27 @@ pub(super) async fn get_parameter(call: &mut Call<'_>) -> Result<()> {
 }
 
 pub(super) async fn host_info(call: &mut Call<'_>) -> Result<()> {
-    let system = rawdoc! { "currentTime": call.wall_clock(), "cpuAddrSize": usize::BITS as i32, "cpuArch": ARCH };
+    let machine = &call.connection.host.shared.machine;
+    let system = rawdoc! {
+        "currentTime": call.wall_clock(),
+        "hostname": machine.address.as_str(),
+        "cpuAddrSize": usize::BITS as i32,
+        "memSizeMB": (machine.memory_bytes >> 20) as i64,
+        "numCores": machine.cores as i32,
+        "cpuArch": ARCH,
+    };
     call.reply.fields(&rawdoc! { "system": system, "os": { "type": OS }, "extra": {} });
+    Ok(())
+}
+
+/// These are not defaults so much as the only concerns that Waybill has.
+pub(super) async fn get_default_concerns(call: &mut Call<'_>) -> Result<()> {
+    call.reply.fields(&rawdoc! {
+        "defaultReadConcern": { "level": "majority" },
+        "defaultWriteConcern": { "w": "majority", "wtimeout": 0 },
+        "defaultReadConcernSource": "implicit",
+        "defaultWriteConcernSource": "implicit",
+    });
     Ok(())
 }
 
@@ -101,14 +121,21 @@ pub(super) async fn list_commands(call: &mut Call<'_>) -> Result<()> {
 pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
     let (router, shared) = (call.worker().router(), &call.connection.host.shared);
     let (stats, uptime) = (router.stats(), call.worker().now().instant.0);
+    let (machine, connections) = (&shared.machine, shared.connections_open.load(Ordering::Relaxed));
     let status = rawdoc! {
+        "host": machine.address.as_str(),
         "version": COMPATIBLE_VERSION,
         "process": "mongos",
+        "pid": i64::from(machine.pid),
         "uptime": uptime.as_secs_f64(),
         "uptimeMillis": uptime.as_millis() as i64,
+        "uptimeEstimate": uptime.as_secs() as i64,
         "localTime": call.wall_clock(),
+        "mem": { "bits": usize::BITS as i32, "resident": machine.resident_bytes.map_or(0, |it| it() >> 20) as i64 },
         "connections": {
-            "current": shared.connections_open.load(Ordering::Relaxed) as i64,
+            "current": connections as i64,
+            "available": (machine.connections_max as u64).saturating_sub(connections) as i64,
+            "active": shared.activities.started_by(call.worker().now().instant).len() as i64,
             "totalCreated": shared.connections_opened.load(Ordering::Relaxed) as i64,
         },
         "logicalSessionRecordCache": { "activeSessionsCount": stats.sessions as i64 },
@@ -121,7 +148,11 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
             "doubtsSettled": stats.doubts_settled as i64,
         },
     };
-    call.reply.fields(&status);
+    call.reply.fields(&status).object("opcounters", |counters| {
+        for (name, count) in COUNTERS.into_iter().zip(shared.activities.counts()) {
+            counters.long(name, count as i64);
+        }
+    });
     if router.config().test_commands {
         call.reply.object("parked", |parked| {
             for point in HoldPoint::ALL {

@@ -7,6 +7,7 @@ use bson::{RawDocument, rawdoc};
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error};
 use waybill_router::Result;
 
+use crate::activity::lock;
 use crate::call::{BATCH_WRITES_MAX, Call};
 use crate::compression::Compressor;
 use crate::frame::MESSAGE_BYTES_MAX;
@@ -22,7 +23,7 @@ const LEAVING_PAUSE_MS: u64 = 200;
 /// Unknown fields are ignored here alone: drivers add them without asking, and rely on that.
 pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     if let Some(name) = call.arguments.optional("client")?.and_then(application_name) {
-        call.connection.application.replace(Some(name));
+        *lock(&call.connection.tracker.activity.application) = Some(name);
     }
     let mut process_id = [0; 12];
     process_id[4..].copy_from_slice(&call.worker().router().id().0.to_be_bytes());

@@ -10,9 +10,11 @@ mod explain;
 mod handshake;
 mod indexes;
 mod login;
+mod operations;
 mod reads;
 mod sessions;
 mod sharding;
+mod sources;
 mod statistics;
 mod testing;
 mod users;
@@ -24,6 +26,7 @@ use waybill_router::{Operation, Result};
 
 pub(crate) use self::config::CONFIG_DATABASE;
 pub(crate) use self::handshake::application_name;
+pub(crate) use self::operations::post_long_operations;
 use crate::call::Call;
 
 pub(crate) struct Command {
@@ -106,6 +109,7 @@ commands! {
     "endSessions": Other, any, direct(sessions::end_sessions);
     "killSessions": Other, any, direct(sessions::kill_sessions);
     "killAllSessions": Other, any, direct(sessions::kill_all_sessions);
+    "killAllSessionsByPattern": Other, any, direct(sessions::kill_by_pattern);
 
     "create": Create, any, operation(collections::create);
     "drop": Other, any, operation(collections::drop);
@@ -162,6 +166,9 @@ commands! {
     "isdbgrid": Other, any, direct(diagnostics::is_db_grid);
     "listCommands": Other, any, direct(diagnostics::list_commands);
     "serverStatus": Other, any, direct(diagnostics::server_status);
+    "getDefaultRWConcern": Other, admin, direct(diagnostics::get_default_concerns);
+    "currentOp": Other, admin, direct(operations::current_op);
+    "killOp": Other, admin, direct(operations::kill_op);
 
     "configureFailPoint": Test, admin, direct(testing::configure_fail_point);
 }

@@ -6,7 +6,7 @@ use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
-use super::{CONFIG_DATABASE, config, explain, variables};
+use super::{CONFIG_DATABASE, config, explain, sources, variables};
 use crate::arguments::Arguments;
 use crate::call::{Call, check_database};
 use crate::reply;
@@ -64,9 +64,11 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     }
     let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
-    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
+    operation.unvalidated = call.bypasses_validation()?;
     call.finish_arguments()?;
-    let batch = if call.database == CONFIG_DATABASE {
+    let batch = if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
+        operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?
+    } else if call.database == CONFIG_DATABASE {
         let given = config::read_by(operation, &namespace, &stages).await?;
         operation.aggregate_over(&namespace, given, &stages, batching).await?
     } else {

@@ -89,6 +89,23 @@ pub(super) async fn kill_all_sessions(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
+/// A pattern is `{lsid}`. As for `killAllSessions`, an empty list or an empty pattern means every session.
+pub(super) async fn kill_by_pattern(call: &mut Call<'_>) -> Result<()> {
+    call.finish_arguments()?;
+    let mut sessions = Vec::new();
+    for pattern in call.subject::<Vec<&bson::RawDocument>>()? {
+        let mut fields = call.arguments.nested("pattern", pattern)?;
+        sessions.push(fields.optional::<SessionId>("lsid")?);
+        fields.finish()?;
+    }
+    // Another user's session is known by the ID that `currentOp` shows, and the caller's by the one that it chose.
+    let matches = |given: SessionId, session| session == given || session == call.connection.own_session(given);
+    call.worker().end_sessions_where(|session| {
+        sessions.is_empty() || sessions.iter().any(|given| given.is_none_or(|given| matches(given, session)))
+    });
+    Ok(())
+}
+
 async fn owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<Owner>> {
     if !call.connection.enforces_access() {
         return Err(Error::new(Code::InvalidOptions, "without auth=true, sessions do not belong to users").into());

@@ -4,8 +4,8 @@
 //! estimates, and cost next to nothing.
 
 use bson::raw::CString;
-use bson::{RawArrayBuf, RawBson, RawDocumentBuf, rawdoc};
-use waybill_document::{Code, Error};
+use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, Error, trusted};
 use waybill_protocol::Query;
 use waybill_router::{CollectionInfo, Operation, Result};
 
@@ -40,6 +40,58 @@ pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -
         .count("nchunks", collection.map_or(0, |it| it.ranges.len() as u64))
         .document("shards", shards.as_bytes());
     Ok(())
+}
+
+/// The documents of a `$collStats` stage: one for each group.
+pub(super) async fn coll_stats_stage(
+    call: &Call<'_>,
+    operation: &mut Operation,
+    mut options: Arguments<'_>,
+) -> Result<Vec<RawDocumentBuf>> {
+    let namespace = call.namespace()?;
+    let wants_count = options.optional::<&RawDocument>("count")?.is_some();
+    let scale = options.optional::<&RawDocument>("storageStats")?;
+    let scale = scale.map(|storage| read_scale(&mut options.nested("storageStats", storage)?)).transpose()?;
+    if let Some(name) = ["latencyStats", "queryExecStats"].into_iter().find(|name| options.peek(name).is_some()) {
+        return Err(Error::unsupported(format_args!("{name} in $collStats")).into());
+    }
+    options.finish()?;
+    let collection = operation.describe_collection(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+    let documents = figures(operation, &collection).await?.into_iter().map(|(group, figures)| {
+        let mut document = rawdoc! { "ns": namespace.as_str(), "shard": group, "localTime": call.wall_clock() };
+        if let Some(scale) = scale {
+            document.append(cstr!("storageStats"), figures.storage_stats(scale));
+        }
+        if wants_count {
+            document.append(cstr!("count"), number(figures.count));
+        }
+        document
+    });
+    Ok(documents.collect())
+}
+
+/// The documents of an `$indexStats` stage: one for each index in each group.
+pub(super) async fn index_stats_stage(
+    call: &Call<'_>,
+    operation: &mut Operation,
+    options: Arguments<'_>,
+) -> Result<Vec<RawDocumentBuf>> {
+    options.finish()?;
+    let Some(collection) = operation.describe_collection(&call.namespace()?).await? else { return Ok(Vec::new()) };
+    let mut documents = Vec::new();
+    for size in operation.measure(&collection).await? {
+        let since = bson::DateTime::from_millis(size.counted_since.to_unix().as_millis() as i64);
+        for ((spec, (name, _)), uses) in collection.indexes.iter().zip(size.indexes).zip(size.uses) {
+            documents.push(rawdoc! {
+                "name": name,
+                "key": trusted(spec).get_document("key").map_err(Error::from)?.to_owned(),
+                "accesses": { "ops": uses as i64, "since": since },
+                "shard": size.group.as_str(),
+                "spec": trusted(spec).to_owned(),
+            });
+        }
+    }
+    Ok(documents)
 }
 
 pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {

@@ -97,8 +97,9 @@ async fn write_batch(
     writes.iter_mut().try_for_each(|write| variables::bind_write(&variables, write))?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
-    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
+    operation.unvalidated = call.bypasses_validation()?;
     call.finish_arguments()?;
+    call.connection.tracker.count(call.name, writes.len());
     let outcomes = operation.write(&namespace, writes, ordered).await?;
     call.reply.count("n", applied(&outcomes).map(|(_, applied)| affected(applied)).sum());
     if outcomes.iter().any(|outcome| outcome.result.is_err()) {
@@ -134,7 +135,7 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     let namespace = call.writable_namespace()?;
     let variables = variables::take(call)?;
     let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
-    operation.unvalidated = call.arguments.flag("bypassDocumentValidation")?;
+    operation.unvalidated = call.bypasses_validation()?;
     call.finish_arguments()?;
     let is_update = matches!(write, WriteOp::Update { .. });
     let outcome = operation.write(&namespace, vec![write], true).await?.pop();

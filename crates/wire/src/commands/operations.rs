@@ -1,0 +1,223 @@
+//! `currentOp` and `killOp`, over the commands and open transactions of every router.
+//!
+//! An `opid` is `router:connection-number` for a command, and `router:session` for a transaction. Users see and kill
+//! their own commands; anything more takes a role on the cluster.
+
+use std::time::Duration;
+
+use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use waybill_catalog::{Action, User};
+use waybill_document::{Code, Error, Filter, field, trusted};
+use waybill_protocol::{Instant, SessionId};
+use waybill_router::{OpenTransaction, Result};
+
+use super::collections::matching;
+use crate::activity::{Activity, InProgress, lock};
+use crate::arguments::Arguments;
+use crate::call::Call;
+use crate::frontend::Host;
+use crate::writer::Writer;
+
+/// Other routers hear of what has run for this long, the oldest first.
+const LONG: Duration = Duration::from_millis(400);
+const POSTED_MAX: usize = 32;
+/// A field of a command that would take it past this is named and left out.
+const COMMAND_BYTES_MAX: usize = 2 << 10;
+const REPLY_BYTES_MAX: usize = 15 << 20;
+
+pub(super) async fn current_op(call: &mut Call<'_>) -> Result<()> {
+    let all_users = !call.arguments.flag("$ownOps")?;
+    call.arguments.ignore(&["$all", "$truncateOps"]);
+    let filter = Filter::parse(&call.arguments.take_rest()?)?;
+    call.finish_arguments()?;
+    let mut bytes = 0;
+    let operations = matching(visible(call, all_users, true).await?, &filter)?;
+    let fitting = operations.iter().take_while(|operation| {
+        bytes += operation.len();
+        bytes <= REPLY_BYTES_MAX
+    });
+    call.reply.array("inprog", fitting.map(|operation| &operation[..]), Writer::document);
+    Ok(())
+}
+
+/// The documents of a `$currentOp` stage.
+pub(super) async fn current_op_stage(call: &Call<'_>, mut options: Arguments<'_>) -> Result<Vec<RawDocumentBuf>> {
+    let (all_users, is_local) = (options.flag("allUsers")?, options.flag("localOps")?);
+    let wants_idle = options.optional("idleSessions")?.unwrap_or(true);
+    options.ignore(&["idleConnections", "idleCursors", "backtrace", "truncateOps", "targetAllNodes"]);
+    options.finish()?;
+    let mut operations = visible(call, all_users, !is_local).await?;
+    operations.retain(|operation| wants_idle || operation.get_bool("active").unwrap_or(true));
+    Ok(operations)
+}
+
+/// The documents of a `$listLocalSessions` stage: the sessions with a command or a transaction under way here.
+pub(super) async fn local_sessions_stage(call: &Call<'_>, mut options: Arguments<'_>) -> Result<Vec<RawDocumentBuf>> {
+    let all_users = options.flag("allUsers")?;
+    options.finish()?;
+    let operations = visible(call, all_users, false).await?;
+    let mut sessions: Vec<_> = operations.iter().filter_map(|it| it.get_document("lsid").ok()).collect();
+    sessions.sort_by_key(|session| session.as_bytes());
+    sessions.dedup();
+    Ok(sessions.into_iter().map(|it| rawdoc! { "_id": it.to_owned(), "lastUse": call.wall_clock() }).collect())
+}
+
+/// As in MongoDB, it succeeds whether or not there is such an operation, and does not wait for its end.
+pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
+    let opid: &str = call.arguments.required("op")?;
+    call.finish_arguments()?;
+    let may_kill_any = |user: &User| user.may_on_cluster(Action::ManageHosts);
+    if !call.user_may(may_kill_any)
+        && !visible(call, false, true).await?.iter().any(|it| it.get_str("opid").ok() == Some(opid))
+    {
+        call.require(may_kill_any)?;
+    }
+    if !opid.contains(':') {
+        return Err(Error::new(Code::BadValue, "op must be an opid that currentOp gave").into());
+    }
+    if !kill_here(&call.connection.host, opid) {
+        call.worker().request_kill(opid).await?;
+    }
+    call.reply.string("info", "attempting to kill op");
+    Ok(())
+}
+
+/// Returns whether the catalog may now hold a bulletin of this router's.
+pub(crate) async fn post_long_operations(host: &Host, had_posted: bool) -> bool {
+    let long = local(host, Instant(host.worker.now().instant.0.saturating_sub(LONG)), POSTED_MAX);
+    if long.is_empty() && !had_posted {
+        return false;
+    }
+    let has_any = !long.is_empty();
+    let Ok(doomed) = host.worker.post_operations(long.into_iter().collect()).await else { return true };
+    for opid in doomed {
+        kill_here(host, &opid);
+    }
+    has_any
+}
+
+/// Whether the operation is this router's.
+fn kill_here(host: &Host, opid: &str) -> bool {
+    let Some(name) = opid.strip_prefix(&opid_prefix(host)) else { return false };
+    let command = || name.split_once('-').and_then(|(connection, n)| connection.parse().ok().zip(n.parse().ok()));
+    let transaction =
+        || name.split_once('/').and_then(|(session, n)| Uuid::parse_str(session).ok().zip(n.parse().ok()));
+    if let Some((session, number)) = transaction() {
+        host.worker.kill_transaction(waybill_protocol::TransactionId { session: SessionId(session.bytes()), number });
+    } else if let Some((connection, number)) = command() {
+        host.shared.activities.kill(connection, number);
+    }
+    true
+}
+
+fn opid_prefix(host: &Host) -> String {
+    format!("{:016x}:", host.worker.router().id().0)
+}
+
+async fn visible(call: &Call<'_>, all_users: bool, everywhere: bool) -> Result<Vec<RawDocumentBuf>> {
+    if all_users {
+        call.require(|user| user.may_on_cluster(Action::Monitor))?;
+    }
+    // Another thread's clock may be a little ahead of this one's.
+    let mut operations = local(&call.connection.host, call.worker().now().instant + LONG, usize::MAX);
+    if everywhere {
+        operations.extend(call.worker().others_operations().await.into_iter().flatten());
+    }
+    if !all_users && call.connection.enforces_access() {
+        let own = call.connection.login.borrow().account.as_deref().map(users);
+        operations.retain(|operation| own.is_some() && operation.get_array("effectiveUsers").ok() == own.as_deref());
+    }
+    Ok(operations)
+}
+
+/// The oldest commands, and then the oldest transactions, of those that had begun by `time`.
+fn local(host: &Host, time: Instant, each_max: usize) -> Vec<RawDocumentBuf> {
+    let mut commands = host.shared.activities.started_by(time);
+    commands.sort_by_key(|(.., running)| running.started);
+    let mut transactions = host.worker.idle_transactions(time);
+    transactions.sort_by_key(|transaction| transaction.began);
+    let commands = commands.iter().take(each_max).map(|(serial, activity, it)| of_command(host, *serial, activity, it));
+    commands.chain(transactions.iter().take(each_max).map(|it| of_transaction(host, it))).collect()
+}
+
+fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InProgress) -> RawDocumentBuf {
+    let (body, age) = (trusted(&running.body), host.worker.now().instant.0.saturating_sub(running.started.0));
+    let kind = match running.command.name {
+        "find" => "query",
+        "getMore" => "getmore",
+        "delete" => "remove",
+        name @ ("insert" | "update") => name,
+        _ => "command",
+    };
+    let subject =
+        if kind == "getmore" { field(body, "collection") } else { body.iter().flatten().next().map(|it| it.1) };
+    let collection = subject.and_then(RawBsonRef::as_str).unwrap_or("$cmd");
+    let mut entry = rawdoc! {
+        "type": "op",
+        "host": host.shared.machine.address.as_str(),
+        "desc": format!("conn{connection}"),
+        "connectionId": connection as i64,
+        "active": true,
+        "opid": format!("{}{connection}-{}", opid_prefix(host), running.number),
+        "secs_running": age.as_secs() as i64,
+        "microsecs_running": age.as_micros() as i64,
+        "op": kind,
+        "ns": format!("{:.64}.{collection:.255}", body.get_str("$db").unwrap_or("admin")),
+        "command": abridged(body),
+        "killPending": activity.is_killed(),
+    };
+    if let Some(name) = lock(&activity.application).as_deref() {
+        entry.append(cstr!("appName"), name);
+    }
+    if let Some(account) = &running.account {
+        entry.append(cstr!("effectiveUsers"), users(account));
+    }
+    if let Some(session) = body.get_document("lsid").ok().filter(|it| it.as_bytes().len() <= COMMAND_BYTES_MAX) {
+        entry.append(cstr!("lsid"), session);
+    }
+    if let (Ok(number), Some(_)) = (body.get_i64("txnNumber"), field(body, "autocommit")) {
+        entry.append(cstr!("transaction"), rawdoc! { "parameters": { "txnNumber": number, "autocommit": false } });
+    }
+    entry
+}
+
+fn of_transaction(host: &Host, transaction: &OpenTransaction) -> RawDocumentBuf {
+    let (session, number) = (Uuid::from_bytes(transaction.id.session.0), transaction.id.number);
+    let age = host.worker.now().instant.0.saturating_sub(transaction.began.0);
+    rawdoc! {
+        "type": "idleSession",
+        "host": host.shared.machine.address.as_str(),
+        "desc": "inactive transaction",
+        "active": false,
+        "opid": format!("{}{session}/{number}", opid_prefix(host)),
+        "lsid": { "id": Binary::from_uuid(session) },
+        "transaction": {
+            "parameters": { "txnNumber": number as i64, "autocommit": false },
+            "timeOpenMicros": age.as_micros() as i64,
+        },
+    }
+}
+
+fn users(account: &waybill_router::Account) -> RawArrayBuf {
+    [rawdoc! { "user": account.name.user.as_str(), "db": account.name.database.as_str() }].into_iter().collect()
+}
+
+/// Without secrets, and small enough to list by the thousand.
+fn abridged(command: &RawDocument) -> RawDocumentBuf {
+    let (mut shown, mut left_out) = (RawDocumentBuf::new(), String::new());
+    for (name, value) in command.iter().flatten() {
+        if matches!(name.as_str(), "pwd" | "credentials" | "users" | "$clusterTime" | "recoveryToken") {
+            continue;
+        }
+        let bytes = RawDocumentBuf::from_iter([(name, value)]).as_bytes().len();
+        if shown.as_bytes().len() + bytes <= COMMAND_BYTES_MAX {
+            shown.append(name, value);
+        } else {
+            left_out += &format!("{:.32} ", name.as_str());
+        }
+    }
+    if !left_out.is_empty() {
+        shown.append(cstr!("$truncated"), left_out.trim_end());
+    }
+    shown
+}

@@ -1,0 +1,60 @@
+"""`currentOp` and `killOp`, from the router that runs an operation and from another."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TRANSIENT, eventually, fails
+
+
+@pytest.mark.parametrize("watching_from", [0, 1])
+def test_a_stuck_write_is_listed_and_can_be_killed(cluster, db, watching_from):
+    db.stock.insert_one({"_id": 1, "crates": 0})
+    with (
+        cluster.router(0, appname="stuck") as client,
+        cluster.router(watching_from) as watcher,
+        ThreadPoolExecutor() as pool,
+        client.start_session() as session,
+        session.start_transaction(),
+    ):
+        stock = client[db.name].stock
+        stock.update_one({"_id": 1}, {"$set": {"crates": 1}}, session=session)
+        stuck = pool.submit(stock.update_one, {"_id": 1}, {"$set": {"crates": 2}}, comment="mine")
+
+        def listed():
+            return watcher.admin.command({"currentOp": 1, "command.comment": "mine", "ns": stock.full_name})["inprog"]
+
+        [operation] = eventually(listed, "the write is listed")
+        assert (operation["op"], operation["appName"], operation["active"]) == ("update", "stuck", True)
+        stages = [{"$currentOp": {"allUsers": True}}, {"$match": {"opid": operation["opid"]}}]
+        assert len(list(watcher.admin.aggregate(stages))) == 1
+        watcher.admin.command("killOp", op=operation["opid"])
+        with fails(11601):
+            stuck.result(timeout=30)
+        eventually(lambda: not listed(), "the write is gone")
+        watcher.admin.command("killOp", op=operation["opid"])
+    assert db.stock.find_one()["crates"] == 1
+
+
+@pytest.mark.parametrize("watching_from", [0, 1])
+def test_a_forgotten_transaction_is_listed_and_can_be_killed(cluster, db, watching_from):
+    db.stock.insert_one({"_id": 1, "crates": 0})
+    with cluster.router(0) as client, cluster.router(watching_from) as watcher, client.start_session() as session:
+        session.start_transaction()
+        client[db.name].stock.update_one({"_id": 1}, {"$set": {"crates": 1}}, session=session)
+        question = {"currentOp": 1, "lsid.id": session.session_id["id"], "type": "idleSession"}
+        [idle] = eventually(lambda: watcher.admin.command(question)["inprog"], "the transaction is listed")
+        watcher.admin.command("killOp", op=idle["opid"])
+        assert db.command("findAndModify", "stock", update={"$inc": {"crates": 5}}, maxTimeMS=30_000)["value"]["crates"] == 0
+        with fails(251, TRANSIENT):
+            session.commit_transaction()
+
+
+def test_operations_are_counted(cluster, db):
+    with cluster.router(0) as client:
+        before = client.admin.command("serverStatus")
+        with cluster.router(0) as other:
+            other[db.name].stock.insert_many([{}, {}, {}])
+            other[db.name].stock.find_one()
+        after = client.admin.command("serverStatus")
+    assert [after["opcounters"][name] - before["opcounters"][name] for name in ("insert", "query", "update")] == [3, 1, 0]
+    assert after["pid"] == cluster.process("router-0")["pid"] and after["mem"]["resident"] > 0

@@ -1,0 +1,62 @@
+"""Each language's pallet move, and what mongosh's helpers make of the cluster. `make test-tools` installs the drivers."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import ROOT, shard
+
+EXAMPLES = ROOT / "examples"
+MONGOSH = [EXAMPLES / "node/node_modules/.bin/mongosh", "--quiet", "--norc"]
+MOVES = {
+    "python": lambda uri: (".", [sys.executable, "move_pallet.py", uri]),
+    "node": lambda uri: ("node", ["node", "move_pallet.js", uri]),
+    "mongoose": lambda uri: ("node", ["node", "move_pallet_mongoose.js", uri]),
+    "mongosh": lambda uri: ("node", [*MONGOSH, uri, "move_pallet_mongosh.js"]),
+    "go": lambda uri: ("go", ["go", "run", ".", uri]),
+    "java": lambda uri: ("java", ["java", "-cp", "target/dependency/*", "MovePallet.java", uri]),
+}
+
+
+def run(directory, command, home):
+    # The shell must keep its logs out of the real home directory, and send no telemetry.
+    (home / "mongosh.conf").write_text("mongosh:\n  forceDisableTelemetry: true\n")
+    private = {"HOME": str(home), "MONGOSH_GLOBAL_CONFIG_FILE_FOR_TESTING": str(home / "mongosh.conf")}
+    environment = {**os.environ, **(private if command[0] == MONGOSH[0] else {})}
+    done = subprocess.run(command, cwd=EXAMPLES / directory, env=environment, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+@pytest.mark.parametrize("language", MOVES)
+def test_a_pallet_moves_and_its_transaction_is_committed(cluster, client, language, tmp_path):
+    output = run(*MOVES[language](cluster.uri), tmp_path)
+    assert output.splitlines() == ["status: committed", "oslo: 0 crates", "riga: 40 crates"]
+    example = client.pallet_example
+    assert (example.pallets.find_one()["warehouse"], example.invoices.find_one()["cents"]) == ("riga", 12_500)
+    client.drop_database(example)
+
+
+def test_the_shells_helpers_work(cluster, db, tmp_path):
+    shard(db.parcels).insert_many({"_id": key, "depot": key % 10} for key in range(200))
+    helpers = {
+        "sh.status()": f"'{db.name}.parcels'",
+        "db.adminCommand({listDatabases: 1})": db.name,
+        "db.getCollectionInfos()": "name: 'parcels'",
+        "db.stats().objects": "200",
+        "db.parcels.stats().count": "200",
+        "db.parcels.getShardDistribution()": "docs: 200",
+        "db.parcels.createIndex({depot: 1})": "depot_1",
+        "db.parcels.find({depot: 1}).explain('executionStats')": "indexName: 'depot_1'",
+        "db.parcels.aggregate([{$indexStats: {}}]).toArray()": "name: 'depot_1'",
+        "db.parcels.hideIndex('depot_1')": "hidden_new: true",
+        "db.parcels.validate().valid": "true",
+        "db.currentOp()": "$currentOp",
+        "db.serverStatus().opcounters": "insert:",
+        "db.parcels.renameCollection('sent').ok": "1",
+    }
+    script = "config.set('inspectDepth', 20);" + "".join(f"print({helper}); print('=====');" for helper in helpers)
+    outputs = run("node", [*MONGOSH, cluster.uri + db.name, "--eval", script], tmp_path).split("=====")
+    for (helper, expected), output in zip(helpers.items(), outputs[:-1], strict=True):
+        assert expected in output, f"{helper} gave {output}"
