@@ -8,6 +8,8 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Failover, and what replication costs](failover.md)
 - [The restart gate](restart-gate.md)
 - [Resync](resync.md)
+- [Replacing a member: a new node in the same place](replacing-members.md)
+- [Restarts and handovers that clients do not notice](unnoticed-restarts.md)
 
 **Transactions and time**
 - [One round to commit, against a logged decision](commit-rounds.md)

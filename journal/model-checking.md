@@ -18,6 +18,7 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 | `group` | 2 terms, 3 restarts (of one member or all), 1 lost disk | 16,465,494 |
 | `group` | 3 terms, 1 restart, 1 lost disk | 23,348,003 |
 | `group` | 2 terms, 1 restart, 2 lost disks in turn | 11,862,101 |
+| [`replacement`](replacing-members.md) | 2 terms, 1 restart, 1 forgotten roster | 1,425,334 |
 
 **Each rule is needed.** `cargo test -p waybill-model -- --nocapture` switches them off in turn and prints the trace.
 

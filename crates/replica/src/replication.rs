@@ -28,7 +28,8 @@ pub(crate) struct Leading {
     /// Own entries that are not yet both applied and synced here, with their sizes.
     unsettled: VecDeque<(LogIndex, usize)>,
     unsettled_bytes: usize,
-    committed_at_last_heartbeat: LogIndex,
+    /// Oldest first. Four of them span the round trip to a backup on another continent.
+    committed_at_heartbeats: [LogIndex; 4],
     /// The last roster that it proposed.
     pub(crate) roster_entry: LogIndex,
 }
@@ -38,7 +39,7 @@ pub(crate) struct Backup {
     pub(crate) health: Health,
     /// Counted rather than timed, so that a primary that was itself paused does not blame its backups.
     unanswered_heartbeats: u32,
-    /// Rises at each heartbeat at which it is fit, and holds all that was committed at the one before.
+    /// Rises at each heartbeat at which it is fit, and holds all that was committed a few beats before.
     pub(crate) steady_heartbeats: u32,
     pub(crate) confirmed_round: u64,
     delayed: Option<(Append, Instant)>,
@@ -135,7 +136,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             first_backup: self.config.member,
             unsettled: VecDeque::new(),
             unsettled_bytes: 0,
-            committed_at_last_heartbeat: LogIndex(0),
+            committed_at_heartbeats: Default::default(),
             roster_entry: LogIndex(0),
         });
         // Backups learn of their standing, and the primary of their health, without waiting for the next tick.
@@ -311,7 +312,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             tracing::warn!("no backup answers");
             return self.become_follower(self.term());
         }
-        let pace = std::mem::replace(&mut leading.committed_at_last_heartbeat, LogIndex(self.raft.raft_log.committed));
+        let pace = std::mem::replace(&mut leading.committed_at_heartbeats[0], LogIndex(self.raft.raft_log.committed));
+        leading.committed_at_heartbeats.rotate_left(1);
         for backup in &mut leading.backups {
             let keeps_pace = self.raft.prs().get(backup.member.0).is_some_and(|progress| progress.matched >= pace.0);
             // A stall or two under load must not start the count again.
