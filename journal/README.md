@@ -36,6 +36,11 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Speaking to drivers](wire-protocol.md)
 - [Documents stay as bytes](raw-documents.md)
 
+**Security**
+- [Logins, signed times, and whose a session is](logins.md)
+- [TLS, and what it costs](tls.md)
+- [Limits on clients and on regular expressions](limits.md)
+
 **Speed**
 - [The baseline](baseline.md)
 - [The load generator has its own client](load-generator.md)

@@ -132,7 +132,7 @@ def test_a_role_allows_just_what_it_should(db, user, role):
 def test_every_namespace_that_a_command_reaches_is_checked(db, user):
     reader, writer = user("read")[db.name], user("readWrite")
     foreign = {"db": "elsewhere", "coll": "things"}
-    join = {"$lookup": {"from": foreign, "pipeline": [], "as": "x"}}
+    join = {"$lookup": {"from": "system.users", "pipeline": [], "as": "x"}}
     nested = {"$facet": {"a": [{"$unionWith": {"coll": "things", "pipeline": [join]}}]}}
     for stage in ({"$out": "copy"}, {"$merge": "copy"}, {"$unionWith": "system.users"}):
         with fails(UNAUTHORIZED):
@@ -145,6 +145,12 @@ def test_every_namespace_that_a_command_reaches_is_checked(db, user):
     with fails(UNAUTHORIZED):
         reader.command("explain", {"delete": "things", "deletes": [{"q": {}, "limit": 1}]})
     assert reader.command("explain", {"find": "things"})["ok"]
+    # A user who may not read cannot get at documents by starting from somewhere else.
+    blind = user("dbAdmin")[db.name]
+    with fails(UNAUTHORIZED):
+        blind.aggregate([{"$documents": [{}]}, {"$lookup": {"from": "things", "pipeline": [], "as": "x"}}])
+    with fails(UNAUTHORIZED):
+        writer.admin.command("renameCollection", "elsewhere.things", to=f"{db.name}.stolen")
 
     own, other = (InsertOne({}, namespace=f"{name}.things") for name in (db.name, "elsewhere"))
     with pytest.raises(Exception) as caught:

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 import raw
-from bson import Timestamp
+from bson import Int64, Timestamp
 from harness import fails, ids
 from pymongo import MongoClient
 
@@ -124,3 +124,16 @@ def test_a_forged_time_does_not_move_the_clock(cluster, db, signature):
         assert connection.command("admin", {"hello": 1, "$clusterTime": forged})["ok"]
         assert connection.command(db.name, {"find": "things", "$clusterTime": forged})["code"] == 205
     assert db.command("insert", "things", documents=[{}])["operationTime"] < forged["clusterTime"]
+
+
+def test_a_forged_recovery_token_cannot_have_a_commit_called_aborted(cluster, db):
+    inside = {"lsid": raw.new_session(), "txnNumber": Int64(1), "autocommit": False}
+    with raw.Connection(cluster.ports[0]) as first, raw.Connection(cluster.ports[1]) as second:
+        insert = {"insert": "things", "documents": [{}], "startTransaction": True}
+        token = bytearray(first.command(db.name, {**insert, **inside})["recoveryToken"]["waybill"])
+        assert first.command("admin", {"commitTransaction": 1, **inside})["ok"]
+        # The number of its one group lies just before the signature.
+        token[-17] = (token[-17] + 1) % 5
+        question = {"transactionStatus": 1, "sessionId": inside["lsid"], "transactionNumber": Int64(1)}
+        answer = second.command("admin", {**question, "recoveryToken": {"waybill": bytes(token)}})
+    assert answer["status"] == "committed"

@@ -140,11 +140,26 @@ def test_http_needs_a_certificate_to_read_and_the_operators_password_to_act(clus
     assert "not waiting" in waybill("cluster", "vouch", "--dir", cluster.directory, "g0-a", "--accept-data-loss").stderr
 
 
-def test_the_tools_speak_tls(cluster):
+def test_the_status_command_speaks_tls(cluster):
     uri = cluster.uri.replace("//", "//admin@")
     assert "primary" in waybill("cluster", "status", "--uri", uri, WAYBILL_PASSWORD=PASSWORD).stdout
-    done = waybill("bench", "--uri", uri, "--seconds", 1, "--docs", 1000, "--rate", 200, WAYBILL_PASSWORD=PASSWORD)
-    assert done.returncode == 0, done.stderr
+
+
+def test_the_main_job_stays_right_while_primaries_and_a_router_die(cluster, client):
+    command = [WAYBILL, "bench", "--uri", cluster.uri.replace("//", "//admin@"), "--json", "--quiet"]
+    command += ["--seconds", "10", "--docs", "2000", "--rate", "300"]
+
+    def committed():
+        return client.admin.command("serverStatus")["transactions"]["totalCommitted"]
+
+    with subprocess.Popen(command, env={**os.environ, "WAYBILL_PASSWORD": PASSWORD}, stdout=subprocess.PIPE) as load:
+        eventually(lambda: committed() > 20, "moves are running")
+        # The router comes back knowing no user and no key, perhaps while the catalog still has no primary.
+        with cluster.killed(cluster.primary("g1")), cluster.killed(cluster.primary("catalog")):
+            with cluster.killed("router-1"):
+                pass
+        report = json.loads(load.communicate(timeout=120)[0])
+    assert (load.returncode, report["wrong_answers"]) == (0, 0), report
 
 
 def test_keys_are_private(foreign):

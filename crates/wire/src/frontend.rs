@@ -66,6 +66,9 @@ pub(crate) struct Shared {
     pub(crate) leaving: LeavingFlag,
     pub(crate) connections_opened: AtomicU64,
     pub(crate) connections_open: AtomicU64,
+    pub(crate) failed_logins: AtomicU64,
+    /// In seconds.
+    pub(crate) failed_login_logged_at: AtomicU64,
 }
 
 /// What the connections of one thread share.

@@ -1,12 +1,10 @@
 //! What a pipeline needs: a right to every namespace that any of its stages reaches, however deeply nested.
-//!
-//! This reads the stages as they came, before they are parsed, and errs towards refusing. A stage that can name a
-//! collection must be added here.
 
 use bson::{RawBsonRef, RawDocument};
 use waybill_catalog::{Action, User};
+use waybill_document::{Access, namespaces};
 
-use super::{may_use, values};
+use super::may_use;
 
 /// `collection` is the one that the stages start from, if any.
 pub(super) fn allows(user: &User, database: &str, collection: Option<RawBsonRef>, stages: RawBsonRef) -> bool {
@@ -18,37 +16,11 @@ pub(super) fn allows(user: &User, database: &str, collection: Option<RawBsonRef>
         (None, Some("$documents" | "$currentOp" | "$listLocalSessions")) => true,
         (None, _) => user.may_on_cluster(Action::Monitor),
     };
-    may_start && allows_stages(user, database, stages)
-}
-
-fn allows_stages(user: &User, database: &str, stages: RawBsonRef) -> bool {
-    documents(stages).flat_map(|stage| stage.iter().flatten()).all(|(name, spec)| {
-        let reaches = |action, target| allows_target(user, action, database, target);
-        let fields = |name| spec.as_document().into_iter().flat_map(move |spec| values(spec, name));
-        let nested = || fields("pipeline").all(|stages| allows_stages(user, database, stages));
-        match name.as_str() {
-            "$lookup" | "$graphLookup" => fields("from").all(|from| reaches(Action::Read, from)) && nested(),
-            "$unionWith" => reaches(Action::Read, spec) && nested(),
-            "$out" => reaches(Action::Write, spec),
-            "$merge" if spec.as_document().is_some() => fields("into").all(|into| reaches(Action::Write, into)),
-            "$merge" => reaches(Action::Write, spec),
-            "$facet" => {
-                let mut facets = spec.as_document().into_iter().flatten().flatten();
-                facets.all(|(_, stages)| allows_stages(user, database, stages))
-            }
-            _ => true,
-        }
-    })
-}
-
-/// A target is a collection's name, or `{db, coll}`. A join that names a database in any other way is refused there.
-fn allows_target(user: &User, action: Action, database: &str, target: RawBsonRef) -> bool {
-    let Some(target) = target.as_document() else {
-        return may_use(user, action, database, target.as_str().unwrap_or(""));
-    };
-    let names = |field| values(target, field).filter_map(|name| name.as_str());
-    let mut databases = names("db").chain(names("db").next().is_none().then_some(database));
-    databases.all(|database| names("coll").chain([""]).all(|collection| may_use(user, action, database, collection)))
+    may_start
+        && namespaces(database, documents(stages)).iter().all(|(namespace, access)| {
+            let action = if *access == Access::Read { Action::Read } else { Action::Write };
+            namespace.split_once('.').is_some_and(|(database, collection)| may_use(user, action, database, collection))
+        })
 }
 
 fn documents(array: RawBsonRef<'_>) -> impl Iterator<Item = &RawDocument> {

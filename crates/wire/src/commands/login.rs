@@ -2,12 +2,13 @@
 //!
 //! An unknown name is challenged like a known one and fails in the same way, so a stranger cannot list the users.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, rawdoc};
 use waybill_catalog::{Role, UserName};
 use waybill_document::{Code, Error};
-use waybill_router::Result;
+use waybill_router::{Account, Result};
 use waybill_scram::{MECHANISM, Opening, to_base64};
 
 use crate::access::Exchange;
@@ -57,9 +58,7 @@ pub(super) async fn sasl_continue(call: &mut Call<'_>) -> Result<()> {
     // The password may have been changed since the challenge.
     let is_current = account.as_ref().and_then(|it| it.with_user(|user| user.verifier == *challenge.verifier()));
     let (Ok(last), Some(true)) = (challenge.verify(&proof), is_current) else {
-        // A name that is nobody's may be a password that was typed in the wrong place.
-        let user = account.map_or("an unknown user".to_owned(), |account| account.name.to_string());
-        tracing::warn!(user, connection = call.connection.serial, "a login failed");
+        log_failure(call, account.as_deref());
         return Err(failed().into());
     };
     let mut login = call.connection.login.borrow_mut();
@@ -116,6 +115,17 @@ async fn begin(
     let exchange = Exchange::Challenged { challenge, account, skips_last_round };
     call.connection.login.borrow_mut().exchange = Some(Box::new(exchange));
     Ok(message)
+}
+
+/// At most once a second, with the count so far, so that a stranger cannot fill the disk.
+fn log_failure(call: &Call, account: Option<&Account>) {
+    let (shared, second) = (&call.connection.host.shared, call.worker().now().instant.0.as_secs() + 1);
+    let failures = shared.failed_logins.fetch_add(1, Relaxed) + 1;
+    if shared.failed_login_logged_at.fetch_max(second, Relaxed) < second {
+        // A name that is nobody's may be a password that was typed in the wrong place.
+        let user = account.map_or("an unknown user".to_owned(), |account| account.name.to_string());
+        tracing::warn!(user, connection = call.connection.serial, failures, "a login failed");
+    }
 }
 
 fn payload(arguments: &mut Arguments) -> Result<Vec<u8>, Error> {
