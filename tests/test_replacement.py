@@ -115,6 +115,7 @@ def test_a_member_that_a_majority_needs_is_not_replaced(own, tmp_path):
         assert "a majority needs member 1, because member 2 is down" in refusal(*newcomer[1:])
     assert f"member 1 is at {address(needed)}" in refusal(*with_flags(newcomer, replaces="127.0.0.1:1")[1:])
     assert "nothing answers" in refusal(*with_flags(newcomer, members=f"127.0.0.1:1,{address(dead)},b:1")[1:])
+    assert f"add --replaces {address(needed)}" in refusal(*newcomer[1 : newcomer.index("--replaces")])
     assert "is a router" in refusal("cluster", "replace", "--dir", own.directory, "router-0")
     assert all(member["members"][0] == address(needed) for member in members(own))
 

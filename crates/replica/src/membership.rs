@@ -105,6 +105,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.send_to_all(&Body::Roster(self.roster().clone()));
     }
 
+    /// An empty node at a new address that was not told to replace anyone would share its place with the old one, and
+    /// routers would never find it. Machines may spell addresses differently, so it checks that this peer does not.
+    pub(crate) fn has_strayed(&self, peer: MemberId, theirs: &[String]) -> bool {
+        let ours = self.addresses();
+        let agrees_on = |member: MemberId| ours.get(member.0 as usize - 1) == theirs.get(member.0 as usize - 1);
+        self.gate.is_lost() && ours.len() == theirs.len() && agrees_on(peer) && !agrees_on(self.config.member)
+    }
+
+    pub(crate) fn stop_straying(&mut self, theirs: &[String]) {
+        let own = self.config.member;
+        let expected = &theirs[own.0 as usize - 1];
+        self.stop(format!(
+            "the group has member {own} at {expected}, not at {}; to take its place, add --replaces {expected}",
+            self.own_address()
+        ));
+    }
+
     /// From now on it neither writes to its disk nor promises anything.
     fn withdraw(&mut self) {
         self.become_follower(self.term());

@@ -31,6 +31,8 @@ pub(crate) enum Body {
     Report {
         nonce: u64,
         report: Report,
+        /// Where the sender believes each member to be.
+        addresses: Vec<String>,
     },
 
     Append(Append),

@@ -109,7 +109,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Answered in every state: members that all wait at the gate must be able to let each other through.
     pub(crate) fn handle_probe(&mut self, from: MemberId, sender: Incarnation, nonce: u64) {
-        let report = Body::Report { nonce, report: self.report() };
+        let report = Body::Report { nonce, report: self.report(), addresses: self.addresses() };
         let message = PeerMessage { addressee: Some(sender), ..self.envelope(from, report) };
         // At the gate only the roster changes. A lost disk is not written to, but then its word proves nothing either.
         let is_at_rest = self.gate.is_lost() || self.gate.is_closed() && self.membership.version == 0;

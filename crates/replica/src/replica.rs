@@ -120,7 +120,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let Some(from) = self.admit(&message) else { return };
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
-            Body::Report { nonce, report } => self.handle_report(from, message.sender, nonce, report),
+            Body::Report { addresses, .. } if self.has_strayed(from, &addresses) => self.stop_straying(&addresses),
+            Body::Report { nonce, report, .. } => self.handle_report(from, message.sender, nonce, report),
             Body::Append(append) => self.handle_append(from, append),
             Body::Appended { term, through } => self.handle_appended(from, term, through),
             Body::Mismatch { term, rejected, hint } => self.handle_mismatch(from, term, rejected, hint),
