@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -52,6 +53,10 @@ class Cluster:
         done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=120, check=False)
         assert done.returncode == 0, f"cluster {verb} failed:\n{done.stdout}{done.stderr}{self.log_tails()}"
         return done.stdout
+
+    @property
+    def name(self):
+        return re.search(r'^name = "(.*)"', (self.directory / "cluster.toml").read_text(), re.MULTILINE)[1]
 
     def log_tails(self):
         logs = sorted(self.directory.glob("*.log")) + sorted(self.directory.glob("logs/*.log"))

@@ -5,13 +5,14 @@ import os
 import resource
 import socket
 import struct
+import subprocess
 import time
 from pathlib import Path
 from unittest import mock
 
 import pytest
 import raw
-from harness import TRANSIENT, Cluster, eventually, fails
+from harness import TRANSIENT, WAYBILL, Cluster, eventually, fails, free_ports
 
 PASSWORD = "admin-s3cret"
 LIMITS = {"connections_max": 40, "cursors_max": 10, "client_timeout_s": 2, "transaction_lifetime_s": 2}
@@ -185,3 +186,18 @@ def test_strangers_cannot_take_the_descriptors_that_a_node_needs(plain):
         for _ in range(20):
             client.db.filler.insert_one({"a": os.urandom(8 << 20)})
     assert plain.process(node["name"])["pid"] == node["pid"]
+
+
+def test_a_node_refuses_more_routers_than_it_has_descriptors_for(plain):
+    node = plain.process("catalog-a")
+    resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (64, 64))
+    catalog = ",".join(f"{one['ip']}:7400" for one in plain.processes() if one.get("group") == "catalog")
+    with free_ports() as port:
+        command = [WAYBILL, "router", "--cluster", plain.name, "--catalog", catalog, "--set=router_threads=64"]
+        command += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as greedy:
+            try:
+                logs(plain, "catalog-a", "the node is out of file descriptors")
+                assert len(os.listdir(f"/proc/{node['pid']}/fd")) < 64
+            finally:
+                greedy.kill()

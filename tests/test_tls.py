@@ -110,9 +110,8 @@ def test_only_a_member_is_answered_on_a_nodes_port(cluster, foreign):
 def test_a_router_that_is_a_stranger_reads_nothing(cluster, db, foreign, has_foreign_secrets, tmp_path):
     db.things.insert_one({})
     catalog = [f"{process['ip']}:{NODE_PORT}" for process in cluster.processes() if process.get("group") == "catalog"]
-    name = (cluster.directory / "cluster.toml").read_text().split('"')[1]
     with free_ports() as port, open(tmp_path / "log", "w") as log:
-        command = [WAYBILL, "router", "--cluster", name, "--catalog", ",".join(catalog)]
+        command = [WAYBILL, "router", "--cluster", cluster.name, "--catalog", ",".join(catalog)]
         command += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
         command += [f"--set=secrets_dir={foreign / 'localhost'}"] * has_foreign_secrets
         with subprocess.Popen(command, stderr=log) as stranger, MongoClient("127.0.0.1", port) as thief:
@@ -134,7 +133,7 @@ def test_http_needs_a_certificate_to_read_and_the_operators_password_to_act(clus
             plain.sendall(b"GET /status HTTP/1.1\r\n\r\n")
             assert b"HTTP" not in plain.recv(4096)
 
-    headers = {"Waybill-Cluster": (cluster.directory / "cluster.toml").read_text().split('"')[1]}
+    headers = {"Waybill-Cluster": cluster.name}
     vouch = cluster.process("g0-a")["http"] + "/vouch"
     assert fetch(vouch, monitor, method="POST", headers=headers) == 403
     assert "not waiting" in waybill("cluster", "vouch", "--dir", cluster.directory, "g0-a", "--accept-data-loss").stderr

@@ -92,7 +92,7 @@ pub(crate) fn serve(
                 std::thread::sleep(Duration::from_millis(100));
                 continue;
             };
-            if Arc::strong_count(&port) <= CONNECTIONS_MAX {
+            if Arc::strong_count(&port) <= (process::descriptors_max() / 16).clamp(2, CONNECTIONS_MAX) {
                 let port = port.clone();
                 // Whatever fails here, the caller sees its connection close.
                 let _ = process::spawn("http-request", move || drop(port.exchange(connection)));

@@ -240,7 +240,8 @@ impl Links {
                         continue;
                     }
                     Stage::Accepted => {
-                        let caller = Greeting::admit(payload, &self.cluster, self.own);
+                        let caller = Greeting::admit(payload, &self.cluster, self.own)
+                            .and_then(|caller| check_room(caller, self.metrics.open.get()));
                         answer = Some(caller.clone().map(drop));
                         caller.map_err(frame::invalid)?
                     }
@@ -369,6 +370,14 @@ impl Call {
         self.dial_at = now + self.pause;
         self.pause = (self.pause * 2).min(REDIAL_PAUSE_MAX);
     }
+}
+
+/// Routers may have a quarter of a node's descriptors. The store may have half, and must never go short.
+fn check_room(caller: Party, open_links: i64) -> Result<Party, String> {
+    if caller == Party::Router && open_links as usize >= crate::process::descriptors_max() / 4 {
+        return Err("the node is out of file descriptors; raise its limit with `ulimit -n`, or LimitNOFILE".into());
+    }
+    Ok(caller)
 }
 
 fn enlist(id: LinkId, is_listed: &mut bool, list: &mut Vec<LinkId>) {

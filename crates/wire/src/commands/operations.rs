@@ -206,7 +206,10 @@ fn users(account: &waybill_router::Account) -> RawArrayBuf {
 fn abridged(command: &RawDocument) -> RawDocumentBuf {
     let (mut shown, mut left_out) = (RawDocumentBuf::new(), String::new());
     for (name, value) in command.iter().flatten() {
-        if matches!(name.as_str(), "pwd" | "credentials" | "users" | "$clusterTime" | "recoveryToken") {
+        if matches!(
+            name.as_str(),
+            "pwd" | "credentials" | "payload" | "speculativeAuthenticate" | "users" | "$clusterTime" | "recoveryToken"
+        ) {
             continue;
         }
         let bytes = RawDocumentBuf::from_iter([(name, value)]).as_bytes().len();
