@@ -6,6 +6,7 @@
 
 mod collection;
 mod fields;
+mod forgotten;
 mod group;
 mod indexes;
 mod layout;
@@ -18,6 +19,7 @@ mod system;
 mod user;
 
 pub use collection::{CollectionEntry, Relocation, Stage};
+pub use forgotten::Forgotten;
 pub use group::GroupEntry;
 pub use indexes::{IndexChoice, IndexEntry};
 pub use layout::{Layout, Range, RangeChoice};

@@ -20,7 +20,6 @@ use crate::{CollectionEntry, Stage};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Departure {
     pub to: String,
-    /// Zero if the target has no entry.
     pub replaces_revision: u64,
 }
 
@@ -40,22 +39,21 @@ pub struct Replaced {
 }
 
 impl CollectionEntry {
-    pub fn begin_rename(&self, to: &str, target: Option<&CollectionEntry>) -> Self {
-        let departure = Departure { to: to.to_owned(), replaces_revision: target.map_or(0, |target| target.revision) };
+    pub fn begin_rename(&self, to: &str, target: &CollectionEntry) -> Self {
+        let departure = Departure { to: to.to_owned(), replaces_revision: target.revision };
         Self { stage: Stage::Leaving(departure), ..self.revised() }
     }
 
     /// The target's next entry, given the one that the departure names.
-    pub fn arrive(&self, departure: &Departure, target: Option<&CollectionEntry>) -> Self {
-        let replaced = target
-            .filter(|target| target.stage != Stage::Dropped)
-            .map(|target| Replaced { id: target.id, version: target.version + 1 });
-        let holders = target.map_or_else(Vec::new, |target| target.layout.receipt_holders());
+    pub fn arrive(&self, departure: &Departure, target: &CollectionEntry) -> Self {
+        let replaced =
+            (target.stage != Stage::Dropped).then(|| Replaced { id: target.id, version: target.version + 1 });
+        let holders = target.layout.receipt_holders();
         Self {
             namespace: departure.to.clone(),
             revision: departure.replaces_revision + 1,
-            placed_at: self.placed_at.max(target.map_or(Timestamp::ZERO, |target| target.placed_at)),
-            retries_after: self.retries_after.max(target.map_or(Timestamp::ZERO, |target| target.retries_after)),
+            placed_at: self.placed_at.max(target.placed_at),
+            retries_after: self.retries_after.max(target.retries_after),
             stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders }),
             ..self.redefined()
         }

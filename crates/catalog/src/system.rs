@@ -8,9 +8,9 @@ use crate::{CollectionEntry, Route};
 pub enum SystemCollection {
     /// A `GroupEntry` for each group.
     Groups,
-    /// A `CollectionEntry` for each namespace that has ever been used.
+    /// A `CollectionEntry` for each namespace that is in use, or was lately.
     Collections,
-    /// The source of collections' ids.
+    /// The source of collections' ids, and `Forgotten`.
     Counters,
     /// The transactions that every group was asked to refuse, so that a group added later refuses them too.
     Fences,

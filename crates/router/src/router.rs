@@ -39,6 +39,8 @@ pub struct Config {
     pub sightings_from_groups: usize,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
+    /// How long a driver may go on retrying a write.
+    pub retry_window: Duration,
     /// With more sessions than this, an idle one is remembered only for `transaction_lifetime`.
     pub sessions_ample: usize,
 }
@@ -69,6 +71,7 @@ pub(crate) struct Process {
     pub(crate) sessions: Sessions,
     pub(crate) cursors: Cursors,
     pub(crate) pins: Pins,
+    pub(crate) forgetting: crate::ddl::Forgetting,
     pub(crate) holds: Holds,
     pub(crate) committed: Counter,
     pub(crate) aborted: Counter,
@@ -97,6 +100,7 @@ impl Config {
             sightings_from_groups: 8,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
+            retry_window: Duration::from_secs(30 * 60),
             sessions_ample: 50_000,
         }
     }
@@ -119,6 +123,7 @@ impl Router {
             sessions: Sessions::default(),
             cursors: Cursors::default(),
             pins: Pins::default(),
+            forgetting: Default::default(),
             holds: Holds::default(),
             committed: Counter::default(),
             aborted: Counter::default(),

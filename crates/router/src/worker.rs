@@ -52,6 +52,7 @@ pub(crate) struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Chore {
     LoadGroups,
+    ForgetDropped,
     RefreshAccounts,
     RecordRoster(GroupId),
     Settle(Attempt),
@@ -241,6 +242,7 @@ impl Worker {
             *due = now + HOUSEKEEPING_INTERVAL;
         }
         self.expire_sessions();
+        self.forget_dropped_if_due();
         self.spread_primaries();
         process.cursors.expire(now, &process.config);
         let mut expiry_due = lock(&process.expiry_due);

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Error, IndexSpec, KeyPattern, Validator, trusted};
 use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId, Timestamp};
-use waybill_storage::{Scan, Store, StoreError, Table};
+use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
+use crate::dropped::Dropped;
 use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::overlay::{EntryNumber, Overlay};
@@ -16,6 +17,7 @@ use crate::overlay::{EntryNumber, Overlay};
 pub(crate) struct Collections {
     /// Shared, so that a request can hold one while it changes the rest of the shard.
     by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
+    dropped: Dropped,
 }
 
 #[derive(Clone)]
@@ -87,10 +89,14 @@ impl Collections {
             let state = CollectionState::new(definition, states).map_err(damaged)?;
             by_id.insert(state.id(), Arc::new(state));
         }
-        Ok(Self { by_id })
+        Ok(Self { by_id, dropped: Dropped::load(store)? })
     }
 
-    /// Dropped collections too: they are remembered, so that a stale router cannot install one again.
+    pub(crate) fn was_dropped(&self, id: CollectionId) -> bool {
+        self.dropped.contains(id) || self.known(id).is_some_and(|state| state.definition.dropped)
+    }
+
+    /// Earlier releases kept the definitions of dropped collections too, and a store may still have those.
     pub(crate) fn known(&self, id: CollectionId) -> Option<&Arc<CollectionState>> {
         self.by_id.get(&id)
     }
@@ -109,11 +115,17 @@ impl Collections {
                 overlay.note_seen(held.written_in);
                 Ok(held.clone())
             }
+            None if self.dropped.contains(wanted.id) => Err(Failure::StaleRouting),
             _ => Err(Failure::UnknownCollection),
         }
     }
 
     pub(crate) fn save(&mut self, overlay: &mut Overlay, mut state: CollectionState) {
+        if state.definition.dropped {
+            self.by_id.remove(&state.id());
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::collection(state.id()) });
+            return self.dropped.insert(overlay, state.id());
+        }
         let states: Vec<_> = state.indexes.iter().map(|index| &index.state).collect();
         overlay.log_record(&keys::collection(state.id()), &(&state.definition, states));
         if self.known(state.id()).is_none_or(|held| held.definition.version != state.definition.version) {

@@ -87,7 +87,9 @@ impl Shard {
         let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
         let held = self.collections.known(receipt.collection).map(|held| &held.definition);
         let has_moved = |version| receipt.version.is_some_and(|planned| planned < version);
-        if held.is_some_and(|held| held.dropped || held.namespace != receipt.namespace || has_moved(held.version)) {
+        if self.collections.was_dropped(receipt.collection)
+            || held.is_some_and(|held| held.namespace != receipt.namespace || has_moved(held.version))
+        {
             return Ok(Some("its collection has changed"));
         }
         let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();

@@ -16,8 +16,11 @@ const DELETED_EXAMINED_MAX: usize = 100_000;
 impl Shard {
     pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
         let id = install.collection.id;
+        if self.collections.was_dropped(id) {
+            return Ok(Placement { collection: Collection { dropped: true, ..install.collection.clone() } });
+        }
         if let Some(held) = self.collections.known(id)
-            && (held.definition.dropped || held.definition.version >= install.collection.version)
+            && held.definition.version >= install.collection.version
         {
             return Ok(Placement { collection: held.definition.clone() });
         }

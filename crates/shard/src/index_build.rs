@@ -25,8 +25,11 @@ pub(crate) const BUILD_PAUSE: Duration = Duration::from_millis(3);
 
 impl Shard {
     pub(crate) fn await_index(&self, collection: CollectionId, index: IndexId) -> Result<()> {
-        let collection = self.collections.known(collection).ok_or(Failure::UnknownCollection)?;
-        match collection.index(index).map(|index| &index.state.build) {
+        let held = self.collections.known(collection);
+        if held.is_none() && !self.collections.was_dropped(collection) {
+            return Err(Failure::UnknownCollection.into());
+        }
+        match held.and_then(|held| held.index(index)).map(|index| &index.state.build) {
             Some(Build::Ready(_)) => Ok(()),
             Some(Build::Running { .. }) => Err(Wait::Until(self.now.instant + BUILD_PAUSE).into()),
             Some(Build::Failed(error)) => Err(error.clone().into()),

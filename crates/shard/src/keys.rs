@@ -3,7 +3,8 @@
 //! ```text
 //! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
 //! Indexes    collection, index, key, _id, _id length  live, or dead since a time
-//! Records    c, collection                            its definition, and the state of its indexes
+//! Records    b, block                                 which of 128 collections have been dropped
+//!            c, collection                            its definition, and the state of its indexes
 //!            d, time, document                        a deletion whose versions await removal
 //!            h                                        the horizon
 //!            l, session, block                        which of 512 numbers committed or were refused
@@ -26,6 +27,7 @@ use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
 
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const MARKS: &[u8] = b"m";
+pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
 pub(crate) const SESSIONS_END: &[u8] = b"t";
 pub(crate) const SEALED_END: &[u8] = b"q";
@@ -168,6 +170,10 @@ impl std::borrow::Borrow<[u8]> for EntryKey {
 
 pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
     [b"c".as_slice(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn dropped(block: u32) -> Vec<u8> {
+    [b"b".as_slice(), &block.to_be_bytes()].concat()
 }
 
 pub(crate) fn deletion(time: Timestamp, document: &[u8]) -> Vec<u8> {

@@ -16,6 +16,7 @@ mod delta;
 mod describe;
 mod documents;
 mod drain;
+mod dropped;
 mod edit;
 mod effort;
 mod entries;

@@ -69,20 +69,19 @@ impl Worker {
         check_namespace(namespace)?;
         let mut created = false;
         loop {
-            let dropped = match self.load_finished(namespace).await? {
-                Some(route) if route.entry().stage == Stage::Ready => return Ok((route, created)),
-                dropped => dropped,
-            };
+            let found = self.load_or_vacancy(namespace).await?;
+            if found.entry().stage == Stage::Ready {
+                return Ok((found, created));
+            }
             let groups = self.active_groups().await?;
             let id = self.new_collection_id().await?;
-            let dropped = dropped.as_deref().map(Route::entry);
             // A late copy of a write to the dropped collection would come to this one.
-            let holders = dropped.map_or_else(Vec::new, |entry| entry.layout.receipt_holders());
+            let holders = found.entry().layout.receipt_holders();
             let group = match holders[..] {
                 [holder] if groups.contains(&holder) => holder,
                 _ => groups[id.0 as usize % groups.len()],
             };
-            let mut entry = CollectionEntry::new(namespace, id, group, dropped).with_options(options)?;
+            let mut entry = CollectionEntry::new(namespace, id, group, Some(found.entry())).with_options(options)?;
             entry.retries_after = entry.retries_after.max(self.pass_on_receipts(&holders, &[group]).await?);
             created = self.store_entry(&entry).await?;
         }

@@ -5,12 +5,14 @@
 
 mod collections;
 mod describe;
+mod forget;
 mod groups;
 mod indexes;
 mod ranges;
 mod rename;
 
 pub use describe::{CollectionInfo, RangeInfo};
+pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;
 

@@ -31,9 +31,9 @@ impl Worker {
             if from == to {
                 return Err(Cause::new(Code::IllegalOperation, "Can't rename a collection to itself"));
             }
-            let target = self.load_finished(to).await?;
-            let target = target.as_deref().map(Route::entry);
-            if !drop_target && target.is_some_and(|target| target.stage != Stage::Dropped) {
+            let target = self.load_or_vacancy(to).await?;
+            let target = target.entry();
+            if !drop_target && target.stage != Stage::Dropped {
                 return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
             }
             // Whoever is building an index knows the collection by its name.
@@ -66,7 +66,7 @@ impl Worker {
             Some(target @ CollectionEntry { stage: Stage::Arriving(arrival), .. }) if target.id == source.id => {
                 self.finish_arrival(target, arrival).await
             }
-            _ if target.map_or(0, |target| target.revision) == departure.replaces_revision => {
+            Some(target) if target.revision == departure.replaces_revision => {
                 self.store_entry(&source.arrive(departure, target)).await.map(drop)
             }
             _ => self.store_entry(&source.cancel_rename()).await.map(drop),

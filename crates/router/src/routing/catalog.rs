@@ -23,17 +23,32 @@ impl Worker {
         filter: RawDocumentBuf,
     ) -> LocalBoxFuture<'_, Result<Vec<Document>, Cause>> {
         async move {
-            let mut operation = self.operation(Scope::Plain);
-            let plan = ScanPlan::whole(query(filter), Yield::Documents);
-            let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
-            let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
             let mut documents = Vec::new();
-            while let Some((_, document)) = scan.next(&operation).await? {
+            self.walk_catalog(collection, filter, async |document| {
                 documents.push(document);
-            }
+                Ok(())
+            })
+            .await?;
             Ok(documents)
         }
         .boxed_local()
+    }
+
+    /// Holds one page at a time.
+    pub(crate) async fn walk_catalog(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        mut visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
+        let mut operation = self.operation(Scope::Plain);
+        let plan = ScanPlan::whole(query(filter), Yield::Documents);
+        let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
+        let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
+        while let Some((_, document)) = scan.next(&operation).await? {
+            visit(document).await?;
+        }
+        Ok(())
     }
 
     /// Whether it was inserted, rather than there already.
@@ -68,15 +83,20 @@ impl Worker {
         Ok(self.write_catalog(collection, change).await?.matched > 0)
     }
 
+    pub(crate) async fn upsert_in_catalog(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        change: RawDocumentBuf,
+    ) -> Result<(), Cause> {
+        self.write_catalog(collection, update(filter, change, true)).await.map(drop)
+    }
+
     /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let collections = SystemCollection::Collections;
-        let stored = if next.revision == 1 {
-            self.insert_in_catalog(collections, next.to_document()).await?
-        } else {
-            let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
-            self.replace_in_catalog(collections, filter, next.to_document()).await?
-        };
+        let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
+        let stored = self.replace_in_catalog(collections, filter, next.to_document()).await?;
         if stored {
             self.cache_entry(next.clone()).await?;
         }

@@ -57,6 +57,13 @@ impl Routes {
         Some(route.clone())
     }
 
+    fn remove(&self, stale: &CollectionEntry) {
+        let by_namespace = &mut self.cache.write().expect("another thread has panicked").by_namespace;
+        if by_namespace.get(&stale.namespace).is_some_and(|(cached, _)| cached.entry().id == stale.id) {
+            by_namespace.remove(&stale.namespace);
+        }
+    }
+
     fn put(&self, route: Arc<Route>) {
         let Cache { by_namespace, arrivals } = &mut *self.cache.write().expect("another thread has panicked");
         let entry = route.entry();
@@ -82,6 +89,9 @@ impl Operation {
         };
         if let Some(route) = &route {
             self.check_history(namespace, route.entry().placed_at)?;
+        } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
+            let forgotten = Box::pin(self.worker.forgotten()).await?;
+            self.check_history(namespace, forgotten.placed_at)?;
         }
         let route = route.filter(|route| is_served(route));
         // The collection may exist by a later snapshot, and no group could be asked whether it does.
@@ -121,7 +131,12 @@ impl Worker {
         };
         match route {
             Some(route) if is_later(&route) => Ok(is_served(&route).then_some(route)),
-            _ => {
+            // It was dropped so long ago that the catalog has let its entry go.
+            None => {
+                self.process().routes.remove(stale);
+                Ok(None)
+            }
+            Some(_) => {
                 let message = format!("a group holds a later definition of {} than the catalog", stale.namespace);
                 Err(Cause::new(Code::InternalError, message))
             }
@@ -168,9 +183,10 @@ impl Worker {
 
     /// The entry as the catalog has it now, at whatever stage.
     pub(crate) async fn load_route(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
-        match self.read_catalog(SystemCollection::Collections, rawdoc! { "_id": namespace }).await?.first() {
-            Some(document) => self.cache_entry(CollectionEntry::from_document(trusted(document))?).await.map(Some),
-            None => Ok(None),
+        let found = self.read_catalog(SystemCollection::Collections, rawdoc! { "_id": namespace }).await?;
+        match found.first().map(|document| CollectionEntry::from_document(trusted(document))).transpose()? {
+            Some(entry) if !entry.is_claim() => self.cache_entry(entry).await.map(Some),
+            _ => Ok(None),
         }
     }
 

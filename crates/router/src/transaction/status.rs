@@ -4,6 +4,7 @@
 //! that. Without, every group must refuse, including those that do not exist yet: the ID is written to the catalog
 //! before the list of groups is read, and a new group is listed before it is given those IDs.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use bson::spec::BinarySubtype;
 use bson::{Binary, rawdoc};
 use waybill_catalog::SystemCollection;
 use waybill_document::trusted;
-use waybill_protocol::{Decision, GroupId, Request, TransactionId, Vote, decode, encode};
+use waybill_protocol::{Decision, Document, GroupId, Request, TransactionId, Vote, decode, encode};
 
 use super::session::Stage;
 use super::settle::vote_of;
@@ -102,15 +103,20 @@ impl Worker {
 
     /// Makes a new group refuse every ID that was reported aborted before it was listed.
     pub(crate) async fn pass_on_fences(&self, group: GroupId) -> Result<(), Cause> {
-        for fences in self.read_catalog(SystemCollection::Fences, rawdoc! {}).await?.chunks(FENCES_IN_FLIGHT_MAX) {
-            let mut polls = Vec::new();
-            for fence in fences {
-                let id = decode(trusted(fence).get_binary("_id")?.bytes).map_err(|_| unexpected_reply())?;
-                polls.push(self.call(group, Request::Poll { id, attempt: None }, None));
+        let mut polls = VecDeque::new();
+        let pass_on = async |fence: Document| {
+            let id = decode(trusted(&fence).get_binary("_id")?.bytes).map_err(|_| unexpected_reply())?;
+            polls.push_back(self.call(group, Request::Poll { id, attempt: None }, None));
+            if polls.len() > FENCES_IN_FLIGHT_MAX
+                && let Some(oldest) = polls.pop_front()
+            {
+                oldest.await.reply()?;
             }
-            for poll in polls {
-                poll.await.reply()?;
-            }
+            Ok(())
+        };
+        self.walk_catalog(SystemCollection::Fences, rawdoc! {}, pass_on).await?;
+        for poll in polls {
+            poll.await.reply()?;
         }
         Ok(())
     }

@@ -15,7 +15,8 @@ impl Worker {
     /// result is the least that `CollectionEntry::retries_after` may then be.
     pub(crate) async fn pass_on_receipts(&self, from: &[GroupId], to: &[GroupId]) -> Result<Timestamp, Cause> {
         let mut retries_after = Timestamp::ZERO;
-        for &donor in from {
+        // A name that had no entry is given one that names the catalog's group, which has no clients' receipts.
+        for &donor in from.iter().filter(|&&donor| donor != GroupId::CATALOG) {
             let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
             let mut next = Some(SessionId([0; 16])).filter(|_| !recipients.is_empty());
             while let Some(from) = next {

@@ -1,10 +1,13 @@
 //! Nothing that a router or the catalog keeps grows without bound.
 
 use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Request, Timestamp};
 use waybill_router::*;
+use waybill_storage::Table;
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
 
 #[test]
 fn a_crowd_of_idle_sessions_is_forgotten_early_and_keeps_its_outcomes() {
@@ -55,6 +58,108 @@ fn routes_of_collections_that_are_no_longer_used_are_let_go() {
     }
     assert!(cluster.worker(0).router().stats().cached_routes < 2200);
     // The one in use has stayed, and so needs no catalog.
-    cluster.lose_primary(waybill_protocol::GroupId::CATALOG);
+    cluster.lose_primary(GroupId::CATALOG);
     cluster.run(0, async |client| client.write(add(0, 1)).await).unwrap();
+}
+
+fn drop_stock(cluster: &mut Cluster, router: usize) {
+    cluster.run(router, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().unwrap();
+}
+
+fn pass_until_forgotten(cluster: &mut Cluster) {
+    cluster.pass((SESSION_TIMEOUT * 4).as_millis() as u64);
+}
+
+fn send_as_of(cluster: &mut Cluster, router: usize, client_time: Timestamp, write: WriteOp) -> Result<Applied> {
+    cluster.run(router, async move |client| {
+        let mut client = client.retryable(id(7));
+        client.context.client_time = client_time;
+        client.write(write).await
+    })
+}
+
+#[test]
+fn dropped_collections_leave_a_bit_in_a_group_and_nothing_in_the_catalog() {
+    let mut cluster = Cluster::new(1);
+    for number in 0..200 {
+        let (name, renamed) = (format!("scratch.c{number}"), format!("scratch.d{number}"));
+        cluster.run(0, async move |client| {
+            let mut operation = client.begin().await.unwrap();
+            operation.write(&name, vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
+            operation.rename_collection(&name, &renamed, false).await.unwrap();
+            operation.drop_collection(&renamed).await.unwrap().unwrap();
+        });
+    }
+    assert_eq!(cluster.rows(G0, Table::Records, b"c"), 0);
+    assert_eq!(cluster.rows(G0, Table::Records, b"b"), 2);
+    let entries = |cluster: &Cluster| cluster.rows(GroupId::CATALOG, Table::Documents, &[0, 0, 0, 2]);
+    assert!(entries(&cluster) >= 400);
+    pass_until_forgotten(&mut cluster);
+    // Their old versions go with the rest of history.
+    cluster.pass(310_000);
+    assert_eq!(entries(&cluster), 0);
+}
+
+#[test]
+fn a_forgotten_collection_takes_no_late_copy_no_stale_route_and_no_old_read() {
+    let mut cluster = Cluster::with_stock();
+    let (sent_at, write) = (cluster.worker(0).cluster_time(), insert(rawdoc! { "_id": 9, "site": 1, "count": 1 }));
+    send_as_of(&mut cluster, 0, sent_at, write.clone()).unwrap();
+    drop_stock(&mut cluster, 0);
+    pass_until_forgotten(&mut cluster);
+    [G0, G1, G2].into_iter().for_each(|group| cluster.elect(group));
+
+    let old_read = cluster.run(0, async move |client| {
+        client.in_mode(id(8).session, Mode::Snapshot { at: Some(sent_at) }).find(find(rawdoc! {})).await
+    });
+    assert_eq!(old_read.unwrap_err().cause.code, Code::SnapshotUnavailable);
+    // The other two routers still have the old route. By that the copy reaches the group that ran it; by a new one,
+    // it is stopped by its age.
+    assert_eq!(send_as_of(&mut cluster, 1, sent_at, write.clone()).unwrap_err().cause.code, Code::TransactionTooOld);
+    assert!(cluster.counts().is_empty());
+    assert_eq!(send_as_of(&mut cluster, 0, sent_at, write).unwrap_err().cause.code, Code::HostUnreachable);
+    let new = insert(rawdoc! { "_id": 1, "site": 2, "count": 5 });
+    cluster.run(1, async |client| client.write(new).await).unwrap();
+    assert_eq!(cluster.counts(), [5]);
+}
+
+#[test]
+fn a_creation_that_was_held_up_for_hours_starts_above_what_was_forgotten_meanwhile() {
+    // Each of the writes to the catalog in turn is delivered only after the name has had a whole other life.
+    for held_up in 0..4 {
+        let mut cluster = Cluster::new(1);
+        cluster.pass(1000);
+        let (mut writes, mut held) = (0, None);
+        cluster.lose(move |group, request| match request {
+            Request::Write(write) if group == GroupId::CATALOG => {
+                let waybill_protocol::WriteScope::Alone { id, .. } = write.scope else { return Lose::Nothing };
+                writes += 1;
+                if writes > held_up && *held.get_or_insert(id) == id { Lose::Request } else { Lose::Nothing }
+            }
+            _ => Lose::Nothing,
+        });
+        let slow = cluster.start(1, async |client| client.begin().await?.create_collection(STOCK).await);
+        cluster.pass(100);
+        let (sent_at, write) = (cluster.worker(0).cluster_time(), insert(rawdoc! { "_id": 9, "count": 1 }));
+        send_as_of(&mut cluster, 0, sent_at, write.clone()).unwrap();
+        assert_eq!(cluster.counts(), [1]);
+        drop_stock(&mut cluster, 0);
+        pass_until_forgotten(&mut cluster);
+        assert!(!slow.is_done());
+
+        cluster.heal();
+        cluster.finish(slow).unwrap();
+        assert_eq!(send_as_of(&mut cluster, 1, sent_at, write).unwrap_err().cause.code, Code::HostUnreachable);
+        assert!(cluster.counts().is_empty());
+    }
+}
+
+#[test]
+fn a_new_group_is_given_every_fence_however_many() {
+    let mut cluster = Cluster::new(1);
+    for session in 0..1500 {
+        assert_eq!(cluster.status(0, id(session)), Status::Aborted);
+    }
+    cluster.add_group(1);
+    assert_eq!(cluster.rows(G1, Table::Records, b"s"), 1500);
 }

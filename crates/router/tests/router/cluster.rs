@@ -8,7 +8,7 @@ use std::time::Duration;
 use waybill_protocol::*;
 use waybill_router::{Config, Effect, NodeId, Router, TaskId, Worker};
 use waybill_shard::{Shard, ShardConfig, ShardStatus};
-use waybill_storage::MemoryStore;
+use waybill_storage::{MemoryStore, Scan, Store, Table};
 
 use crate::client::Client;
 
@@ -73,6 +73,7 @@ impl Cluster {
                 sightings_from_groups: 3,
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
                 sessions_ample: 100,
+                retry_window: SESSION_TIMEOUT,
                 ..Config::new(vec!["catalog".into()])
             };
             cluster.workers.push(Some(Router::new(config, seed).worker(cluster.now)));
@@ -132,6 +133,14 @@ impl Cluster {
 
     pub(crate) fn worker(&self, router: usize) -> &Worker {
         self.workers[router].as_ref().unwrap()
+    }
+
+    /// How many rows of one kind a group has.
+    pub(crate) fn rows(&self, id: GroupId, table: Table, prefix: &[u8]) -> usize {
+        let end = [prefix, &[0xFF; 64]].concat();
+        let store = &self.groups[&id].store;
+        let mut rows = store.scan(Scan { table, start: prefix, end: &end, reverse: false, one_document: false });
+        std::iter::from_fn(|| rows.advance().unwrap().then_some(())).count()
     }
 
     pub(crate) fn statuses(&self) -> impl Iterator<Item = ShardStatus> {

@@ -68,7 +68,11 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),
         ..Config::new(config.catalog.clone())
     };
-    settings.hasten([&mut core_config.cursor_idle_limit, &mut core_config.session_idle_limit]);
+    settings.hasten([
+        &mut core_config.cursor_idle_limit,
+        &mut core_config.session_idle_limit,
+        &mut core_config.retry_window,
+    ]);
     let router = Router::new(core_config, process::random());
     let machine = Machine {
         address: format!("{}:{}", crate::config::host_name(), config.listen.port()),

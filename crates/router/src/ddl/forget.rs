@@ -1,0 +1,109 @@
+//! Letting go of dropped collections' entries, so that the catalog does not grow with every name that was ever used.
+//!
+//! Invariant: a name's next entry starts above its last in revision, in the earliest time that can be read, and in the
+//! age of the retries that it accepts, whether or not the last is still there. `Forgotten` is raised before an entry is
+//! deleted; and it is read for a name only once a claim on that name is stored, which is after any such deletion.
+
+use std::sync::{Arc, Mutex};
+
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, Forgotten, Route, SystemCollection};
+use waybill_document::trusted;
+use waybill_protocol::{Instant, Timestamp};
+
+use crate::Worker;
+use crate::error::Cause;
+use crate::runtime::lock;
+use crate::worker::Chore;
+
+/// Each router takes one step in each `Config::retry_window`, by its own stopwatch.
+#[derive(Default)]
+pub(crate) struct Forgetting(Mutex<Steps>);
+
+#[derive(Default)]
+struct Steps {
+    due: Instant,
+    /// Found dropped at the last step. Drivers may still be retrying their writes.
+    seen: Batch,
+    /// Found at the step before. Every copy of a write to them carries a time below their `retries_after`. They wait
+    /// one more step, so that few honest writes do.
+    ripe: Batch,
+}
+
+#[derive(Default)]
+struct Batch {
+    revisions: Vec<(String, u64)>,
+    bound: Forgotten,
+}
+
+impl Worker {
+    /// As `load_finished`, for whoever means to put a collection under the name.
+    pub(super) async fn load_or_vacancy(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
+        let collections = SystemCollection::Collections;
+        loop {
+            if let Some(route) = self.load_finished(namespace).await? {
+                return Ok(route);
+            }
+            let mut claim = CollectionEntry::claim(namespace, self.random() >> 1);
+            if !self.insert_in_catalog(collections, claim.to_document()).await? {
+                let found = self.read_catalog(collections, rawdoc! { "_id": namespace, "revision": 0 }).await?;
+                let Some(found) = found.first() else { continue };
+                claim = CollectionEntry::from_document(trusted(found))?;
+            }
+            let vacancy = self.forgotten().await?.vacancy(namespace);
+            let filter = rawdoc! { "_id": namespace, "revision": 0, "version": claim.version as i64 };
+            if self.replace_in_catalog(collections, filter, vacancy.to_document()).await? {
+                return Ok(Arc::new(Route::new(vacancy)?));
+            }
+        }
+    }
+
+    pub(crate) async fn forgotten(&self) -> Result<Forgotten, Cause> {
+        let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": Forgotten::ID }).await?;
+        Ok(found.first().map(|found| Forgotten::from_document(trusted(found))).transpose()?.unwrap_or_default())
+    }
+
+    pub(crate) fn forget_dropped_if_due(&self) {
+        let (process, now) = (self.process(), self.now().instant);
+        let mut steps = lock(&process.forgetting.0);
+        if now < steps.due {
+            return;
+        }
+        steps.due = now + process.config.retry_window;
+        let mut aged = std::mem::take(&mut steps.seen);
+        aged.bound.retries_after = aged.bound.retries_after.max(Timestamp(self.tick().0.saturating_add(1)));
+        let ripe = std::mem::replace(&mut steps.ripe, aged);
+        self.start_chore(Chore::ForgetDropped, async move |worker| {
+            worker.forget(ripe).await?;
+            let seen = worker.list_dropped().await?;
+            let mut steps = lock(&worker.process().forgetting.0);
+            (steps.seen, steps.due) = (seen, worker.now().instant + worker.process().config.retry_window);
+            Ok(())
+        });
+    }
+
+    async fn list_dropped(&self) -> Result<Batch, Cause> {
+        let mut batch = Batch::default();
+        let add = async |document: waybill_protocol::Document| {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            batch.bound = batch.bound.and(&entry);
+            batch.revisions.push((entry.namespace, entry.revision));
+            Ok(())
+        };
+        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": "dropped" }, add).await?;
+        Ok(batch)
+    }
+
+    /// An entry that has changed since it was seen stays.
+    async fn forget(&self, batch: Batch) -> Result<(), Cause> {
+        if !batch.revisions.is_empty() {
+            let filter = rawdoc! { "_id": Forgotten::ID };
+            self.upsert_in_catalog(SystemCollection::Counters, filter, batch.bound.raise()).await?;
+        }
+        for (namespace, revision) in batch.revisions {
+            let filter = rawdoc! { "_id": namespace, "revision": revision as i64, "stage": "dropped" };
+            self.delete_from_catalog(SystemCollection::Collections, filter).await?;
+        }
+        Ok(())
+    }
+}
