@@ -237,8 +237,9 @@ def test_a_hold_picks_a_time_after_every_acknowledged_write(source, old):
 def test_the_roles_suffice_behind_locked_doors_and_users_come_back(tmp_path):
     with contextlib.ExitStack() as stack:
         with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=ADMIN_PASSWORD):
-            cluster = stack.enter_context(Cluster.running(groups=2, settings={"auth": "true"}))
-        admin = stack.enter_context(cluster.router(0, username="admin", password=ADMIN_PASSWORD))
+            cluster = stack.enter_context(Cluster.running(groups=2, settings={"auth": "true", "tls": "true"}))
+        cluster.uri = json.loads(cluster.run("status", "--json"))["uri"]
+        admin = stack.enter_context(MongoClient(cluster.uri, username="admin", password=ADMIN_PASSWORD))
         for role in ("backup", "restore"):
             admin.admin.command("createUser", role, pwd=PASSWORD, roles=[role])
         admin.shop.command("createUser", "clerk", pwd=PASSWORD, roles=["readWrite"], customData={"desk": 7})
@@ -246,8 +247,7 @@ def test_the_roles_suffice_behind_locked_doors_and_users_come_back(tmp_path):
         admin.shop.things.create_index("at", expireAfterSeconds=60)
 
         def run_as(user, verb, *arguments, **options):
-            uri = cluster.uri.replace("//", f"//{user}@")
-            uri += ("&" if "?" in uri else "?") + f"authSource={'shop' if user == 'clerk' else 'admin'}"
+            uri = cluster.uri.replace("//", f"//{user}@", 1) + f"&authSource={'shop' if user == 'clerk' else 'admin'}"
             return waybill(verb, "--uri", uri, *arguments, password=PASSWORD, **options)
 
         assert "not authorized" in run_as("clerk", "backup", "--out", tmp_path / "no", succeeds=False)
@@ -264,7 +264,7 @@ def test_the_roles_suffice_behind_locked_doors_and_users_come_back(tmp_path):
         assert "not authorized" in run_as("backup", "restore", "--from", tmp_path / "backup", succeeds=False)
         run_as("restore", "restore", "--from", tmp_path / "backup")
         assert admin.admin.command("usersInfo", "backup")["users"][0]["roles"] == []
-        clerk = stack.enter_context(cluster.router(1, username="clerk", password=PASSWORD, authSource="shop"))
+        clerk = stack.enter_context(MongoClient(cluster.uri, username="clerk", password=PASSWORD, authSource="shop"))
         assert clerk.shop.things.count_documents({}) == 100
         assert admin.shop.command("usersInfo", "clerk")["users"][0]["customData"] == {"desk": 7}
         run_as("restore", "restore", "--from", tmp_path / "backup", "--drop", "--replace-users")

@@ -54,7 +54,7 @@ pub(crate) fn frames(repository: &Path) -> Vec<Vec<u8>> {
         let payload = parts.concat();
         [[16 + payload.len() as u32, 1, 0, opcode].map(u32::to_le_bytes).as_flattened(), &payload].concat()
     };
-    let mut seeds = Vec::new();
+    let mut seeds = vec![format!("n,,n=a=2Cb,r=client\nc=biws,r=clientserver,p={}=", "A".repeat(43)).into_bytes()];
     for mut command in commands(repository).iter().flat_map(|seed| crate::documents::decode(seed)) {
         command.entry("$db").or_insert("d".into());
         let body = join([&command]);

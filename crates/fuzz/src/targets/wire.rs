@@ -5,9 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_protocol::{Instant, Now, Timestamp};
 use waybill_router::{Config, Router};
+use waybill_scram::{Opening, Verifier};
 use waybill_wire::{ConnectionId, Effect, Frontend, Service, frame_length};
 
 pub(super) fn frames(mut input: &[u8]) {
+    log_in(input);
     let mut now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
     let worker = Router::new(Config::new(vec!["catalog:1".into()]), 1).worker(now);
     let (mut frontend, client) = (Frontend::new(&Service::default(), worker.clone()), ConnectionId(1));
@@ -33,4 +35,12 @@ pub(super) fn frames(mut input: &[u8]) {
     frontend.handle_closed(client);
     worker.run(now);
     worker.shut_down();
+}
+
+/// A stranger's two messages, one on each line. With no catalog, the router would never read the second.
+fn log_in(input: &[u8]) {
+    let mut lines = input.split(|&byte| byte == b'\n');
+    if let (Some(Ok(opening)), Some(proof)) = (lines.next().map(Opening::parse), lines.next()) {
+        assert!(opening.challenge(Verifier::decoy(b"salt"), "server").verify(proof).is_err());
+    }
 }
