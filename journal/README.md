@@ -29,6 +29,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A document updated a million times](worn-documents.md)
 - [Long work beside live requests](long-work.md)
 - [Ten minutes on data beyond the cache](ten-minutes.md)
+- [Backups are snapshot reads](backups.md)
 
 **Routers and drivers**
 - [The router is async code on an executor of its own](router-core.md)
@@ -53,6 +54,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 **Evidence, and the bugs that it found**
 - [The simulator](simulator.md), and [what it found](bugs-found-by-simulation.md)
 - [Model checking](model-checking.md)
+- [Fuzzing](fuzzing.md)
 - [The drills](drills.md)
 - [The black-box check](black-box-check.md)
 - [Checking shared increments](checking-shared-increments.md)

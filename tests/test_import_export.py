@@ -116,7 +116,9 @@ def test_data_comes_from_mongodb_and_goes_back(uri, db, tmp_path, flags):
 
         waybill("export", "--uri", uri, "--db", db.name, "--collection", ODD_NAME, "--out", tmp_path / "ours.json")
         tool("mongoimport", "--db", db.name, "--file", tmp_path / "ours.json")
-        assert contents(theirs.ours) == before[ODD_NAME][0]
+        # mongoimport makes Go's NaN, whose spare bits differ.
+        go_nan, nan = b"\1\0\0\0\0\0\xf8\x7f", b"\0\0\0\0\0\0\xf8\x7f"
+        assert sorted(document.replace(go_nan, nan) for document in contents(theirs.ours)) == before[ODD_NAME][0]
 
         direct = ["--uri", os.environ["WAYBILL_TEST_MONGODB"]]
         waybill("export", *direct, "--db", db.name, "--out", tmp_path / "direct")

@@ -33,10 +33,14 @@ pub(crate) fn questions(repository: &Path) -> Vec<Vec<u8>> {
     seeds
 }
 
+pub(crate) fn conversations() -> Vec<Vec<Document>> {
+    let commands = |line| documents_in(Some(&parse(line).expect("it is Extended JSON")));
+    include_str!("commands.jsonl").lines().map(commands).collect()
+}
+
 /// The conversations in `commands.jsonl`, and every command that the router lists.
 pub(crate) fn commands(_: &Path) -> Vec<Vec<u8>> {
-    let conversations = include_str!("commands.jsonl").lines().map(|line| parse(line).expect("it is Extended JSON"));
-    let mut seeds: Vec<_> = conversations.map(|commands| join(&documents_in(Some(&commands)))).collect();
+    let mut seeds: Vec<_> = conversations().iter().map(join).collect();
     let listing = call(&mut Testbed::new(0), doc! {"listCommands": 1}).expect("the router answers");
     for name in listing.get_document("commands").expect("it lists its commands").keys() {
         seeds.push(join(&[

@@ -41,3 +41,20 @@ pub fn countable<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
     let count = u64::deserialize(input)?;
     if count <= COUNT_MAX { Ok(count) } else { Err(D::Error::custom("an impossible count")) }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Document, Query, Term, decode, encode};
+
+    #[test]
+    fn a_malformed_document_does_not_decode() {
+        let query = |filter| encode(&Query { filter: Document::from_static(filter), sort: None, hint: None });
+        assert!(decode::<Query>(&query(b"\x08\0\0\0\x0aa\0\0")).is_ok());
+        assert!(decode::<Query>(&query(b"\x08\0\0\0\x10a\0\0")).is_err());
+    }
+
+    #[test]
+    fn nor_does_a_count_that_would_overflow() {
+        assert!(decode::<Term>(&encode(&Term(u64::MAX))).is_err());
+    }
+}

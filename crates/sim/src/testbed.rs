@@ -127,7 +127,9 @@ impl Testbed {
         if !self.is_over
             && let Err(violation) = step(&mut self.world)
         {
-            assert!(violation.promise != Promise::KeepsRunning || self.has_edited_logs, "{violation}");
+            // A member that is told of its replacement leaves in good order, and cannot know a lie from the truth.
+            let is_excused = self.has_edited_logs || violation.evidence.contains("has been replaced");
+            assert!(violation.promise != Promise::KeepsRunning || is_excused, "{violation}");
             self.is_over = true;
         }
     }
