@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from unittest import mock
 
 import pytest
@@ -82,6 +83,8 @@ def test_a_backup_of_the_main_job_outlives_kills_and_restores_in_balance(source,
                 wait_for(backup, "Backing up")
             with source.killed("router-0"), source.killed("router-1"):
                 assert backup.poll() is None, "the backup ended before the last fault"
+                # Long enough for the groups to move their horizons, with no router to ask them not to.
+                time.sleep(2)
             assert "Starting again" not in finish(backup)
         bench.send_signal(signal.SIGINT)
         assert json.loads(bench.communicate(timeout=300)[0])["wrong_answers"] == 0
@@ -229,9 +232,9 @@ def test_a_hold_picks_a_time_after_every_acknowledged_write(source, old):
     with source.router(0) as writer, source.router(1) as reader:
         for number in range(20):
             writer.shop.things.insert_one({"_id": number})
-            time = reader.admin.command("holdSnapshot")["atClusterTime"]
-            found = reader.shop.command("find", things.name, readConcern={"level": "snapshot", "atClusterTime": time})
-            assert len(found["cursor"]["firstBatch"]) == number + 1 and isinstance(time, Timestamp)
+            held = reader.admin.command("holdSnapshot")["atClusterTime"]
+            found = reader.shop.command("find", things.name, readConcern={"level": "snapshot", "atClusterTime": held})
+            assert len(found["cursor"]["firstBatch"]) == number + 1 and isinstance(held, Timestamp)
 
 
 def test_the_roles_suffice_behind_locked_doors_and_users_come_back(tmp_path):
