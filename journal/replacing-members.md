@@ -41,7 +41,8 @@ a peer and a router. Other seeds keep the faults that they had. Of the first 8,0
 - We first guessed that those stalls came from a replaced node exiting before anyone else had synced the roster, so that
   a rebooted peer would wait for it. That was not their cause, but it can happen, so the node now waits to be dismissed.
 
-Then 19,600 seeds passed.
+Then 19,600 seeds passed, and 20,000 others once they also spread primaries. Switching `ShutOutPredecessor` off gives a
+term two primaries in the first seed.
 
 **On real processes,** under the main job and a pymongo application: 32 replacements in 60 s, in two groups and the
 catalog, half of them of killed members on average. There were 33 further kills of newcomers and their peers at random

@@ -18,6 +18,8 @@ The first version failed its test, with "connection closed" after the full 13 s 
 connection, but acts on the timing only when its *other*, streaming `hello` returns, and each happens every 10 s. A
 leaving router now also answers the stream every 200 ms. Twelve router restarts then gave no error.
 
+Under the Go driver at 300 writes a second, a restart of all 11 processes caused no failure and no rerun of a transaction.
+
 The price is that stopping a busy router takes ten seconds or more.
 
 **Spreading primaries.** Groups never talk to each other, so routers do it (`router/src/spread.rs`).
