@@ -3,7 +3,7 @@
 CARGO := scripts/cargo
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite fuzz drill bench build-tools test-tools bench-tools
+.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite fuzz differential drill bench build-tools test-tools bench-tools
 .NOTPARALLEL:
 
 # Naming the package keeps the simulator's `sabotage` feature out: Cargo merges the features of all that it builds.
@@ -31,6 +31,10 @@ test-pymongo-suite: test-tools build
 
 fuzz:
 	@scripts/fuzz $(ARGS)
+
+differential: build
+	@scripts/install-missing differential
+	@cd tests && ../target/differential/venv/bin/python -m differential $(ARGS)
 
 drill: test-tools build
 	@scripts/drill $(NAME) $(ARGS)

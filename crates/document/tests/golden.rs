@@ -1,7 +1,7 @@
 //! Replays questions that were put to MongoDB 6.0.5, and expects its answers: the same types, field order and error
 //! codes. A case marked `differs` says why Waybill's answer is another, and must not agree.
 //!
-//! `oracle/record.py` writes the files; set `WAYBILL_CASES` to a directory of them to replay a larger run.
+//! `tests/differential/golden.py` writes them; set `WAYBILL_CASES` to a directory of them to replay a larger run.
 
 mod memory_host;
 

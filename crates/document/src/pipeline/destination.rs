@@ -84,6 +84,18 @@ impl Merge {
         Ok(Some(statement.finish()))
     }
 
+    /// What is inserted for a result that matched nothing. Where MongoDB sets its fields one by one, they are in order
+    /// of their names.
+    pub fn insertion(&self, result: &RawDocument) -> RawDocumentBuf {
+        let mut elements: Vec<_> = Value::from(result).elements().collect();
+        if matches!(self.matched, Matched::Keep | Matched::Merge) {
+            elements.sort_by_key(|element| element.name);
+        }
+        let mut document = Writer::new();
+        elements.iter().for_each(|element| document.raw(element.raw));
+        document.finish()
+    }
+
     fn parse(namespace: String, operand: Value) -> Result<Self> {
         for (name, _) in operand.fields() {
             let known = matches!(name, "into" | "on" | "let" | "whenMatched" | "whenNotMatched");

@@ -7,7 +7,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context, Host, Task,
     chain::{Reads, Stage, Step},
-    join_key::{any_of, both},
+    join_key::{all_of, any_of},
     namespaces::named_by,
 };
 use crate::{
@@ -85,14 +85,17 @@ impl GraphLookup {
     async fn walk(&self, start: Value<'_>, host: &mut dyn Host) -> Result<ValueBuf> {
         let (mut walk, mut memory) = (Walk::default(), self.context.reserve());
         let (mut visited, mut results) = (BTreeSet::new(), ArrayWriter::new());
-        start.or_null().items_or_self().for_each(|value| walk.reach(value));
+        start.items_or_self().filter_map(Value::present).for_each(|value| walk.reach(value));
         for depth in 0..=self.depth_max {
             let level = std::mem::take(&mut walk.frontier);
             if level.is_empty() {
                 break;
             }
             for values in level.chunks(VALUES_PER_SEARCH) {
-                let filter = both(any_of(&self.connect_to, values).view(), self.restriction.view());
+                // Unlike a `$lookup`'s, this null does not match absence.
+                let exists = ValueBuf::document([("$exists", ValueBuf::from(true).view())]);
+                let exists = ValueBuf::document([(&*self.connect_to, exists.view())]);
+                let filter = all_of([any_of(&self.connect_to, values).view(), exists.view(), self.restriction.view()]);
                 let mut search = self.context.find(&self.from, filter.view())?;
                 while let Some(found) = search.pull(host).await? {
                     let (found, depth) = (Value::from(&found), ValueBuf::from(depth));

@@ -73,7 +73,7 @@ impl JoinKey {
         context: &Context,
         host: &mut dyn Host,
     ) -> Result<Option<Candidates>> {
-        let filter = both(any_of(&self.foreign, values).view(), self.common.view());
+        let filter = all_of([any_of(&self.foreign, values).view(), self.common.view()]);
         let is_null = Parser::path(&self.foreign, Value::NULL)?;
         let mut places: FxHashMap<_, _> = values.iter().map(|value| (key::of(value.view()), Vec::new())).collect();
         let (mut search, mut memory) = (context.find(namespace, filter.view())?, context.reserve());
@@ -144,8 +144,8 @@ pub(super) fn any_of(path: &str, values: &[ValueBuf]) -> ValueBuf {
     ValueBuf::document([("$or", ValueBuf::array(each.iter().map(ValueBuf::view)).view())])
 }
 
-pub(super) fn both(a: Value, b: Value) -> ValueBuf {
-    ValueBuf::document([("$and", ValueBuf::array([a, b]).view())])
+pub(super) fn all_of<const N: usize>(filters: [Value; N]) -> ValueBuf {
+    ValueBuf::document([("$and", ValueBuf::array(filters).view())])
 }
 
 /// Whether `$in` takes it for a value.

@@ -111,7 +111,8 @@ impl Operation {
                 }
                 Unmatched::Insert => batch = Vec::new(),
             }
-            let inserts = unmatched.iter().cloned().map(WriteOp::Insert).collect();
+            let inserts =
+                unmatched.iter().map(|result| WriteOp::Insert(shared(merge.insertion(trusted(result))))).collect();
             for outcome in self.write(&merge.namespace, inserts, false).await? {
                 match outcome.result {
                     Err(cause) if cause.code == Code::DuplicateKey && may_match && tries < MERGE_TRIES => {

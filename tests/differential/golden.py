@@ -1,6 +1,6 @@
-"""Asks a real MongoDB random questions, and records its answers for tests/golden.rs to replay.
+"""Asks a real MongoDB random questions, and records its answers for the document crate's tests/golden.rs to replay.
 
-    python3 record.py mongodb://127.0.0.1:27017 DIRECTORY [--seed N] [--scale N]
+    cd tests; python3 -m differential.golden mongodb://127.0.0.1:27017 DIRECTORY [--seed N] [--scale N]
 
 It needs pymongo and a server of its own, since it changes a server parameter. Each line of a file is one case, in
 extended JSON. A line of `documents` gives the collection for the cases after it, and `on` picks one of them.
@@ -16,9 +16,9 @@ import pymongo
 from bson import json_util
 from bson.codec_options import DatetimeConversion
 
-import pipelines
-import queries
-from values import chance, document, fields, path, value
+from . import pipelines
+from . import queries
+from .values import chance, document, fields, path, value
 
 
 def compact(item):

@@ -4,8 +4,8 @@ from random import choice, randint, sample
 
 from bson import Regex
 
-import queries
-from values import *
+from . import queries
+from .values import *
 
 ZONES = ["UTC", "Europe/Oslo", "America/New_York", "+05:30", "-03"]
 UNITS = ["year", "quarter", "month", "week", "day", "hour", "minute", "second", "millisecond"]

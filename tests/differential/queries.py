@@ -4,7 +4,7 @@ from random import choice, randint, sample
 
 from bson import Binary, Int64, Regex
 
-from values import *
+from .values import *
 
 PATTERNS = [
     "^a", "b$", "^ab?", "^$", r"\d", r"^\w+$", r"\Qa b\E", "^(?!ab)", "[]a]", r"(.)\1", "a|B", "^.1", r"\s", "a{2}",

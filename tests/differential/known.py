@@ -1,0 +1,102 @@
+"""The differences that docs/query-language.md admits to. Each rule is as narrow as it can be made."""
+
+import contextlib
+import itertools
+
+from .compare import agrees, canonical, dumps
+from .layouts import INVALID_TEXT
+
+TRIES_MAX = 400
+PATH_COLLISIONS = [{"error": 31249}, {"error": 31250}]
+
+
+def reason(case, layout, answer, peer):
+    """`peer` is MongoDB, which is asked again wherever that can prove the reason."""
+    command, expected, text = case["command"], case["expected"], dumps(case["command"])
+    mentions = lambda *words: any(f'"{word}"' in text for word in words)
+    would_agree = lambda command: agrees({**case, "expected": peer.answer({**case, "command": command})}, layout, answer)
+    stages = command.get("pipeline", [])
+
+    if layout.shard_key == {"k": "hashed"}:
+        if answer == {"error": 61} and mentions("k"):
+            return "a shard key cannot be an array"
+        if expected == {"error": 11000} and mentions("upsert"):
+            return "_id is unique only within a group, unless it is the shard key"
+    if same_but_for_field_order(case, answer):
+        return "a field that one stage removes and a later one sets goes last"
+    with unoptimised(peer):
+        if would_agree(command):
+            return "MongoDB agrees once its optimiser is switched off"
+    if expected == {"error": 2} and would_agree({**command, "pipeline": sorted(stages[:2], key=list) + stages[2:]}):
+        return "a $match after a $sort runs first, and may leave out a document that cannot be sorted"
+    if answer in PATH_COLLISIONS and "error" in expected and mentions("$slice"):
+        return "MongoDB reads a $slice whose path collides as an expression"
+    if "error" in expected and "error" in answer:
+        if any(would_agree(less) for less in itertools.islice(parts_removed(command), TRIES_MAX)):
+            return "two faults, of which MongoDB names Waybill's once the other is taken out"
+    if sees_holes(case, stages, layout, answer, peer):
+        return "MongoDB keeps holes where $project dropped an array's items, which the next stage can see"
+    if mentions("$graphLookup") and "$regularExpression" in dumps(case["collections"]) and is_small(case):
+        return "MongoDB's $graphLookup takes a stored regular expression for a pattern"
+    if mentions("$dateAdd", "$dateSubtract") and '{"$date":{"$numberLong":"-1"}}' in text:
+        return "MongoDB's $dateAdd is a second out before 1970"
+    if mentions("$toString", "$convert") and "1234567.891" in dumps(answer):
+        return "MongoDB's $toString keeps six digits of a double"
+    if expected == INVALID_TEXT:
+        return "MongoDB cuts a character in half"
+    return None
+
+
+@contextlib.contextmanager
+def unoptimised(peer):
+    peer.client.admin.command("configureFailPoint", "disablePipelineOptimization", mode="alwaysOn")
+    try:
+        yield
+    finally:
+        peer.client.admin.command("configureFailPoint", "disablePipelineOptimization", mode="off")
+
+
+def sees_holes(case, stages, layout, answer, peer):
+    """Whether MongoDB agrees when a $project's results are written out, and then given to the remaining stages."""
+    for place in (place for place, stage in enumerate(stages[:-1]) if "$project" in stage):
+        ask = lambda **parts: peer.answer({**case, "command": {**case["command"], **parts}})
+        given = {"$documents": {"$literal": ask(pipeline=stages[: place + 1]).get("documents", [])}}
+        if agrees({**case, "expected": ask(aggregate=1, pipeline=[given, *stages[place + 1 :]])}, layout, answer):
+            return True
+    return False
+
+
+def is_small(case):
+    """Whether it has been shrunk so far that all which it holds must matter."""
+    return sum(map(len, case["collections"].values())) <= 3
+
+
+def same_but_for_field_order(case, answer):
+    def ordered(item):
+        if isinstance(item, dict):
+            return {name: ordered(item[name]) for name in sorted(item)}
+        return [ordered(inner) for inner in item] if isinstance(item, list) else item
+
+    stages = [statement["u"] for statement in case["command"].get("updates", [])]
+    stages += [case["command"].get("pipeline"), case["command"].get("update")]
+    has_two = any(isinstance(pipeline, list) and len(pipeline) > 1 for pipeline in stages)
+    return has_two and canonical(ordered(case["expected"]), case.get("loose")) == canonical(ordered(answer), case.get("loose"))
+
+
+def parts_removed(command):
+    """The command less one field or item, at any depth, and then less two."""
+    name = next(iter(command))
+    once = [less for less in one_removed(command) if next(iter(less)) == name]
+    yield from once
+    yield from (twice for less in once for twice in one_removed(less) if next(iter(twice), None) == name)
+
+
+def one_removed(item):
+    if isinstance(item, dict):
+        for name in item.keys() - {"let", "cursor"}:
+            yield {other: inner for other, inner in item.items() if other != name}
+            yield from ({**item, name: less} for less in one_removed(item[name]))
+    elif isinstance(item, list):
+        for place, inner in enumerate(item):
+            yield item[:place] + item[place + 1 :]
+            yield from ([*item[:place], less, *item[place + 1 :]] for less in one_removed(inner))
