@@ -1,7 +1,8 @@
 """Puts random commands to MongoDB and to a Waybill cluster, and compares results and error codes.
 
 Waybill answers each in five layouts: on one group and on several, with and without indexes, and in a transaction. Each
-difference is shrunk and printed, and written to --differences in the form that cases/found.jsonl has.
+difference is shrunk. Those that known.py cannot explain are printed, and fail the run. They are written to
+--differences, with an example of each known kind, in the form that cases/found.jsonl has.
 """
 
 import argparse
@@ -80,9 +81,9 @@ def shrink(case, answer, peer, subject):
 
 
 def run(seed, count, port):
-    """The cases that agreed, how many differed for each known reason, and the others with their layouts' answers."""
+    """The cases that agreed, how many differed for each known reason with an example of it, and the others."""
     random.seed(seed)
-    agreed, excused, found = [], collections.Counter(), []
+    agreed, excused, examples, found = [], collections.Counter(), {}, []
     with mongodb() as uri, pymongo.MongoClient(uri) as peer_client, pymongo.MongoClient("127.0.0.1", port) as client:
         peer = Subject(peer_client, f"seed{seed}", PLAIN)
         subjects = [Subject(client, f"seed{seed}", layout) for layout in LAYOUTS]
@@ -93,15 +94,15 @@ def run(seed, count, port):
                 agreed.append(case)
                 continue
             subject, answer = different[0]
-            if not (reason := known.reason(case, subject.layout, answer, peer)):
-                case, answer = shrink(case, answer, peer, subject)
-            if reason := reason or known.reason(case, subject.layout, answer, peer):
+            case, answer = shrink(case, answer, peer, subject)
+            if reason := known.reason(case, subject.layout, answer, peer):
                 excused[reason] += 1
+                examples.setdefault(reason, {**case, "layout": subject.layout.name, "differs": reason})
             else:
                 found.append((case, subject.layout.name, answer))
         for subject in subjects:
             subject.drop()
-    return agreed, excused, found
+    return agreed, excused, examples, found
 
 
 def main():
@@ -120,10 +121,10 @@ def main():
         differences = stack.enter_context(open(options.differences, "w"))
         record = options.record and stack.enter_context(open(options.record, "w"))
         for seed, job in [(seed, pool.submit(run, seed, options.cases, cluster.ports[0])) for seed in seeds]:
-            agreed, excused, found = job.result()
+            agreed, excused, examples, found = job.result()
             totals.update(excused, agreed=len(agreed))
             unexplained += len(found)
-            compare.write(differences, [case for case, *_ in found])
+            compare.write(differences, [*(case for case, *_ in found), *examples.values()])
             if record:
                 compare.write(record, agreed)
             for case, layout, answer in found:

@@ -142,6 +142,7 @@ def correlated_join(inner):
     local = lambda: choice([field(), "$k", "$_id"])
     test = pick(
         5, lambda: {"$expr": comparison("$$x")},
+        1, lambda: {"$expr": comparison({"$ifNull": ["$$x", choice(["$$y", "$k"])]})},
         2, lambda: {"$expr": {"$and": [comparison("$$x"), comparison(choice(["$$y", "$$v", 1]))]}},
         1, lambda: {"$expr": {"$in": [local(), "$$list"]}},
         1, lambda: {"$expr": comparison("$$x"), **queries.filter(0)},

@@ -47,8 +47,7 @@ impl Variables {
     pub fn new(definitions: Option<&RawDocument>, now: DateTime) -> Result<Self> {
         let mut variables = Self { now: Some(now), ..Self::default() };
         for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields()) {
-            let definition = variables.bind(ValueBuf::document([("", definition)]).view(), Role::Expression)?;
-            let value = Expression::parse(Value::from(&definition).get(""))?.constant()?.ok_or_else(|| {
+            let value = variables.evaluate(definition)?.ok_or_else(|| {
                 error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
             })?;
             variables.define(name, Some(value))?;
@@ -78,10 +77,10 @@ impl Variables {
         Ok(ValueBuf::new(Kind::Array, &[self.bind(stages, Role::Stages)?.as_bytes()]))
     }
 
-    /// What `$$name.path` stands for, if it is one of these.
-    pub(crate) fn value(&self, reference: &str) -> Option<ValueBuf> {
-        let (name, path) = path::split(reference.strip_prefix("$$")?);
-        Some(follow(self.values.iter().rfind(|(known, _)| **known == *name)?.1.as_ref()?.view(), path))
+    /// An expression's value, if it needs no document.
+    pub(crate) fn evaluate(&self, expression: Value) -> Result<Option<ValueBuf>> {
+        let bound = self.bind(ValueBuf::document([("", expression)]).view(), Role::Expression)?;
+        Expression::parse(Value::from(&bound).get(""))?.constant()
     }
 
     pub(crate) fn bytes(&self) -> usize {

@@ -3,11 +3,15 @@
 
 use std::cell::Cell;
 
+use crate::Result;
+
 /// One step counts for as much as copying this many bytes.
 pub(crate) const STEP_WORK: usize = 64;
 
 thread_local! {
     static DONE: Cell<usize> = const { Cell::new(0) };
+    /// How much may have been done when the current work must stop.
+    static ALLOWED: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
 /// Measures this thread's work from when it was started, in bytes' worth.
@@ -26,4 +30,17 @@ impl WorkMeter {
 
 pub(crate) fn count(work: usize) {
     DONE.set(DONE.get().wrapping_add(work));
+}
+
+/// Runs `task` so that `check_allowed` fails once it has done this much work.
+pub(crate) fn within<T>(work: usize, task: impl FnOnce() -> T) -> T {
+    let outer = ALLOWED.replace(DONE.get().saturating_add(work));
+    let result = task();
+    ALLOWED.set(outer);
+    result
+}
+
+pub(crate) fn check_allowed() -> Result<()> {
+    ensure!(DONE.get() <= ALLOWED.get(), ExceededMemoryLimit, "this work has had its turn");
+    Ok(())
 }

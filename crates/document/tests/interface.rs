@@ -116,6 +116,25 @@ fn filters_groups_and_short_sorts_are_handed_to_the_groups() {
     assert_eq!(handed(&[&sort, &group]), 0);
 }
 
+/// MongoDB 6.0.5 lacks these, so they are checked against the examples in a later manual.
+#[test]
+fn bitwise_expressions_keep_the_wider_type() {
+    let bits = rawdoc! { "_id": 0, "a": { "$bitAnd": [0, 127] }, "o": { "$bitOr": [3, 5_i64] }, "x": { "$bitXor": [2, 3] }, "n": { "$bitNot": 2 } };
+    let projected = Projection::parse(&bits).unwrap().apply(&rawdoc! {}, &Filter::default());
+    assert_eq!(projected, Ok(rawdoc! { "a": 0, "o": 7_i64, "x": 1, "n": -3 }));
+}
+
+#[test]
+fn a_group_leaves_a_costly_page_to_the_router() {
+    let outputs = |count: i32| {
+        let sum = rawdoc! { "$sum": { "$sum": { "$range": [0, "$count"] } } };
+        let mut partial = Partial::parse(&rawdoc! { "stages": [{ "$group": { "_id": null, "sum": sum } }] }).unwrap();
+        [1, count, 1].into_iter().for_each(|count| partial.add(rawdoc! { "count": count }.into_bytes().into()));
+        partial.finish().unwrap().len()
+    };
+    assert_eq!((outputs(1000), outputs(1_000_000)), (1, 3));
+}
+
 #[test]
 fn every_collection_that_a_pipeline_names_is_listed() {
     let union = rawdoc! { "$unionWith": { "coll": "u", "pipeline": [{ "$graphLookup": { "from": "g" } }] } };

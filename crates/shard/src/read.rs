@@ -132,7 +132,7 @@ impl Shard {
             last_match = Some(key);
             bytes_matched += body.len();
             if let Some(partial) = &mut partial {
-                partial.add(trusted(&body))?;
+                partial.add(body);
                 bytes = partial.bytes();
             } else if !matches!(read.yields, Yield::Count | Yield::Plan) {
                 // A projection may be far larger than its document, so it is the projection that fills the page.

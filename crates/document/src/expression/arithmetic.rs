@@ -23,6 +23,10 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$floor", Exactly(1), |call| whole(call, f64::floor, Rounding::Floor)),
     Operator::new("$round", Between(1, 2), |call| round(call, Rounding::HalfEven)),
     Operator::new("$trunc", Between(1, 2), |call| round(call, Rounding::Down)),
+    Operator::new("$bitAnd", Any, |call| bitwise(call, -1, |a, b| a & b)),
+    Operator::new("$bitOr", Any, |call| bitwise(call, 0, |a, b| a | b)),
+    Operator::new("$bitXor", Any, |call| bitwise(call, 0, |a, b| a ^ b)),
+    Operator::new("$bitNot", Exactly(1), |call| bitwise(call, -1, |a, b| a ^ b)),
 ];
 
 impl Call<'_> {
@@ -167,4 +171,18 @@ fn round(call: &Call, rounding: Rounding) -> Result<ValueBuf> {
             if matches!(integer, Number::Int(_)) { ValueBuf::integer(whole) } else { whole.into() }
         }
     })
+}
+
+fn bitwise(call: &Call, start: i64, combine: fn(i64, i64) -> i64) -> Result<ValueBuf> {
+    let (mut bits, mut is_long) = (start, false);
+    for index in 0..call.arguments.len() {
+        let value = or_null!(call.non_null(index)?);
+        let number = value.view().number();
+        bits = combine(
+            bits,
+            call.expect(number.and_then(Number::integral), "an int or a long", value.view(), Code::TypeMismatch.0)?,
+        );
+        is_long |= matches!(number, Some(Number::Long(_)));
+    }
+    Ok(if is_long { bits.into() } else { ValueBuf::integer(bits) })
 }

@@ -138,6 +138,7 @@ impl Expression {
         let step = STEP_WORK + result.view().bytes.len();
         work.set(work.get() + step);
         crate::work::count(step);
+        crate::work::check_allowed()?;
         ensure!(work.get() <= WORK_MAX, ExceededMemoryLimit, "an expression does too much work on one document");
         Ok(result)
     }
@@ -181,18 +182,23 @@ impl Expression {
     }
 
     /// Values such that the expression is true only if the document has one of them at that path, outside any array.
-    pub(crate) fn required_values(&self, path: &str) -> Option<Vec<Value<'_>>> {
+    pub(crate) fn required_values(&self, path: &str) -> Option<Vec<ValueBuf>> {
         let Self::Call(operator, arguments) = self else { return None };
         let is_it = |argument: &Self| matches!(argument, Self::Path(Variable::Root, Some(read)) if **read == *path);
         let values = match (operator.name, &arguments[..]) {
             ("$and", all) => return all.iter().find_map(|argument| argument.required_values(path)),
-            ("$eq", [read, Self::Constant(value)] | [Self::Constant(value), read]) if is_it(read) => vec![value.view()],
-            ("$in", [read, Self::Constant(list)]) if is_it(read) && list.view().is_array() => {
-                list.view().items().collect()
-            }
+            ("$eq", [read, value] | [value, read]) if is_it(read) => vec![value.constant().ok()??],
+            ("$in", [read, list]) if is_it(read) => list
+                .constant()
+                .ok()?
+                .filter(|list| list.view().is_array())?
+                .view()
+                .items()
+                .map(ValueBuf::from)
+                .collect(),
             _ => return None,
         };
-        values.iter().all(|value| !value.is_array() && !value.is_nullish()).then_some(values)
+        values.iter().all(|value| !value.view().is_array() && !value.view().is_nullish()).then_some(values)
     }
 
     /// Calls `visit` with each path read from the document. Returns false if the expression may read all of it.
@@ -229,6 +235,8 @@ fn collect(items: impl IntoIterator<Item = Result<ValueBuf>>) -> Result<ValueBuf
     let mut array = ArrayWriter::new();
     for item in items {
         array.push(item?.view());
+        crate::work::count(STEP_WORK / 4);
+        crate::work::check_allowed()?;
         check_size(array.size())?;
     }
     Ok(array.finish())

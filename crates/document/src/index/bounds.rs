@@ -120,7 +120,7 @@ fn of_condition(condition: &Condition, wanted: &str, multikey: bool) -> Option<V
             Some(union(each.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect()))
         }
         Condition::Expression(expression) => {
-            Some(union(expression.required_values(wanted)?.into_iter().map(Interval::point).collect()))
+            Some(union(expression.required_values(wanted)?.iter().map(|value| Interval::point(value.view())).collect()))
         }
         Condition::Path(path, test) if **path == *wanted => of_test(test, multikey),
         Condition::Path(path, Test::ItemMatches(inner)) => of_condition(inner, path::beneath(wanted, path)?, multikey),

@@ -116,7 +116,7 @@ impl Chain {
     /// Gives a document, `Hungry` or `End`.
     pub(super) async fn pull(&mut self, host: &mut dyn Host) -> Result<Step> {
         loop {
-            if let Some(pause) = host.pause() {
+            if let Some(pause) = host.pause(self.moving_bytes()) {
                 pause.await?;
             }
             match self.step()? {
@@ -128,7 +128,7 @@ impl Chain {
     }
 
     pub(super) fn step(&mut self) -> Result<Step> {
-        work::count(MOVE_WORK + self.moving.as_ref().map_or(0, |document| document.as_bytes().len()));
+        work::count(MOVE_WORK + self.moving_bytes());
         if let Some(document) = self.moving.take() {
             let Some(stage) = self.stages.get_mut(self.place) else { return Ok(Step::Document(document)) };
             self.moving = stage.push(document)?;
@@ -146,6 +146,10 @@ impl Chain {
             step => return Ok(step),
         }
         Ok(Step::Again)
+    }
+
+    fn moving_bytes(&self) -> usize {
+        self.moving.as_ref().map_or(0, |document| document.as_bytes().len())
     }
 
     pub(super) fn stages(&self) -> &[Box<dyn Stage>] {

@@ -74,6 +74,8 @@ impl Stage for Facet {
     fn fetch<'a>(&'a mut self, host: &'a mut dyn Host) -> Task<'a, ()> {
         Box::pin(async move {
             let input = self.input.take();
+            let input_bytes = input.as_ref().map_or(0, |input| input.as_bytes().len());
+            self.memory.grow(input_bytes as isize)?;
             for branch in self.branches.iter_mut().filter(|branch| !branch.chain.has_ended()) {
                 match &input {
                     Some(document) => branch.chain.push(document.clone()),
@@ -81,7 +83,7 @@ impl Stage for Facet {
                 }
                 while let Step::Document(result) = branch.chain.pull(host).await? {
                     self.memory.grow(result.as_bytes().len() as isize + 8)?;
-                    let fits = self.memory.bytes() <= RESULT_BYTES_MAX;
+                    let fits = self.memory.bytes() - input_bytes <= RESULT_BYTES_MAX;
                     ensure!(
                         fits,
                         4031700,
@@ -90,7 +92,7 @@ impl Stage for Facet {
                     branch.results.push((&result).into());
                 }
             }
-            Ok(())
+            self.memory.grow(-(input_bytes as isize))
         })
     }
 

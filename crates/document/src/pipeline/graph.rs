@@ -148,6 +148,8 @@ impl Stage for GraphLookup {
         Box::pin(async move {
             let Some(document) = self.input.take() else { return Ok(()) };
             let start = self.start.evaluate(&Scope::new((&document).into(), None))?;
+            let mut memory = self.context.reserve();
+            memory.resize(document.as_bytes().len() + 2 * start.view().bytes.len())?;
             let reached = self.walk(start.view(), host).await?;
             self.joined = Some(super::bounded(path::with((&document).into(), &self.target, reached.view()))?);
             Ok(())

@@ -23,10 +23,10 @@ pub(super) struct JoinKey {
 
 enum Local {
     Field(String),
-    /// As in `{$eq: ["$foreign", "$$variable"]}`.
-    Equals(String),
+    /// As in `{$eq: ["$foreign", "$$variable"]}`, or with an expression on variables.
+    Equals(ValueBuf),
     /// As in `{$in: ["$foreign", "$$variable"]}`.
-    Contains(String),
+    Contains(ValueBuf),
 }
 
 /// The documents that a batch can match.
@@ -55,9 +55,9 @@ impl JoinKey {
     pub(super) fn values(&self, document: Value, variables: &Variables) -> Option<Vec<ValueBuf>> {
         let values = match &self.local {
             Local::Field(path) => local_values(document, path),
-            Local::Equals(reference) => vec![variables.value(reference)?.view().or_null().into()],
-            Local::Contains(reference) => {
-                let list = variables.value(reference).filter(|list| list.view().is_array())?;
+            Local::Equals(value) => vec![variables.evaluate(value.view()).ok()??.view().or_null().into()],
+            Local::Contains(list) => {
+                let list = variables.evaluate(list.view()).ok()?.filter(|list| list.view().is_array())?;
                 list.view().items().map(ValueBuf::from).collect()
             }
         };
@@ -116,12 +116,13 @@ fn in_expression(expression: Value) -> Option<(String, Local)> {
     if operator == "$and" {
         return operands.items().find_map(in_expression);
     }
-    let (a, b) = (operands.item(0).str()?, operands.item(1).str()?);
-    let (field, variable) = if operator == "$eq" && a.starts_with("$$") { (b, a) } else { (a, b) };
-    let field = field.strip_prefix('$').filter(|field| !field.starts_with('$') && variable.starts_with("$$"))?;
+    let names_variable = |value: Value| value.bytes.windows(2).any(|pair| pair == b"$$");
+    let (a, b) = (operands.item(0), operands.item(1));
+    let (field, local) = if operator == "$eq" && names_variable(a) { (b, a) } else { (a, b) };
+    let field = field.str()?.strip_prefix('$').filter(|field| !field.starts_with('$') && names_variable(local))?;
     match operator {
-        "$eq" => Some((field.to_owned(), Local::Equals(variable.to_owned()))),
-        "$in" => Some((field.to_owned(), Local::Contains(variable.to_owned()))),
+        "$eq" => Some((field.to_owned(), Local::Equals(local.into()))),
+        "$in" => Some((field.to_owned(), Local::Contains(local.into()))),
         _ => None,
     }
 }

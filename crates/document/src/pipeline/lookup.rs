@@ -110,7 +110,8 @@ impl Lookup {
 
     async fn fetch_candidates(&mut self, host: &mut dyn Host) -> Result<()> {
         let values: Vec<_> = self.batch.iter().flat_map(|waiting| waiting.values.iter().flatten()).cloned().collect();
-        let (Some(key), Some(from), 2..) = (&self.key, &self.from, self.batch.len()) else { return Ok(()) };
+        let keyed = self.batch.iter().filter(|waiting| waiting.values.is_some()).count();
+        let (Some(key), Some(from), 2..) = (&self.key, &self.from, keyed) else { return Ok(()) };
         self.candidates = key.fetch(&values, from, &self.context, host).await?;
         if self.candidates.is_none() {
             self.batch_ceiling = (self.batch.len() / 8).max(1);

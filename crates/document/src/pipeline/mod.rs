@@ -41,15 +41,16 @@ pub use self::{
     partial::Partial,
     source::Source,
 };
-use crate::regex::RegexBudget;
-use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, value::Value};
+use crate::{
+    DOCUMENT_BYTES_MAX, Reservation, Resources, Result, accumulator::ENTRY_BYTES, regex::RegexBudget, value::Value,
+};
 
 pub struct Pipeline {
     input: Input,
     chain: Chain,
     destination: Option<Destination>,
-    /// For the parsed stages themselves.
-    _memory: Reservation,
+    /// For the parsed stages themselves, and any documents that were given.
+    memory: Reservation,
 }
 
 /// What a pipeline shares with those nested in it.
@@ -71,8 +72,8 @@ pub trait Host {
     /// A document, or for a source with a `partial`, one of the outputs of that.
     fn next<'a>(&'a mut self, feed: &'a mut Feed) -> Task<'a, Option<Vec<u8>>>;
 
-    /// A pause for other work, if one is due.
-    fn pause(&mut self) -> Option<Task<'_, ()>>;
+    /// A pause for other work, if one is due. The pipeline has `held_bytes` in hand that no stage has counted.
+    fn pause(&mut self, held_bytes: usize) -> Option<Task<'_, ()>>;
 }
 
 /// The host's own state for one source.
@@ -150,7 +151,9 @@ impl Pipeline {
             _ => namespace.and_then(|namespace| context.environment.given.get(namespace)).map(|it| (it.clone(), specs)),
         };
         if let Some((documents, specs)) = given {
-            return Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context);
+            let bytes: usize = documents.iter().map(|document| document.as_bytes().len() + ENTRY_BYTES).sum();
+            let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
+            return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
         }
         let mut stages = stages::parse(specs, context)?;
         let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
@@ -173,7 +176,7 @@ impl Pipeline {
         crate::work::count(bytes);
         let mut memory = context.reserve();
         memory.resize(bytes)?;
-        Ok(Self { input, chain, destination: None, _memory: memory })
+        Ok(Self { input, chain, destination: None, memory })
     }
 
     /// As `next`, for a pipeline within another, whose documents may be larger than a client's.

@@ -1,99 +1,98 @@
 //! The stages that a group runs on each page of a scan: filters, and then perhaps a partial group, count or top-k sort.
 //!
 //! Invariant: the router gets the same answer as if it had run them itself. A group has one thread for everything, so
-//! it hands over as it stands any document that costs too much, and any that fails: a later `$limit` might have spared
-//! the pipeline that error.
+//! it hands a page over untouched if a document costs too much. So it does if one fails, for a later `$limit` might
+//! have spared the pipeline that error.
 
 use std::sync::Arc;
 
 use bson::{RawDocument, RawDocumentBuf};
+use bytes::Bytes;
 
 use super::{
     Context, Environment,
     chain::{Chain, Locality, Stage, Step},
     stages,
 };
-use crate::regex::RegexBudget;
-use crate::{Result, WorkMeter, value::Value};
+use crate::{Resources, Result, value::Value, work};
 
-pub struct Partial<'a> {
-    specs: Vec<stages::Spec<'a>>,
-    context: Context,
+pub struct Partial {
+    inputs: Vec<Bytes>,
+    input_bytes: usize,
+    /// Absent once the page is to be handed over untouched.
+    progress: Option<Progress>,
+}
+
+struct Progress {
     streaming: Chain,
     mergeable: Option<Box<dyn Stage>>,
-    outputs: Vec<Vec<u8>>,
+    resources: Resources,
+    outputs: Vec<RawDocumentBuf>,
     output_bytes: usize,
 }
 
+/// A few milliseconds.
 const DOCUMENT_WORK_MAX: usize = 4 << 20;
 
 /// Each output ends with one of these: a last field with no name, so that it is still a document.
 const UNTOUCHED: &[u8] = &[8, 0, 0, 0];
 const PROCESSED: &[u8] = &[8, 0, 1, 0];
 
-impl<'a> Partial<'a> {
+impl Partial {
     /// From `Source::partial`.
-    pub fn parse(partial: &'a RawDocument) -> Result<Self> {
-        let _budget = RegexBudget::open();
-        let mut specs = stages::split(Value::from(partial).get("stages"))?;
+    pub fn parse(partial: &RawDocument) -> Result<Self> {
         let context = Context { environment: Arc::new(Environment::default()), depth: 0 };
-        let mut stages = stages::parse(&specs, &context)?;
+        let mut stages = stages::parse(&stages::split(Value::from(partial).get("stages"))?, &context)?;
         let streams = |stage: &dyn Stage| matches!(stage.locality(), Locality::Anywhere | Locality::Filtering);
-        specs.truncate(stages.iter().take_while(|stage| streams(&***stage)).count());
-        let mergeable = stages.drain(specs.len()..).next().filter(|stage| stage.locality() == Locality::Mergeable);
-        Ok(Self { specs, context, streaming: Chain::new(stages), mergeable, outputs: Vec::new(), output_bytes: 0 })
+        let streaming = stages.iter().take_while(|stage| streams(&***stage)).count();
+        let mergeable = stages.drain(streaming..).next().filter(|stage| stage.locality() == Locality::Mergeable);
+        let (streaming, resources) = (Chain::new(stages), context.environment.resources.clone());
+        let progress = Progress { streaming, mergeable, resources, outputs: Vec::new(), output_bytes: 0 };
+        Ok(Self { inputs: Vec::new(), input_bytes: 0, progress: Some(progress) })
     }
 
-    pub fn add(&mut self, document: &RawDocument) -> Result<()> {
-        let Some(results) = self.stream(document) else {
-            self.streaming = Chain::new(stages::parse(&self.specs, &self.context)?);
-            // What came before it must be merged before it.
-            self.flush()?;
-            self.output(document.to_owned(), UNTOUCHED);
-            return Ok(());
-        };
-        for result in results {
-            match &mut self.mergeable {
-                Some(stage) => drop(stage.push(result)?),
-                None => self.output(result, PROCESSED),
-            }
-        }
-        Ok(())
+    pub fn add(&mut self, document: Bytes) {
+        let allowed = DOCUMENT_WORK_MAX + 4 * document.len();
+        self.progress.take_if(|progress| work::within(allowed, || progress.add(crate::trusted(&document))).is_err());
+        self.input_bytes += document.len();
+        self.inputs.push(document);
     }
 
     /// About how large the outputs would be now.
     pub fn bytes(&self) -> usize {
-        self.output_bytes + self.context.environment.resources.used_bytes()
+        self.progress.as_ref().map_or(self.input_bytes, |it| it.output_bytes + it.resources.used_bytes())
     }
 
-    pub fn finish(mut self) -> Result<Vec<Vec<u8>>> {
-        self.flush().map(|()| self.outputs)
+    pub fn finish(self) -> Result<Vec<Vec<u8>>> {
+        let marked = |document: &[u8], mark| {
+            let mut output = document.to_vec();
+            replace_end(&mut output, 1, mark);
+            output
+        };
+        let outputs = match self.progress {
+            Some(Progress { mergeable: Some(mut stage), .. }) => stage.take_partials()?,
+            Some(progress) => progress.outputs,
+            None => return Ok(self.inputs.iter().map(|input| marked(input, UNTOUCHED)).collect()),
+        };
+        Ok(outputs.iter().map(|output| marked(output.as_bytes(), PROCESSED)).collect())
     }
+}
 
-    fn stream(&mut self, document: &RawDocument) -> Option<Vec<RawDocumentBuf>> {
-        let (meter, mut results) = (WorkMeter::start(), Vec::new());
+impl Progress {
+    fn add(&mut self, document: &RawDocument) -> Result<()> {
         self.streaming.push(document.to_owned());
-        while meter.read() <= DOCUMENT_WORK_MAX + document.as_bytes().len() {
-            match self.streaming.step().ok()? {
-                Step::Document(result) => results.push(result),
-                Step::Hungry => return Some(results),
-                _ => {}
+        loop {
+            work::check_allowed()?;
+            match (self.streaming.step()?, &mut self.mergeable) {
+                (Step::Document(result), Some(stage)) => drop(stage.push(result)?),
+                (Step::Document(result), None) => {
+                    self.output_bytes += result.as_bytes().len();
+                    self.outputs.push(result);
+                }
+                (Step::Again, _) => {}
+                _ => return Ok(()),
             }
         }
-        None
-    }
-
-    fn flush(&mut self) -> Result<()> {
-        let partials = self.mergeable.as_mut().map(|stage| stage.take_partials()).transpose()?;
-        partials.into_iter().flatten().for_each(|partial| self.output(partial, PROCESSED));
-        Ok(())
-    }
-
-    fn output(&mut self, document: RawDocumentBuf, mark: &[u8]) {
-        let mut output = document.into_bytes();
-        replace_end(&mut output, 1, mark);
-        self.output_bytes += output.len();
-        self.outputs.push(output);
     }
 }
 

@@ -17,6 +17,7 @@ use crate::{
     Error, Result,
     expression::{Expression, Scope},
     filter::{Condition, Parser},
+    regex::RegexBudget,
     value::{Value, ValueBuf, Writer},
 };
 
@@ -36,6 +37,7 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
 
 /// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.
 pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
+    let _budget = RegexBudget::open();
     let mut stages = Vec::<Box<dyn Stage>>::new();
     for (index, &(name, operand)) in specs.iter().enumerate() {
         let wanted = || wanted(&specs[index + 1..]);

@@ -70,7 +70,7 @@ impl MemoryHost<'_> {
         let mut outputs = VecDeque::new();
         for page in found.chunks(PAGE_DOCUMENTS) {
             let mut partial = Partial::parse(stages)?;
-            page.iter().try_for_each(|document| partial.add(document))?;
+            page.iter().for_each(|document| partial.add(document.as_bytes().to_vec().into()));
             outputs.extend(partial.finish()?);
         }
         Ok(outputs)
@@ -86,7 +86,7 @@ impl Host for MemoryHost<'_> {
         Box::pin(async { Ok(feed.downcast_mut::<VecDeque<Vec<u8>>>().unwrap().pop_front()) })
     }
 
-    fn pause(&mut self) -> Option<Task<'_, ()>> {
+    fn pause(&mut self, _: usize) -> Option<Task<'_, ()>> {
         None
     }
 }

@@ -190,9 +190,11 @@ impl Host for Reader<'_> {
         })
     }
 
-    fn pause(&mut self) -> Option<Task<'_, ()>> {
+    fn pause(&mut self, held_bytes: usize) -> Option<Task<'_, ()>> {
         self.pacer.is_due().then(|| -> Task<()> {
-            Box::pin(async {
+            Box::pin(async move {
+                let mut memory = self.operation.resources().reserve();
+                memory.resize(held_bytes)?;
                 self.pacer.pause().await;
                 Ok(())
             })
