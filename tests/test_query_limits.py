@@ -28,7 +28,8 @@ def large(small):
     """About twice what the router may hold."""
     with small.router(0) as client:
         collection = shard(client.limits.large)
-        collection.insert_many({"_id": key, "n": key * 7 % COUNT, "text": f"{key:0{BYTES}}"} for key in range(COUNT))
+        document = lambda key: {"_id": key, "n": key * 7 % COUNT, "kind": 0, "text": f"{key:0{BYTES}}"}
+        collection.insert_many(map(document, range(COUNT)))
         yield collection
 
 
@@ -68,7 +69,7 @@ HOGS = {
     "facet": [{"$facet": {"all": [{"$skip": 0}]}}],
     "lookup": [{"$lookup": {"from": "large", "pipeline": [], "as": "all"}}],
     "graph": [{"$graphLookup": {
-        "from": "large", "startWith": None, "connectFromField": "no", "connectToField": "no", "as": "all"
+        "from": "large", "startWith": 0, "connectFromField": "kind", "connectToField": "kind", "as": "all"
     }}],
     "range": [{"$project": {"all": {"$range": [0, 2_000_000_000]}}}],
 }

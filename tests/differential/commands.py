@@ -16,7 +16,7 @@ PLAIN_PATHS = [*NAMES, *(f"{outer}.{inner}" for outer in NAMES for inner in NAME
 
 def collections():
     """`k` is never an array, so that it can be a shard key."""
-    sizes = {"main": choice([3, 12, 40]), "other": choice([0, 8, 8, 20])}
+    sizes = {"main": choice([3, 3, 12, 12, 40, 40, 120]), "other": choice([0, 8, 8, 20])}
     keyed = lambda id: {**document(id), **({"k": small()} if chance(0.9) else {})}
     return {name: [keyed(id) for id in range(size)] for name, size in sizes.items()}
 
@@ -211,7 +211,18 @@ def output(main):
     return aggregate([{"$match": filter()}, BY_ID, *shape, last])
 
 
+def malformed(main):
+    """A stage that reads or writes another collection, with one argument wrong or left out."""
+    merge = {"into": "other", "on": "_id", "whenMatched": choice(["merge", [{"$set": {"n": 1}}]]), "whenNotMatched": "insert"}
+    [(name, operand)] = choice([loose_join(), loose_join(), {"$merge": merge}, {"$out": "made"}]).items()
+    wrong = choice([1, -1, 1.5, "", "$a", "a.", {}, [], True, [1], [{"$out": "made"}], [{"$match": {"$expr": "$$no"}}]])
+    if isinstance(operand, dict) and chance(0.9):
+        argument = choice([*operand, "unknown", "let"])
+        wrong = {**operand, argument: wrong} if chance(0.7) else {key: part for key, part in operand.items() if key != argument}
+    return aggregate([{"$match": {"_id": 0}}, {name: wrong}], loose=True)
+
+
 WEIGHTS = {
     find: 8, unsorted_find: 4, count: 1, distinct: 1, update: 5, delete: 1, find_and_modify: 2, expression: 6,
-    ordered_pipeline: 5, top_k: 1, loose_pipeline: 8, output: 1,
+    ordered_pipeline: 5, top_k: 1, loose_pipeline: 8, output: 1, malformed: 1,
 }

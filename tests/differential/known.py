@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 
 from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
@@ -42,6 +43,16 @@ def reason(case, layout, answer, peer):
         return "MongoDB's $dateAdd is a second out before 1970"
     if mentions("$toString", "$convert") and "1234567.891" in dumps(answer):
         return "MongoDB's $toString keeps six digits of a double"
+    if mentions("$floor", "$ceil") and '"$numberDecimal":"-Infinity"' in text:
+        return "MongoDB's $floor of an infinite decimal is NaN"
+    if mentions("$round", "$trunc") and "1E+400" in text and canonical(expected, True) == canonical(answer, True):
+        return "MongoDB pads a huge decimal with zeros when it rounds it"
+    if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
+        return "a date that overflows is an error"
+    if '"_id":0}}' in text and "nModified" in answer and {**expected, "nModified": answer["nModified"]} == answer:
+        return "MongoDB counts a document as modified if a pipeline drops the _id that it then puts back"
+    if expected == {"error": 2} and "error" not in answer and re.search(r'sort":\{[^}]*\.[01][."]', text):
+        return "a sort may name two positions in one array, though both hold arrays"
     if expected == INVALID_TEXT:
         return "MongoDB cuts a character in half"
     return None
@@ -68,7 +79,7 @@ def sees_holes(case, stages, layout, answer, peer):
 
 def is_small(case):
     """Whether it has been shrunk so far that all which it holds must matter."""
-    return sum(map(len, case["collections"].values())) <= 3
+    return sum(map(len, case["collections"].values())) <= 5
 
 
 def same_but_for_field_order(case, answer):

@@ -92,7 +92,7 @@ fn logarithm(call: &Call) -> Result<ValueBuf> {
     let (number, base) = (positive(call, number, 28758)?, positive(call, base, 28759)?);
     ensure!(base.exact() != Some(1), 28759, "$log's base must be a positive number not equal to 1");
     Ok(match number.widen(base) {
-        Pair::Decimals(number, base) => ln(number).divide(ln(base)).into(),
+        Pair::Decimals(number, base) if !number.is_nan() && !base.is_nan() => ln(number).divide(ln(base)).into(),
         _ => (number.to_double().ln() / base.to_double().ln()).into(),
     })
 }
