@@ -5,10 +5,12 @@
 
 use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, field};
-use waybill_protocol::{Collection, CollectionId, Document, GroupId, Index, IndexId, Install, Timestamp};
+use waybill_protocol::{
+    Collection, CollectionId, CollectionRef, Document, GroupId, Index, IndexId, Install, Ownership, Timestamp,
+};
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
-use crate::{Arrival, Departure, IndexEntry, Layout, RangeChoice};
+use crate::{Arrival, Departure, IndexEntry, Layout, Moves};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionEntry {
@@ -18,12 +20,13 @@ pub struct CollectionEntry {
     pub revision: u64,
     /// Rises only with the changes that groups must know of.
     pub version: u64,
-    /// Reads at earlier times cannot be answered: the data of that time has moved, or was dropped.
+    /// Reads at earlier times cannot be answered: the data of that time was dropped, or has moved very often since.
     pub placed_at: Timestamp,
     /// A retryable write must come from a client that has seen this time. An older one may have run already, in a
     /// group that has not passed its receipt on.
     pub retries_after: Timestamp,
     pub layout: Layout,
+    pub moves: Moves,
     pub indexes: Vec<IndexEntry>,
     pub last_index: IndexId,
     /// As `listCollections` shows them.
@@ -34,7 +37,7 @@ pub struct CollectionEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stage {
     Ready,
-    /// The entry's own layout holds until the donor has agreed to give ranges up.
+    /// Being sharded. The entry's own layout holds until the donor has agreed that it is empty.
     Relocating(Relocation),
     /// Being renamed, unless the target changes first; see `rename`.
     Leaving(Departure),
@@ -65,6 +68,7 @@ impl CollectionEntry {
             placed_at: dropped.map_or(Timestamp::ZERO, |entry| entry.placed_at),
             retries_after: dropped.map_or(Timestamp::ZERO, |entry| entry.retries_after),
             layout: Layout::unsharded(group),
+            moves: Moves::default(),
             indexes: Vec::new(),
             last_index: IndexId::PRIMARY,
             options: shared(&RawDocumentBuf::new()),
@@ -81,6 +85,7 @@ impl CollectionEntry {
             shard_key: self.layout.shard_key.clone(),
             indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
             options: self.options.clone(),
+            ownership: Ownership { starts: self.layout.owners(), moves: self.moves.past.clone() },
             placed_at: self.placed_at,
             dropped: matches!(self.stage, Stage::Dropping | Stage::Dropped),
         }
@@ -88,6 +93,18 @@ impl CollectionEntry {
 
     pub fn install(&self) -> Install {
         Install { collection: self.definition(), unless_empty: None }
+    }
+
+    /// What a group is told of a collection that has no entry any more.
+    pub fn gone(held: CollectionRef) -> Install {
+        let blank = Self::new("", held.id, GroupId::CATALOG, None);
+        Self { version: held.version + 1, stage: Stage::Dropping, ..blank }.install()
+    }
+
+    /// Whether the group owns a range, is being sent one, or keeps receipts.
+    pub fn involves(&self, group: GroupId) -> bool {
+        self.layout.receipt_holders().contains(&group)
+            || self.moves.current.as_ref().is_some_and(|current| current.recipient == group)
     }
 
     pub(crate) fn revised(&self) -> Self {
@@ -107,7 +124,8 @@ impl CollectionEntry {
         let receipt_groups = self.layout.receipt_holders();
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         let options = shared(&RawDocumentBuf::new());
-        Self { stage: Stage::Dropped, placed_at: time, layout, indexes: Vec::new(), options, ..self.revised() }
+        let (indexes, moves) = (Vec::new(), Moves::default());
+        Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..self.revised() }
     }
 
     /// `None` if it is sharded in this way already.
@@ -126,16 +144,18 @@ impl CollectionEntry {
         Ok(Some(Self { stage: Stage::Relocating(Relocation { donor, layout, index }), ..self.revised() }))
     }
 
-    /// A split changes no key's owner, so groups need not hear of it.
-    pub fn split(&self, middle: &RawDocument) -> Result<Self> {
-        Ok(Self { layout: self.layout.split(middle)?, ..self.revised() })
+    /// For a collection that holds data, and has the index that the key needs. Every range starts where the data is.
+    pub fn shard_in_place(&self, key: &RawDocument, groups: usize) -> Result<Self> {
+        let home = self.layout.ranges[0].group;
+        Ok(Self {
+            layout: Layout::sharded(&Layout::parse_shard_key(key)?, home, &vec![home; groups])?,
+            ..self.redefined()
+        })
     }
 
-    /// `None` if the range is there already.
-    pub fn begin_move(&self, range: &RangeChoice, to: GroupId) -> Result<Option<Self>> {
-        let (donor, layout) = self.layout.reassign(range, to)?;
-        let stage = Stage::Relocating(Relocation { donor, layout, index: None });
-        Ok((donor != to).then(|| Self { stage, ..self.revised() }))
+    /// A split changes no key's owner, so groups need not hear of it.
+    pub fn split(&self, points: &[Document]) -> Result<Self> {
+        Ok(Self { layout: self.layout.split(points)?, ..self.revised() })
     }
 
     /// Leaves the choice between the two outcomes to the donor, which makes it once.
@@ -182,6 +202,7 @@ impl CollectionEntry {
             "placedAt": bson::Timestamp { time: self.placed_at.seconds(), increment: self.placed_at.increment() },
             "retriesAfter": bson::Timestamp { time: self.retries_after.seconds(), increment: self.retries_after.increment() },
             "layout": self.layout.to_document(),
+            "moves": self.moves.to_document(),
             "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
             "lastIndex": i64::from(self.last_index.0),
             "options": owned(&self.options),
@@ -227,6 +248,7 @@ impl CollectionEntry {
             placed_at: time("placedAt")?,
             retries_after: time("retriesAfter")?,
             layout: Layout::from_document(document.get_document("layout")?)?,
+            moves: Moves::from_document(document.get_document("moves")?)?,
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
             options: shared(document.get_document("options")?),

@@ -4,7 +4,7 @@ use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
 use waybill_protocol::GroupId;
 
-use crate::fields::{list, number};
+use crate::fields::{list, malformed, number};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupEntry {
@@ -15,9 +15,34 @@ pub struct GroupEntry {
     pub roster_version: u32,
     /// It is still being told of the transactions that were fenced before it came, and must not hold data yet.
     pub joining: bool,
+    pub standing: Standing,
+}
+
+/// How far a group is on its way out. Only `Draining` can be undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Active,
+    /// It is given nothing, and the balancer moves away what it has.
+    Draining,
+    /// It may have stopped taking writes and casting votes.
+    Closing,
+    /// The catalog's group votes for it. The entry stays, so that its name is never used again.
+    Removed,
+}
+
+impl Standing {
+    const ALL: [Self; 4] = [Self::Active, Self::Draining, Self::Closing, Self::Removed];
+
+    pub fn name(self) -> &'static str {
+        ["active", "draining", "closing", "removed"][self as usize]
+    }
 }
 
 impl GroupEntry {
+    pub fn takes_data(&self) -> bool {
+        !self.joining && self.standing == Standing::Active
+    }
+
     pub fn name_of(id: GroupId) -> String {
         if id == GroupId::CATALOG { "catalog".to_owned() } else { format!("g{id}") }
     }
@@ -45,15 +70,19 @@ impl GroupEntry {
             "addresses": addresses,
             "roster_version": i64::from(self.roster_version),
             "joining": self.joining,
+            "standing": self.standing.name(),
         }
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self> {
+        let standing = document.get_str("standing")?;
+        let standing = Standing::ALL.into_iter().find(|known| known.name() == standing);
         Ok(Self {
             id: GroupId(number(document, "_id")?),
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
             roster_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,
+            standing: standing.ok_or_else(|| malformed("standing"))?,
         })
     }
 }

@@ -143,7 +143,7 @@ impl CollectionEntry {
     }
 
     /// The index that must be made in order to shard by `key`, if one must.
-    pub(crate) fn index_for_shard_key(&self, key: &KeyPattern, unique: bool) -> Result<Option<IndexEntry>> {
+    pub fn index_for_shard_key(&self, key: &KeyPattern, unique: bool) -> Result<Option<IndexEntry>> {
         let specs = self.specs()?;
         if let Some((_, spec)) = specs[1..].iter().find(|(_, spec)| !may_be_sharded_by(spec, key)) {
             return Err(Error::new(Code::InvalidOptions, unique_needs_prefix(spec, key)));

@@ -13,8 +13,8 @@ use crate::fields::{array_of, group_id, list, malformed, owned, shared};
 pub struct Layout {
     pub shard_key: Option<Document>,
     pub ranges: Vec<Range>,
-    /// Where a retryable write that could be in several groups leaves its receipt. Moving a range never changes
-    /// these, so that a retry looks where the original wrote.
+    /// Where a retryable write that could be in several groups leaves its receipt, by its session. One of these passes
+    /// to another group only with a move, which carries the receipts.
     pub receipt_groups: Vec<GroupId>,
 }
 
@@ -30,9 +30,13 @@ pub struct Range {
 pub enum RangeChoice {
     /// `find`: the range that holds this shard key.
     Holding(Document),
-    /// `bounds`, or `min` and `max`. They must lie within one range, which is split as needed. Without `max`, up to
-    /// the end of that range.
+    /// `bounds`, or `min` and `max`. One group must own all between them, and ranges are split as needed. Without
+    /// `max`, up to the end of the range that holds `min`.
     Bounds { min: Document, max: Option<Document> },
+    /// `max` alone: from the start of the range that holds the keys just beneath it.
+    Below(Document),
+    /// The whole of an unsharded collection.
+    Everything,
 }
 
 impl Layout {
@@ -54,9 +58,7 @@ impl Layout {
 
     /// A key that begins with a hash is spread over `groups` at once. Any other starts as one range, at `home`.
     pub(crate) fn sharded(key: &KeyPattern, home: GroupId, groups: &[GroupId]) -> Result<Self> {
-        let hashed_first =
-            key.as_document().iter().next().transpose()?.is_some_and(|(_, kind)| kind.as_str().is_some());
-        let owners = if hashed_first { groups } else { &[home] };
+        let owners = if Self::begins_with_hash(key) { groups } else { &[home] };
         let mut ranges = Vec::new();
         for (place, &group) in owners.iter().enumerate() {
             let hash = i128::from(i64::MIN) + ((place as i128) << 64) / owners.len() as i128;
@@ -64,6 +66,15 @@ impl Layout {
             ranges.push(Range { min: bound(key, first, RawBsonRef::MinKey)?, group });
         }
         Ok(Self { shard_key: Some(shared(key.as_document())), ranges, receipt_groups: owners.to_vec() })
+    }
+
+    pub(crate) fn begins_with_hash(key: &KeyPattern) -> bool {
+        key.as_document().iter().flatten().next().is_some_and(|(_, kind)| kind.as_str().is_some())
+    }
+
+    /// Sharded, by a key that does not begin with a hash.
+    pub fn is_ranged(&self) -> bool {
+        self.pattern().is_ok_and(|key| key.is_some_and(|key| !Self::begins_with_hash(&key)))
     }
 
     pub fn pattern(&self) -> Result<Option<KeyPattern>> {
@@ -98,30 +109,64 @@ impl Layout {
         self.ranges.iter().map(|range| key.encode_bound(trusted(&range.min))).collect()
     }
 
-    pub(crate) fn split(&self, middle: &RawDocument) -> Result<Self> {
+    /// As `Ownership` has them: the first is empty, and so is an unsharded collection's only one.
+    pub(crate) fn encoded_starts(&self) -> Result<Vec<Document>> {
+        let starts = self.pattern()?.map(|key| self.starts(&key)).transpose()?.unwrap_or_default();
+        Ok([Document::new()].into_iter().chain(starts.into_iter().skip(1).map(Document::from)).collect())
+    }
+
+    /// Neighbours with one owner are joined, so that a split changes nothing here.
+    pub(crate) fn owners(&self) -> Vec<(Document, GroupId)> {
+        let starts = self.encoded_starts().expect("bounds are checked before they are stored");
+        let mut owners: Vec<_> = starts.into_iter().zip(self.ranges.iter().map(|range| range.group)).collect();
+        owners.dedup_by_key(|(_, group)| *group);
+        owners
+    }
+
+    pub(crate) fn split(&self, points: &[Document]) -> Result<Self> {
         let mut next = self.clone();
-        next.start_range_at(middle)?;
+        points.iter().try_for_each(|point| next.start_range_at(trusted(point)).map(drop))?;
         Ok(next)
     }
 
-    /// The group that owns the chosen keys now, and the layout in which `to` does.
-    pub(crate) fn reassign(&self, choice: &RangeChoice, to: GroupId) -> Result<(GroupId, Self)> {
-        let key = self.required_pattern()?;
+    /// A layout in which the chosen keys are whole ranges, and their places in it. They all have one owner.
+    pub fn isolate(&self, choice: &RangeChoice) -> Result<(Self, std::ops::Range<usize>)> {
         let mut next = self.clone();
-        let place = match choice {
-            RangeChoice::Holding(document) => place_of(&self.starts(&key)?, &key.shard_key(trusted(document))?),
-            RangeChoice::Bounds { min, max } => {
-                let place = next.start_range_at(trusted(min))?;
-                if let Some(max) = max
-                    && next.start_range_at(trusted(max)).ok().or_else(|| next.end_at(&key, max)) != Some(place + 1)
-                {
-                    return Err(Error::new(Code::BadValue, "the bounds must be in order, and lie within one range"));
-                }
-                place
+        let places = match choice {
+            RangeChoice::Everything if self.shard_key.is_none() => 0..1,
+            RangeChoice::Everything => {
+                return Err(Error::new(Code::IllegalOperation, "the collection is sharded: move its ranges"));
             }
+            RangeChoice::Holding(document) => {
+                let key = self.required_pattern()?;
+                let place = place_of(&self.starts(&key)?, &key.shard_key(trusted(document))?);
+                place..place + 1
+            }
+            RangeChoice::Bounds { min, max } => {
+                let first = next.start_range_at(trusted(min))?;
+                first..max.as_ref().map_or(Ok(first + 1), |max| next.end_range_at(max))?
+            }
+            RangeChoice::Below(max) => next.end_range_at(max).map(|end| end.saturating_sub(1)..end)?,
         };
-        let donor = std::mem::replace(&mut next.ranges[place].group, to);
-        Ok((donor, next))
+        match next.ranges.get(places.clone()) {
+            Some([first, others @ ..]) if others.iter().all(|other| other.group == first.group) => Ok((next, places)),
+            _ => Err(Error::new(Code::BadValue, "the bounds must be in order, and lie within one group's ranges")),
+        }
+    }
+
+    /// For bounds at which ranges start or end already.
+    pub(crate) fn places_between(&self, min: &Document, max: &Document) -> Result<std::ops::Range<usize>> {
+        let bounds = RangeChoice::Bounds { min: min.clone(), max: Some(max.clone()) };
+        Ok(self.isolate(if self.shard_key.is_some() { &bounds } else { &RangeChoice::Everything })?.1)
+    }
+
+    pub(crate) fn can_start_at(&self, min: &[u8]) -> bool {
+        self.required_pattern().is_ok_and(|key| self.end_at(&key, min).is_none())
+    }
+
+    /// The place after the range that then ends at `max`.
+    fn end_range_at(&mut self, max: &Document) -> Result<usize> {
+        self.end_at(&self.required_pattern()?, max).map_or_else(|| self.start_range_at(trusted(max)), Ok)
     }
 
     /// The place of the range that then starts at `min`.
@@ -148,7 +193,7 @@ impl Layout {
         (bound(key, RawBsonRef::MaxKey, RawBsonRef::MaxKey).ok()? == max).then_some(self.ranges.len())
     }
 
-    fn required_pattern(&self) -> Result<KeyPattern> {
+    pub(crate) fn required_pattern(&self) -> Result<KeyPattern> {
         self.pattern()?.ok_or_else(|| Error::new(Code::NamespaceNotSharded, "the collection is not sharded"))
     }
 
@@ -185,7 +230,7 @@ pub(crate) fn place_of(starts: &[Vec<u8>], key: &[u8]) -> usize {
     starts.partition_point(|start| start.as_slice() <= key).saturating_sub(1)
 }
 
-fn bound(key: &KeyPattern, first: RawBsonRef, others: RawBsonRef) -> Result<Document> {
+pub(crate) fn bound(key: &KeyPattern, first: RawBsonRef, others: RawBsonRef) -> Result<Document> {
     let mut bound = RawDocumentBuf::new();
     for (place, path) in key.paths().enumerate() {
         bound.append(<&CStr>::try_from(path)?, if place == 0 { first } else { others });

@@ -4,6 +4,7 @@
 //! Each change to a collection is a function from one entry to the next, which a router stores by compare-and-set on
 //! `CollectionEntry::revision`.
 
+mod balance;
 mod collection;
 mod fields;
 mod forgotten;
@@ -11,6 +12,7 @@ mod group;
 mod indexes;
 mod layout;
 mod lookup;
+mod moves;
 mod options;
 mod rename;
 mod role;
@@ -18,12 +20,14 @@ mod route;
 mod system;
 mod user;
 
+pub use balance::Shift;
 pub use collection::{CollectionEntry, Relocation, Stage};
 pub use forgotten::Forgotten;
-pub use group::GroupEntry;
+pub use group::{GroupEntry, Standing};
 pub use indexes::{IndexChoice, IndexEntry};
 pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;
+pub use moves::{Move, Moves};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
 pub use role::{ADMIN_DATABASE, Action, Role};

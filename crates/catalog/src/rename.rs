@@ -65,8 +65,7 @@ impl CollectionEntry {
 
     /// What the groups of the collection that this one replaces are told.
     pub fn evict(&self, replaced: &Replaced) -> Install {
-        let blank = Self::new(&self.namespace, replaced.id, GroupId::CATALOG, None);
-        Self { version: replaced.version, stage: Stage::Dropping, ..blank }.install()
+        Self::gone(waybill_protocol::CollectionRef { id: replaced.id, version: replaced.version - 1 })
     }
 
     /// The collection lives on, so the entry that it leaves behind must not have its id.

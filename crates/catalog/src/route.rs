@@ -2,8 +2,8 @@
 
 use bson::RawDocument;
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, KeyPattern, Result};
-use waybill_protocol::{CollectionRef, GroupId, SessionId, SightingKey};
+use waybill_document::{Filter, KeyPattern, KeyRange, Result};
+use waybill_protocol::{CollectionRef, GroupId, SessionId, SightingKey, Timestamp};
 
 use crate::CollectionEntry;
 use crate::layout::place_of;
@@ -55,7 +55,8 @@ impl Route {
 
     /// Whether every key has the same owner in both, so that a request planned by one is right for the other.
     pub fn places_like(&self, other: &Route) -> bool {
-        self.entry.id == other.entry.id && self.entry.placed_at == other.entry.placed_at
+        let placement = |entry: &CollectionEntry| (entry.id, entry.placed_at, entry.moved_at());
+        placement(&self.entry) == placement(&other.entry)
     }
 
     pub fn owner(&self, document: &RawDocument) -> Result<GroupId> {
@@ -64,6 +65,27 @@ impl Route {
             None => 0,
         };
         Ok(self.entry.layout.ranges[place].group)
+    }
+
+    /// For a key as `KeyPattern::shard_key` encodes it.
+    pub fn owner_of_key(&self, key: &[u8]) -> GroupId {
+        self.entry.layout.ranges[place_of(&self.starts, key)].group
+    }
+
+    /// As `targets`, with the groups that may have held a match at an earlier time. Each shows only what it then owned.
+    pub fn targets_at(&self, filter: &RawDocument, time: Timestamp) -> Result<Groups> {
+        let mut targets = self.targets(filter)?;
+        if time < self.entry.moved_at() {
+            let ranges =
+                self.shard_key.as_ref().map(|key| Filter::parse(filter).map(|it| key.ranges(&it))).transpose()?;
+            for moved in self.entry.moves.past.iter().filter(|moved| moved.time > time) {
+                let is_asked = |ranges: &Vec<KeyRange>| ranges.iter().any(|it| moved.keys.overlaps(&it.start, &it.end));
+                if let (true, Err(place)) = (ranges.as_ref().is_none_or(is_asked), targets.binary_search(&moved.from)) {
+                    targets.insert(place, moved.from);
+                }
+            }
+        }
+        Ok(targets)
     }
 
     /// The groups that may hold a match, in order; at least one.

@@ -22,10 +22,12 @@ pub enum SystemCollection {
     Keys,
     /// The long operations of each router that has any.
     Bulletins,
+    /// The balancer's settings.
+    Settings,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Groups,
         Self::Collections,
         Self::Counters,
@@ -34,6 +36,7 @@ impl SystemCollection {
         Self::Users,
         Self::Keys,
         Self::Bulletins,
+        Self::Settings,
     ];
 
     /// Users' collections have ids above this.
@@ -46,6 +49,7 @@ impl SystemCollection {
             Self::Counters => "catalog.counters",
             Self::Fences => "catalog.fences",
             Self::Nothing => "catalog.nothing",
+            Self::Settings => "catalog.settings",
             Self::Users => "catalog.users",
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Document, IndexId, Timestamp};
+use crate::{CollectionId, Document, IndexId, Ownership, Timestamp};
 
 /// The version of a collection by which a router planned a request. A group serves only the version that it holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +26,9 @@ pub struct Collection {
     /// As `listCollections` shows them. A group enforces the validator.
     #[serde(deserialize_with = "crate::well_formed")]
     pub options: Document,
-    /// When ranges last changed groups. Reads at earlier times fail, since their versions stayed behind. A group
-    /// that installs the definition raises its clock to this, so as not to write beneath the last owner's reads.
+    pub ownership: Ownership,
+    /// Reads at earlier times fail: nobody knows any more where their versions are. A group that installs the
+    /// definition raises its clock to this, so as not to write beneath the last owner's reads.
     pub placed_at: Timestamp,
     /// Final: the group deletes the collection's data, and answers every later request with `Failure::StaleRouting`.
     pub dropped: bool,
@@ -51,7 +52,7 @@ pub struct Index {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Install {
     pub collection: Collection,
-    /// For a change that takes ranges away from this group, which is safe only while the collection is empty here.
+    /// For sharding that takes ranges away with no move, which is safe only while the collection is empty here.
     /// If it has a document or a transaction's write, the group installs this other definition in its place. Both
     /// carry the same version, so the choice is made once, whoever asks. If `collection` is chosen, the group sets
     /// its `placed_at`.
@@ -63,6 +64,8 @@ pub struct Install {
 pub struct Placement {
     /// What the group now holds.
     pub collection: Collection,
+    /// As `SessionPage::complete_from`.
+    pub sessions_complete_from: Timestamp,
 }
 
 /// The bytes that a collection takes in one group's store, with the versions that are still kept. An estimate.

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CollectionId, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId};
+use crate::{Attempt, CollectionRef, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId};
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,12 +33,8 @@ pub struct Receipt {
     pub id: TransactionId,
     pub statement: u32,
     pub result: StatementResult,
-    /// The group also refuses if this has been dropped, since its receipts may have been passed on without this one.
-    pub collection: CollectionId,
-    /// Likewise if it has been renamed from this.
-    pub namespace: String,
-    /// Likewise if it holds a later version than this, when it was chosen as the owner of the statement's range.
-    pub version: Option<u64>,
+    /// The group also refuses if it holds a later version, since it may have passed its receipts on without this one.
+    pub collection: CollectionRef,
 }
 
 /// A group's word on a transaction, sent only once the records behind it are majority-committed.

@@ -10,11 +10,13 @@ mod collection;
 mod commit;
 mod ids;
 mod message;
+mod ownership;
 mod place;
 mod read;
 mod roster;
 mod rule;
 mod session;
+mod transfer;
 mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
@@ -27,11 +29,13 @@ pub use ids::{
     TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
+pub use ownership::{KeySpan, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, SessionPage};
+pub use transfer::{Backlog, Holding, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
 pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Write, WriteScope, Written};
 
 /// The bytes of one BSON document, validated where it entered the cluster.

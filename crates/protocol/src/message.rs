@@ -6,7 +6,8 @@ use waybill_document::Error;
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Footprint, GroupId, InDoubt, IndexId, Install, Lead, LiveSession,
     MemberId, Page, Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage,
-    Sighting, SightingKey, Stall, StatementResult, Term, Timestamp, TransactionId, Vote, Write, Written,
+    Sighting, SightingKey, Stall, StatementResult, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write,
+    Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,11 +58,13 @@ pub enum Request {
     Release { attempt: Attempt },
     /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
     /// with an error if the ID is fenced or too old.
-    Recall { id: TransactionId, statement: u32 },
+    Recall { id: TransactionId, statement: u32, collection: CollectionRef },
     /// The sessions that have written here lately, from this one on. Answered with `Sessions`.
     ListSessions { from: SessionId },
     /// Takes in what another group listed. Answered with `Done`.
     AdoptSessions(Vec<LiveSession>),
+    /// A step in moving a range or removing a group. Answered with `Transferred`.
+    Transfer(Box<Transfer>),
     /// Answered with `Placement`.
     Install(Install),
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
@@ -132,6 +135,7 @@ pub enum Reply {
     Sessions(SessionPage),
     Placement(Placement),
     Whereabouts(Option<GroupId>),
+    Transferred(Transferred),
     Done,
     WallClock(Timestamp),
     Footprint(Footprint),

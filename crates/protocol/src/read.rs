@@ -49,7 +49,7 @@ pub enum Yield {
     Documents,
     /// The document under this `find` projection. With a sort, it must keep the fields that the router merges by.
     Projected(#[serde(deserialize_with = "crate::well_formed")] Document),
-    /// `{_id}` alone.
+    /// `{_id}`, and in a sharded collection the encoded shard key as `key`.
     Ids,
     /// Nothing but `Page::matched`.
     Count,

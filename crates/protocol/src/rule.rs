@@ -38,6 +38,18 @@ pub enum Rule {
     IncrementsInOrder,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
+    /// A document that changes while its range is being copied is sent again.
+    CatchUp,
+    /// A range is not handed over while a prepared transaction holds any of it.
+    DrainPrepared,
+    /// A range's receipts move with it.
+    CarryReceipts,
+    /// A group shows only the documents that it owned at the time read.
+    HideOrphans,
+    /// A transaction cannot write, at its snapshot, to a range that has moved since.
+    MoveConflicts,
+    /// A removed group's ledger is kept.
+    KeepLedger,
     /// A member syncs its log before it acknowledges or votes.
     SyncBeforeAcknowledging,
     /// A restarted member proves its disk current before it takes part.
@@ -67,6 +79,12 @@ impl Rule {
         Rule::PinReads,
         Rule::IncrementsInOrder,
         Rule::AbortOnlyOnRefusal,
+        Rule::CatchUp,
+        Rule::DrainPrepared,
+        Rule::CarryReceipts,
+        Rule::HideOrphans,
+        Rule::MoveConflicts,
+        Rule::KeepLedger,
         Rule::SyncBeforeAcknowledging,
         Rule::RestartGate,
         Rule::VoteFloor,

@@ -28,6 +28,8 @@ pub struct Config {
     pub access: AccessConfig,
     /// Allows `Router::hold`.
     pub test_commands: bool,
+    /// How often the balancer looks at an idle cluster. Either every router has one, or none does.
+    pub balancer_period: Option<Duration>,
     /// How long a request waits for a group that has no primary.
     pub election_wait: Duration,
     pub transaction_lifetime: Duration,
@@ -80,6 +82,7 @@ pub(crate) struct Process {
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
+    workers: Counter,
     attempts: Counter,
     seeds: Mutex<SmallRng>,
 }
@@ -93,6 +96,7 @@ impl Config {
             catalog,
             access: AccessConfig::default(),
             test_commands: false,
+            balancer_period: None,
             election_wait: Duration::from_secs(30),
             transaction_lifetime: Duration::from_secs(60),
             cursors_max: 50_000,
@@ -131,6 +135,7 @@ impl Router {
             settled: Counter::default(),
             housekeeping_due: Mutex::default(),
             expiry_due: Mutex::default(),
+            workers: Counter::default(),
             attempts: Counter::default(),
             seeds: Mutex::new(seeds),
         }))
@@ -139,7 +144,11 @@ impl Router {
     /// Makes the core of one more thread. Call it on that thread.
     pub fn worker(&self, now: Now) -> Worker {
         let random = SmallRng::from_rng(&mut *lock(&self.0.seeds));
-        Worker::new(self.clone(), random, now)
+        let worker = Worker::new(self.clone(), random, now);
+        if let (0, Some(period)) = (self.0.workers.increment(), self.0.config.balancer_period) {
+            worker.spawn(worker.clone().run_balancer(period));
+        }
+        worker
     }
 
     pub fn id(&self) -> RouterId {

@@ -12,6 +12,7 @@ use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 use crate::dropped::Dropped;
 use crate::halt::{damaged, decode_row};
 use crate::keys;
+use crate::moves::Custody;
 use crate::overlay::{EntryNumber, Overlay};
 
 pub(crate) struct Collections {
@@ -25,6 +26,7 @@ pub(crate) struct CollectionState {
     pub(crate) definition: Collection,
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
+    pub(crate) custody: Custody,
     pub(crate) validator: Option<Arc<Validator>>,
     pub(crate) written_in: EntryNumber,
 }
@@ -63,7 +65,14 @@ impl CollectionState {
         };
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::parse(trusted(&definition.options))?.map(Arc::new);
-        Ok(Self { definition, shard_key: shard_key.map(Arc::new), indexes, validator, written_in: EntryNumber::NONE })
+        Ok(Self {
+            definition,
+            shard_key: shard_key.map(Arc::new),
+            indexes,
+            validator,
+            custody: Custody::default(),
+            written_in: EntryNumber::NONE,
+        })
     }
 
     pub(crate) fn id(&self) -> CollectionId {
@@ -86,7 +95,10 @@ impl Collections {
         let mut by_id = BTreeMap::new();
         while rows.advance()? {
             let (definition, states) = decode_row(rows.value())?;
-            let state = CollectionState::new(definition, states).map_err(damaged)?;
+            let mut state = CollectionState::new(definition, states).map_err(damaged)?;
+            if let Some(custody) = store.get(Table::Records, &keys::custody(state.id()))? {
+                state.custody = decode_row(&custody)?;
+            }
             by_id.insert(state.id(), Arc::new(state));
         }
         Ok(Self { by_id, dropped: Dropped::load(store)? })
@@ -103,6 +115,10 @@ impl Collections {
 
     pub(crate) fn live(&self, id: CollectionId) -> Option<&Arc<CollectionState>> {
         self.known(id).filter(|state| !state.definition.dropped)
+    }
+
+    pub(crate) fn all_live(&self) -> impl Iterator<Item = &Arc<CollectionState>> {
+        self.by_id.values().filter(|state| !state.definition.dropped)
     }
 
     /// The collection that a request names, if its router and this group agree on the version.
@@ -132,6 +148,12 @@ impl Collections {
             state.written_in = overlay.latest();
         }
         self.by_id.insert(state.id(), Arc::new(state));
+    }
+
+    /// A row of its own, since it changes with every step of a move.
+    pub(crate) fn save_custody(&mut self, overlay: &mut Overlay, id: CollectionId, custody: Custody) {
+        overlay.log_record(&keys::custody(id), &custody);
+        self.by_id.entry(id).and_modify(|state| Arc::make_mut(state).custody = custody);
     }
 
     pub(crate) fn change_index(

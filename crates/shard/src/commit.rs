@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Ballot, Decision, Receipt, Rule, Seal, StatementResult, Timestamp, TransactionId, Vote,
+    Attempt, Ballot, CollectionRef, Decision, Failure, Receipt, Rule, Seal, StatementResult, Timestamp, TransactionId,
+    Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -81,16 +82,19 @@ impl Shard {
             Err(LOST_WITH_PRIMARY) if participation.sequence == 0 => None,
             Err(reason) => Some(reason),
         };
+        if self.moves.closed {
+            return Ok(Some("the group is being removed"));
+        } else if reason.is_none() && self.pins_are_astray(seal, &pinned(seal)) {
+            return Ok(Some("it shared a counter with other transactions, and a range that it read has moved"));
+        }
         if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(seal), seal.snapshot)? {
             return Ok(Some("it shared a counter with other transactions, and a document that it read has changed"));
         }
         let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
-        let held = self.collections.known(receipt.collection).map(|held| &held.definition);
-        let has_moved = |version| receipt.version.is_some_and(|planned| planned < version);
-        if self.collections.was_dropped(receipt.collection)
-            || held.is_some_and(|held| held.namespace != receipt.namespace || has_moved(held.version))
-        {
+        if self.is_stale(receipt.collection) {
             return Ok(Some("its collection has changed"));
+        } else if self.check_unpaused(receipt.collection.id, Some(participation.attempt)).is_err() {
+            return Ok(Some("a range of its collection is being handed over"));
         }
         let claimed = !self.locks.holders(&LockKey::Receipt(receipt.id, receipt.statement)).is_empty();
         let unused = matches!(self.look_up_receipt(store, receipt.id, receipt.statement)?, Ok(None));
@@ -211,7 +215,8 @@ impl Shard {
             }
         }
         self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), time)?;
-        if let Some(Receipt { id, statement, result, .. }) = contents.receipt {
+        if let Some(Receipt { id, statement, result, collection }) = contents.receipt {
+            self.note_receipt(collection.id, id.session);
             self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], time)?;
         }
         self.locks.release(contents.locks, contents.attempt);
@@ -224,12 +229,20 @@ impl Shard {
         store: &dyn Store,
         id: TransactionId,
         statement: u32,
+        collection: CollectionRef,
     ) -> Result<Option<StatementResult>> {
         let lock = LockKey::Receipt(id, statement);
         if !self.locks.holders(&lock).is_empty() {
             return Err(Wait::ToRead(lock).into());
         }
-        self.look_up_receipt(store, id, statement)?
+        match self.look_up_receipt(store, id, statement)?? {
+            None if self.is_stale(collection) => Err(Failure::StaleRouting.into()),
+            receipt => Ok(receipt),
+        }
+    }
+
+    fn is_stale(&self, collection: CollectionRef) -> bool {
+        matches!(self.collections.routed(&self.overlay, collection), Err(Failure::StaleRouting))
     }
 
     fn look_up_receipt(

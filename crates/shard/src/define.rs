@@ -17,12 +17,14 @@ impl Shard {
     pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
         let id = install.collection.id;
         if self.collections.was_dropped(id) {
-            return Ok(Placement { collection: Collection { dropped: true, ..install.collection.clone() } });
+            return Ok(self.placement(Collection { dropped: true, ..install.collection.clone() }));
         }
         if let Some(held) = self.collections.known(id)
             && held.definition.version >= install.collection.version
+            // A donor may be a version ahead of the entry that was dropped.
+            && !install.collection.dropped
         {
-            return Ok(Placement { collection: held.definition.clone() });
+            return Ok(self.placement(held.definition.clone()));
         }
         let collection = match &install.unless_empty {
             None => install.collection.clone(),
@@ -30,10 +32,14 @@ impl Shard {
             Some(_) => Collection { placed_at: self.tick(), ..install.collection.clone() },
         };
         self.redefine(collection.clone())?;
-        Ok(Placement { collection })
+        Ok(self.placement(collection))
     }
 
-    fn redefine(&mut self, mut definition: Collection) -> Result<()> {
+    pub(crate) fn placement(&self, collection: Collection) -> Placement {
+        Placement { collection, sessions_complete_from: self.marks.sessions_complete_from }
+    }
+
+    pub(crate) fn redefine(&mut self, mut definition: Collection) -> Result<()> {
         let id = definition.id;
         self.timeline.observe(definition.placed_at);
         if definition.dropped {
@@ -49,7 +55,9 @@ impl Shard {
         let unbuilt = IndexState { multikey: false, build };
         let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
         let states = states.cloned().collect();
-        let state = CollectionState::new(definition, states)?;
+        let mut state = CollectionState::new(definition, states)?;
+        self.end_move(&state.definition);
+        state.custody = self.collections.known(id).map(|held| held.custody.clone()).unwrap_or_default();
 
         let is_altered = held.as_ref().is_some_and(|held| {
             held.definition.namespace != state.definition.namespace

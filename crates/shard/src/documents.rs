@@ -65,6 +65,10 @@ impl Documents {
         Ok(version)
     }
 
+    pub(crate) fn forget(&mut self, key: &DocumentKey) {
+        self.latest.take(key);
+    }
+
     pub(crate) fn remember(&mut self, key: DocumentKey, latest: Version) {
         let bytes = key.bytes().len() + latest.body.as_ref().map_or(0, Bytes::len);
         self.latest.insert(key, latest, bytes);

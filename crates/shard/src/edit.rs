@@ -148,6 +148,7 @@ impl Shard {
                 self.overlay.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
             }
         }
+        self.note_version(&key, before.body.as_ref(), after.as_ref());
         let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { self.overlay.latest() };
         self.documents.remember(key, Version { time, body: after, deltas, reveal_after });
         self.timeline.note_write(time);

@@ -141,6 +141,9 @@ impl Shard {
         if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
             return Ok(false);
         }
+        if context.collection.has_moved_under(change, context.snapshot) {
+            return Ok(false);
+        }
         let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };
         let lock = LockKey::Document(key.clone());
         if context.has_read(&key)

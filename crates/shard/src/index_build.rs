@@ -87,7 +87,10 @@ impl Shard {
             if self.has_had_turn(effort_before) {
                 return Ok(stop_here());
             }
-            let Some(body) = &version.body else { continue };
+            // An orphan is never shown again, and may break a unique key that the real documents keep.
+            let Some(body) = version.body.as_ref().filter(|body| collection.shows(body, Timestamp::MAX)) else {
+                continue;
+            };
             match self.index_document(store, collection, index, key, body) {
                 Ok(()) => {}
                 Err(Halt::Fail(Failure::Error(error))) => return Ok(Some(Build::Failed(error))),

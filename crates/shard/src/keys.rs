@@ -9,11 +9,14 @@
 //!            h                                        the horizon
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
+//!            o, collection                            the documents held here but not owned; see `moves`
 //!            p, prepare time                          a prepared transaction, then its outcome
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
 //!            x, session                               what is left of an `s` row once its session is idle
+//!            y                                        the group has closed, to leave the cluster
+//!            z, collection                            its size
 //! ```
 
 use std::collections::btree_map::{BTreeMap, Range};
@@ -26,6 +29,7 @@ use waybill_document::{Code, Error};
 use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
 
 pub(crate) const CEILING: &[u8] = b"t";
+pub(crate) const CLOSED: &[u8] = b"y";
 pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
@@ -174,6 +178,14 @@ pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
 
 pub(crate) fn dropped(block: u32) -> Vec<u8> {
     [b"b".as_slice(), &block.to_be_bytes()].concat()
+}
+
+pub(crate) fn custody(id: CollectionId) -> Vec<u8> {
+    [b"o".as_slice(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn size(id: CollectionId) -> Vec<u8> {
+    [b"z".as_slice(), &id.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn deletion(time: Timestamp, document: &[u8]) -> Vec<u8> {

@@ -28,6 +28,7 @@ mod index_build;
 mod keys;
 mod live_sessions;
 mod locks;
+mod moves;
 mod open;
 mod outbox;
 mod overlay;

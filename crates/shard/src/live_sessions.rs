@@ -39,6 +39,10 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_prepared_by(arrived) {
             return Err(Wait::ToRead(lock).into());
         }
+        Ok(self.session_page(store, from)?)
+    }
+
+    pub(crate) fn session_page(&mut self, store: &dyn Store, from: SessionId) -> Result<SessionPage, StoreError> {
         let (ids, mut next) = self.live_session_ids(store, from)?;
         let (mut sessions, mut bytes) = (Vec::new(), 0);
         for id in ids {

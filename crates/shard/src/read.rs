@@ -67,6 +67,9 @@ impl Shard {
                 format!("Time {time:?} is older than the versions kept, which start at {:?}", self.timeline.horizon());
             return Err(fail(Code::SnapshotTooOld, message));
         }
+        if self.moves.closed && collection.definition.ownership.includes(self.group) {
+            self.check_not_closed()?;
+        }
         if time < collection.definition.placed_at {
             let message = format!("{} has been sharded or moved since time {time:?}", collection.definition.namespace);
             return Err(fail(Code::SnapshotUnavailable, message));
@@ -88,7 +91,7 @@ impl Shard {
             documents: Vec::new(),
             matched: 0,
             time,
-            unchanged_since: self.timeline.horizon().max(search.collection.definition.placed_at),
+            unchanged_since: self.timeline.horizon().max(search.collection.placed_as_of(time)),
             ordered,
             resume: None,
             pin: None,
@@ -116,7 +119,7 @@ impl Shard {
         let shape = |body: Document| -> Result<Document> {
             Ok(match &projection {
                 Some(projection) => projection.apply(trusted(&body), &search.filter)?.into_bytes().into(),
-                None if matches!(read.yields, Yield::Ids) => id_of(&body),
+                None if matches!(read.yields, Yield::Ids) => id_and_key(&search.collection, &body),
                 None => body,
             })
         };
@@ -186,5 +189,18 @@ impl Shard {
 pub(crate) fn id_of(body: &[u8]) -> Document {
     let mut id = RawDocumentBuf::new();
     id.append(bson::raw::cstr!("_id"), field(trusted(body), "_id").unwrap_or(bson::RawBsonRef::Null));
+    id.into_bytes().into()
+}
+
+/// With the key, a router can follow the document if its range moves.
+fn id_and_key(collection: &CollectionState, body: &[u8]) -> Document {
+    let mut id = trusted(&id_of(body)).to_owned();
+    if collection.shard_key.is_some() {
+        let key = collection.shard_key_of(body);
+        id.append(
+            bson::raw::cstr!("key"),
+            bson::RawBinaryRef { subtype: bson::spec::BinarySubtype::Generic, bytes: &key },
+        );
+    }
     id.into_bytes().into()
 }

@@ -76,8 +76,8 @@ pub(crate) struct Sealed {
     pub(crate) doubt_at: Instant,
     pub(crate) doubted: bool,
     pub(crate) shares: Vec<DocumentKey>,
-    locks: Vec<LockKey>,
-    receipt: Option<Receipt>,
+    pub(crate) locks: Vec<LockKey>,
+    pub(crate) receipt: Option<Receipt>,
 }
 
 /// What a prepared transaction leaves to be done once it is decided.
@@ -117,6 +117,15 @@ impl SealedTransactions {
 
     pub(crate) fn attempt_of(&self, id: TransactionId) -> Option<Attempt> {
         self.by_id.get(&id).copied()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Sealed> {
+        self.by_attempt.values()
+    }
+
+    /// What a prepared transaction will make of this document, unless it deletes it.
+    pub(crate) fn prepared_body(&self, key: &DocumentKey) -> Option<&waybill_protocol::Document> {
+        self.edits.get(key)?.0.after.as_ref()
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Sealed> {

@@ -433,7 +433,8 @@ impl Run<'_, '_, '_> {
             self.searched.own_share = Some(key.clone());
         }
         let own = self.source.own.and_then(|own| own.edits.get(&key));
-        let Some(body) = own.map_or(committed.body, |edit| edit.after.clone()) else {
+        let shown = committed.body.filter(|body| self.search.collection.shows(body, self.source.time));
+        let Some(body) = own.map_or(shown, |edit| edit.after.clone()) else {
             return Ok(ControlFlow::Continue(()));
         };
         self.searched.documents += 1;

@@ -245,6 +245,16 @@ impl Session {
         overlay.delete_record(keys::session(self.id));
     }
 
+    /// The row that `retire` would leave.
+    pub(crate) fn into_idle_row(self) -> Vec<u8> {
+        waybill_protocol::encode(&Head {
+            receipts: Vec::new(),
+            earlier_receipt_rows: 0,
+            receipts_expired: true,
+            ..self.head
+        })
+    }
+
     /// The caller saves the head.
     fn record(
         &mut self,

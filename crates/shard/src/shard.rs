@@ -22,6 +22,7 @@ use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
 use crate::live_sessions::Retirement;
 use crate::locks::Locks;
+use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
@@ -69,6 +70,7 @@ pub struct Shard {
     pub(crate) routers: Routers,
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
     pub(crate) index_uses: IndexUses,
+    pub(crate) moves: Moves,
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
@@ -122,6 +124,8 @@ pub struct ShardCounters {
     /// Requests that had to wait for the thread.
     pub backlogged: u64,
     pub overloaded: u64,
+    pub ranges_handed_over: u64,
+    pub orphans_deleted: u64,
 }
 
 /// A request being served.
@@ -163,6 +167,7 @@ impl Shard {
             overlay: Overlay::default(),
             outbox: Outbox::default(),
             timeline: Timeline::load(store, config.ceiling_lead, now)?,
+            moves: Moves::load(store, &collections, now.instant)?,
             builds: collections.unbuilt_indexes().collect(),
             collections,
             documents: Documents::new(config.cache_bytes / 16 * 13),
@@ -255,6 +260,7 @@ impl Shard {
             self.builds_due = now.instant + BUILD_PAUSE;
             self.continue_builds(store)?;
         }
+        self.continue_sweeps(store)?;
         self.run_woken(store)?;
         self.review_waiters(store)?;
         self.run_backlog(store)
@@ -263,10 +269,17 @@ impl Shard {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let builds = (!self.builds.is_empty()).then_some(self.builds_due);
         let backlog = self.waiting.has_backlog().then_some(self.now.instant);
-        [Some(self.upkeep_due), backlog, builds, self.linger_until, self.waiting.next_review()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            Some(self.upkeep_due),
+            backlog,
+            builds,
+            self.moves.poll_timeout(),
+            self.linger_until,
+            self.waiting.next_review(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// The next entry to propose, if it is worth a sync yet. The longer the caller waits, the more it holds.
@@ -387,8 +400,8 @@ impl Shard {
                 self.abort_open(*attempt, "its router ended it");
                 (Reply::Done, Gate::default())
             }
-            Request::Recall { id, statement } => {
-                (Reply::Receipt(self.recall(store, *id, *statement)?), self.gate_on_all())
+            Request::Recall { id, statement, collection } => {
+                (Reply::Receipt(self.recall(store, *id, *statement, *collection)?), self.gate_on_all())
             }
             Request::ListSessions { from } => {
                 let page = self.list_sessions(store, *from, progress)?;
@@ -402,6 +415,7 @@ impl Shard {
             Request::Measure(id) => (Reply::Footprint(self.measure(store, *id)?), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
+            Request::Transfer(transfer) => self.transfer(store, transfer)?,
             Request::AwaitIndex { collection, index } => {
                 self.await_index(*collection, *index)?;
                 (Reply::Done, self.gate_on_all())
@@ -433,7 +447,7 @@ impl Shard {
         }
     }
 
-    fn gate_on_all(&self) -> Gate {
+    pub(crate) fn gate_on_all(&self) -> Gate {
         Gate { entry: self.overlay.latest(), ..Gate::default() }
     }
 

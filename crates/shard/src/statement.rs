@@ -95,6 +95,12 @@ impl Shard {
                 "This group's disks are nearly full; it takes no writes until space is freed",
             ));
         }
+        if context.collection.has_moved_under(change, context.snapshot) {
+            return Err(fail(
+                Code::WriteConflict,
+                "Write conflict: a range was moved after this transaction's snapshot",
+            ));
+        }
         let (target, update) = match change {
             Change::Insert(document) => {
                 let edit = Some(self.insert(context, document.clone())?);
@@ -237,7 +243,7 @@ impl Shard {
         context.validate(None, &document)?;
         let before = self.claim(context, &key)?;
         let own = self.own_writes(context.attempt).and_then(|own| own.edits.get(&key));
-        if own.map_or(&before.body, |edit| &edit.after).is_some() {
+        if own.map_or_else(|| self.is_taken(context, &before), |edit| Ok(edit.after.is_some()))? {
             let namespace = &context.collection.definition.namespace;
             return Err(waybill_document::IndexSpec::primary()
                 .duplicate_key_error(namespace, trusted(&document))
@@ -322,7 +328,7 @@ impl Shard {
     }
 }
 
-fn key_of(collection: &CollectionState, document: &[u8]) -> Result<DocumentKey, Error> {
+pub(crate) fn key_of(collection: &CollectionState, document: &[u8]) -> Result<DocumentKey, Error> {
     let id =
         field(trusted(document), "_id").ok_or_else(|| Error::new(Code::InvalidIdField, "the document has no _id"))?;
     DocumentKey::for_id(collection.id(), id)

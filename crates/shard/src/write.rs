@@ -51,6 +51,7 @@ impl Shard {
         let ran = self.run_alone(store, write, id, &session, &mut receipts, progress);
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
+            self.note_receipt(write.collection.id, id.session);
             session.commit(store, &mut self.overlay, id.number, receipts, self.timeline.clock())?;
         }
         self.sessions.put_back(session);
@@ -80,6 +81,8 @@ impl Shard {
             return Err(too_old(id));
         }
         let collection = self.collections.routed(&self.overlay, write.collection)?;
+        self.check_not_closed()?;
+        self.check_unpaused(collection.id(), None)?;
         // Transactions prepared after the request arrived were not acknowledged before it, and need not be seen.
         let prepared_by = *progress.arrival_time.get_or_insert(self.timeline.clock());
         let context = Context {
@@ -162,6 +165,8 @@ impl Shard {
             self.abort_open(attempt, "a collection changed part-way through one of its writes");
         }
         let collection = routed?;
+        self.check_not_closed()?;
+        self.check_unpaused(collection.id(), Some(attempt))?;
         self.join(store, participation, snapshot, age)?;
         let open = self.open.get_mut(attempt).expect("just joined");
         open.parked = None;

@@ -53,6 +53,7 @@ pub(crate) struct Weather {
     pub fault_time_max: Duration,
     /// How often a fault waits for a delicate message, and strikes one of its ends.
     pub aimed: f64,
+    pub stages: Vec<Stage>,
     pub clock_error_max_ms: i64,
 }
 
@@ -108,6 +109,7 @@ impl Weather {
             gap_max: millis(dice.pick(&[300, 1000, 2500])),
             fault_time_max: millis(dice.pick(&[500, 2500, 5000])),
             aimed: dice.pick(&[0.0, 0.5, 0.9]),
+            stages: Stage::ALL.to_vec(),
             clock_error_max_ms: dice.pick(&[0, 20, 1000, 30_000, 600_000]),
         }
     }
@@ -159,7 +161,7 @@ impl Nemesis {
 
     fn choose_victims(&mut self, world: &mut World) -> Result<(usize, usize), Violation> {
         if self.dice.chance(self.weather.aimed) {
-            world.watch.awaited = Some(self.dice.pick(&Stage::ALL));
+            world.watch.awaited = Some(self.dice.pick(&self.weather.stages));
             world.run_until(millis(700), |world| world.watch.sighting.is_some())?;
             world.watch.awaited = None;
             if let Some((Process::Router(router), Process::Node(node))) = world.watch.sighting.take() {

@@ -7,6 +7,8 @@
 //! ```text
 //! cargo run -p waybill-sim --release -- --seeds 0..100000
 //! cargo run -p waybill-sim --release -- --seeds 1000000000..1000100000  # shared counters; see `counters`
+//! cargo run -p waybill-sim --release -- --seeds 600000000..600100000    # moves, added and removed groups
+//! cargo run -p waybill-sim --release -- --seeds 1600000000..1600100000  # shared counters that move
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! ```
 //!
@@ -25,6 +27,7 @@ mod faults;
 mod history;
 mod model;
 mod network;
+mod reshape;
 mod run;
 mod script;
 mod shape;
@@ -34,9 +37,9 @@ mod workload;
 mod world;
 
 pub use batch::{Batch, run_batch};
-pub use counters::COUNTER_SEEDS;
+pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
-pub use run::{MEMBERSHIP_SEEDS, Report, run};
+pub use run::{MEMBERSHIP_SEEDS, RESHAPE_SEEDS, Report, run};
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};
 pub use violation::{Promise, Violation};

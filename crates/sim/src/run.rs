@@ -10,9 +10,10 @@ use crate::counters::{self, COUNTER_SEEDS};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
+use crate::reshape::{Reshaping, Shift};
 use crate::violation::{Promise, Violation, violation};
 use crate::workload::{Client, Workload};
-use crate::world::{ClientId, Shape, World};
+use crate::world::{ClientId, Shape, Stage, World};
 
 /// A run that kept every promise.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +26,9 @@ pub struct Report {
 
 /// These also replace members, and spread primaries. They are kept apart so that every other seed has the faults that it always had.
 pub const MEMBERSHIP_SEEDS: std::ops::Range<u64> = 700_000_000..800_000_000;
+
+/// These also move ranges, and add and remove groups.
+pub const RESHAPE_SEEDS: std::ops::Range<u64> = 600_000_000..700_000_000;
 
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
@@ -41,9 +45,16 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
 fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
-    let shape = Shape { has_zones: MEMBERSHIP_SEEDS.contains(&seed), ..Shape::draw(&mut dice.fork()) };
+    let mut shape = Shape { has_zones: MEMBERSHIP_SEEDS.contains(&seed), ..Shape::draw(&mut dice.fork()) };
+    let reshapes = RESHAPE_SEEDS.contains(&seed);
+    if reshapes {
+        Reshaping::adapt(&mut shape, &mut dice);
+    }
     let workload = Rc::new(Workload::draw(&mut dice.fork(), shape.groups));
     let mut weather = Weather::draw(&mut dice.fork());
+    if reshapes {
+        weather.stages.extend(Stage::OF_MOVES.repeat(3));
+    }
     if MEMBERSHIP_SEEDS.contains(&seed) {
         weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);
     }
@@ -71,7 +82,12 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
             Habits { causal: dice.chance(0.6), timeout, time_limit_max, retries: dice.pick(&[1, 1, 4]), ..patient };
         clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
     }
+    let collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
+    let reshaping =
+        reshapes.then(|| Reshaping { collections, groups: workload.groups, changes_groups: dice.chance(0.5) });
+    let operator = reshaping.map(|reshaping| reshaping.start(&mut world));
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
+    operator.iter().for_each(Shift::end);
 
     world.ledger.borrow_mut().closing = true;
     let brisk = Habits { timeout: seconds(2), ..patient };
@@ -79,6 +95,8 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let prover = spawn(&mut world, &workload, brisk, Client::prove_progress);
     world.finish(&[prover], PROGRESS_LIMIT, "after healing, a transaction over every account")?;
     world.finish(&clients, PROGRESS_LIMIT, "after healing, the clients' last operations")?;
+    // Before the audit, so that it asks about the transactions of groups that have gone.
+    operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
     last.push(spawn(&mut world, &workload, patient, Client::audit));
     world.finish(&last, seconds(120), "the audit")?;
     check(&world.ledger.borrow().history)?;

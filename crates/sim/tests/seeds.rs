@@ -2,7 +2,7 @@
 
 use std::num::NonZero;
 
-use waybill_sim::{Batch, COUNTER_SEEDS, MEMBERSHIP_SEEDS, Path, run, run_batch};
+use waybill_sim::{Batch, COUNTER_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS, run, run_batch};
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -15,7 +15,13 @@ fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
 
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
-    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(MEMBERSHIP_SEEDS.take(150)));
+    let batch = passing(
+        (0..400)
+            .chain(COUNTER_SEEDS..COUNTER_SEEDS + 500)
+            .chain(MEMBERSHIP_SEEDS.take(150))
+            .chain(RESHAPE_SEEDS.take(120))
+            .chain(MOVING_COUNTER_SEEDS.take(40)),
+    );
     let missed: Vec<_> = Path::ALL.iter().filter(|&&path| batch.coverage.times(path) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
@@ -29,7 +35,7 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in (0..10).chain(COUNTER_SEEDS..COUNTER_SEEDS + 3) {
+    for seed in (0..10).chain(COUNTER_SEEDS..COUNTER_SEEDS + 3).chain(RESHAPE_SEEDS.take(3)) {
         let elsewhere = std::thread::spawn(move || run(seed, false).unwrap());
         assert_eq!(run(seed, false).unwrap(), elsewhere.join().unwrap());
     }

@@ -68,6 +68,20 @@ impl KeyPattern {
         Ok(key)
     }
 
+    /// The bound of a range that would start at this document.
+    pub fn bound_of(&self, document: &RawDocument) -> Result<RawDocumentBuf> {
+        self.shard_key(document)?;
+        let mut bound = crate::value::Writer::new();
+        for field in &self.fields {
+            let value = path::descend(document.into(), &field.path).0.or_null();
+            match field.order {
+                Order::Hashed => bound.field(&*field.path, ValueBuf::from(key::hash_encoded(&key::of(value))).view()),
+                Order::Ascending | Order::Descending => bound.field(&*field.path, value),
+            }
+        }
+        Ok(bound.finish())
+    }
+
     /// The key of a chunk's bound, which names each field by its whole path. A hashed field's value is the hash itself.
     pub fn encode_bound(&self, bound: &RawDocument) -> Result<Vec<u8>> {
         let bound = Value::from(bound);

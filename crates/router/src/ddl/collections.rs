@@ -102,7 +102,7 @@ impl Worker {
         Ok(self.load_finished(namespace).await?.filter(|route| route.entry().stage == Stage::Ready))
     }
 
-    pub(super) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
+    pub(crate) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
         let route = self.load_ready(namespace).await?;
         route.ok_or_else(|| Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")))
     }

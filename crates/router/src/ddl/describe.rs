@@ -80,7 +80,7 @@ impl Operation {
 }
 
 impl Worker {
-    pub(super) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+    pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
         // A slash is the character after a dot.
         let (after, before) = (database.map(|name| format!("{name}.")), database.map(|name| format!("{name}/")));
         let mut filter = rawdoc! { "stage": { "$ne": "dropped" } };

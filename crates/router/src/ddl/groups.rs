@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{GroupEntry, SystemCollection};
+use waybill_catalog::{GroupEntry, Standing, SystemCollection};
 use waybill_document::Code;
 use waybill_protocol::GroupId;
 
@@ -19,6 +19,7 @@ pub struct GroupInfo {
     pub id: GroupId,
     pub name: String,
     pub addresses: Vec<String>,
+    pub draining: bool,
 }
 
 impl Operation {
@@ -26,9 +27,20 @@ impl Operation {
     pub async fn list_groups(&mut self) -> Result<Vec<GroupInfo>> {
         perform!(self, async {
             let active = self.worker.load_groups().await?.into_iter().filter(|group| !group.joining);
-            let info = |GroupEntry { id, addresses, .. }| GroupInfo { id, name: GroupEntry::name_of(id), addresses };
+            let info = |GroupEntry { id, addresses, standing, .. }| GroupInfo {
+                id,
+                name: GroupEntry::name_of(id),
+                addresses,
+                draining: standing != Standing::Active,
+            };
             Ok(active.map(info).collect())
         })
+    }
+
+    /// Their names.
+    pub fn removed_groups(&self) -> Vec<String> {
+        let directory = &self.worker.process().directory;
+        directory.groups().into_iter().filter(|&group| directory.is_removed(group)).map(GroupEntry::name_of).collect()
     }
 
     /// `addShard`. The name is `g` and the group's number. May be repeated.
@@ -39,8 +51,8 @@ impl Operation {
 
 impl Worker {
     /// Those that may be given data; at least one.
-    pub(super) async fn active_groups(&self) -> Result<Vec<GroupId>, Cause> {
-        let active = self.load_groups().await?.into_iter().filter(|group| !group.joining);
+    pub(crate) async fn active_groups(&self) -> Result<Vec<GroupId>, Cause> {
+        let active = self.load_groups().await?.into_iter().filter(GroupEntry::takes_data);
         Some(active.map(|group| group.id).collect::<Vec<_>>())
             .filter(|groups| !groups.is_empty())
             .ok_or_else(|| Cause::new(Code::ShardNotFound, "the cluster has no groups yet: add one with addShard"))
@@ -52,7 +64,7 @@ impl Worker {
         if !(1..=MEMBERS_MAX).contains(&addresses.len()) {
             return refuse(format!("a group has from 1 to {MEMBERS_MAX} members"));
         }
-        let mut entry = GroupEntry { id, addresses, roster_version: 0, joining: true };
+        let entry = GroupEntry { id, addresses, roster_version: 0, joining: true, standing: Standing::Active };
         loop {
             let listed = self.load_groups().await?;
             let others = listed.iter().filter(|other| other.id != id).flat_map(|other| &other.addresses);
@@ -66,6 +78,9 @@ impl Worker {
                 }
                 Some(other) if other.joining => break,
                 Some(_) => return Ok(()),
+                None if self.process().directory.is_removed(id) => {
+                    return refuse(format!("group {name} has been removed, and a name is never used again"));
+                }
                 None => {
                     self.reach(&entry).await?;
                     self.insert_in_catalog(groups, entry.to_document()).await?;
@@ -74,14 +89,14 @@ impl Worker {
         }
         self.pass_on_fences(id).await?;
         // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
-        if let Some(elder) = self.load_groups().await?.iter().find(|group| !group.joining) {
+        if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
             self.pass_on_receipts(&[elder.id], &[id]).await?;
         }
-        entry.joining = false;
-        self.replace_in_catalog(groups, rawdoc! { "_id": i64::from(id.0) }, entry.to_document()).await.map(drop)
+        let (filter, joined) = (rawdoc! { "_id": i64::from(id.0) }, rawdoc! { "$set": { "joining": false } });
+        self.replace_in_catalog(groups, filter, joined).await.map(drop)
     }
 
-    /// A listed group is needed for ever after, so a mistyped address must be caught before it is listed.
+    /// A listed group is needed until it is removed, so a mistyped address must be caught before it is listed.
     async fn reach(&self, group: &GroupEntry) -> Result<(), Cause> {
         let deadline = self.now().instant + self.process().config.election_wait;
         loop {

@@ -52,7 +52,7 @@ impl Worker {
         }
     }
 
-    async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
+    pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
         let specs = specs.iter().map(|spec| IndexSpec::parse(trusted(spec))).collect::<Result<Vec<_>, _>>()?;
         let mut created_collection = false;
         loop {

@@ -22,7 +22,7 @@ use crate::{Operation, Result, Worker};
 
 impl Operation {
     /// The change carries on if the client leaves, so that others seldom have to finish it.
-    async fn change<T: 'static>(
+    pub(crate) async fn change<T: 'static>(
         &mut self,
         name: &str,
         change: impl AsyncFnOnce(&Worker, &str) -> Result<T, Cause> + 'static,

@@ -1,7 +1,4 @@
-//! Sharding a collection, and splitting, moving and locating its ranges.
-//!
-//! No documents are copied between groups yet, so a range can leave a group only while that group holds none of the
-//! collection's documents.
+//! Sharding a collection, and splitting and locating its ranges.
 
 use waybill_catalog::{CollectionEntry, GroupEntry, Layout, RangeChoice};
 use waybill_document::{Code, trusted};
@@ -13,36 +10,26 @@ use crate::{Operation, Result, Worker};
 
 impl Operation {
     pub async fn shard_collection(&mut self, namespace: &str, key: Document, unique: bool) -> Result<()> {
-        self.change(namespace, async move |worker, namespace| {
-            Layout::parse_shard_key(trusted(&key))?;
-            worker.create_collection(namespace).await?;
-            let groups = worker.active_groups().await?;
-            let plan = |entry: &CollectionEntry| entry.begin_sharding(trusted(&key), unique, &groups);
-            worker.relocate(namespace, plan, "sharding a collection that already holds documents").await
-        })
-        .await
+        self.change(namespace, async move |worker, namespace| worker.shard_collection(namespace, &key, unique).await)
+            .await
     }
 
     /// Starts a new range at `middle`. A hashed field is given as its hash.
     pub async fn split(&mut self, namespace: &str, middle: Document) -> Result<()> {
-        self.change(namespace, async move |worker, namespace| {
-            while !worker.store_entry(&worker.load_existing(namespace).await?.entry().split(trusted(&middle))?).await? {
-            }
-            Ok(())
-        })
-        .await
+        self.change(namespace, async move |worker, namespace| worker.split(namespace, &[middle]).await).await
     }
 
-    /// `moveChunk` and `moveRange`. `to` is a group's name.
-    pub async fn move_range(&mut self, namespace: &str, range: RangeChoice, to: &str) -> Result<()> {
-        let to = to.to_owned();
+    /// Splits a range into two that hold about the same amount of data.
+    pub async fn halve(&mut self, namespace: &str, range: RangeChoice) -> Result<()> {
         self.change(namespace, async move |worker, namespace| {
-            let group = GroupEntry::id_of(&to)?;
-            if !worker.active_groups().await?.contains(&group) {
-                return Err(Cause::new(Code::ShardNotFound, format!("the cluster has no group {to}")));
+            let route = worker.load_existing(namespace).await?;
+            let (layout, places) = route.entry().layout.isolate(&range)?;
+            if places.len() > 1 || layout != route.entry().layout {
+                return Err(Cause::new(Code::BadValue, "the bounds must be exactly those of one range"));
             }
-            let feature = "moving a range out of a group that holds any of the collection's documents";
-            worker.relocate(namespace, |entry| entry.begin_move(&range, group), feature).await
+            let samples = worker.sample_group(route.entry(), layout.ranges[places.start].group).await?;
+            let uniform = || Cause::new(Code(87), "cannot split a range that does not hold two different keys");
+            worker.split(namespace, &[layout.median(places.start, &samples)?.ok_or_else(uniform)?]).await
         })
         .await
     }
@@ -57,25 +44,74 @@ impl Operation {
 }
 
 impl Worker {
-    /// `plan` gives the entry that intends the change, or `None` for an entry that has it already.
-    async fn relocate(
-        &self,
-        namespace: &str,
-        plan: impl Fn(&CollectionEntry) -> Result<Option<CollectionEntry>, Cause>,
-        if_not_empty: &str,
-    ) -> Result<(), Cause> {
-        let mut offered = false;
+    pub(crate) async fn split(&self, namespace: &str, points: &[Document]) -> Result<(), Cause> {
+        while !self.store_entry(&self.load_existing(namespace).await?.entry().split(points)?).await? {}
+        Ok(())
+    }
+
+    /// An empty collection is given its whole layout at once.
+    async fn shard_collection(&self, namespace: &str, key: &Document, unique: bool) -> Result<(), Cause> {
+        Layout::parse_shard_key(trusted(key))?;
+        self.create_collection(namespace).await?;
+        let (groups, mut in_use) = (self.active_groups().await?, false);
         loop {
             let route = self.load_existing(namespace).await?;
-            match plan(route.entry())? {
-                Some(_) if offered => return Err(Cause::unsupported(if_not_empty)),
-                Some(next) => offered = self.store_entry(&next).await?,
+            let entry = route.entry();
+            match entry.begin_sharding(trusted(key), unique, &groups)? {
+                // That layout would bring to light whatever a move had left in the other groups.
+                Some(_) if in_use || entry.moves.ever_begun => {
+                    if let Some(sharded) = self.shard_in_place(entry, key, unique, groups.len()).await? {
+                        return self.spread(&sharded, &groups).await;
+                    }
+                }
+                Some(next) => in_use = self.store_entry(&next).await?,
                 None => {
                     // This only spares the first requests a round trip, so a group that is down does not hold it up.
-                    self.call_each(route.groups(), |_| Request::Install(route.entry().install())).detach();
+                    self.call_each(route.groups(), |_| Request::Install(entry.install())).detach();
                     return Ok(());
                 }
             }
         }
+    }
+
+    /// Gives the collection its key where it is. `None` if that must be tried again.
+    async fn shard_in_place(
+        &self,
+        entry: &CollectionEntry,
+        key: &Document,
+        unique: bool,
+        groups: usize,
+    ) -> Result<Option<CollectionEntry>, Cause> {
+        // Fails if any document has an array where its key would be.
+        self.sample(entry.layout.ranges[0].group, entry.id, key, u64::MAX).await?;
+        let indexed =
+            match (entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?, entry.building()) {
+                (Some(index), _) => self.create_indexes(&entry.namespace, &[index.spec]).await.map(drop),
+                (None, building) if !building.is_empty() => self.build_indexes(entry, &building[..1]).await,
+                (None, _) => {
+                    let next = entry.shard_in_place(trusted(key), groups)?;
+                    return Ok(self.store_entry(&next).await?.then_some(next));
+                }
+            };
+        match indexed {
+            // The index or the collection has been dropped, and the next try finds out which.
+            Err(cause) if matches!(cause.code, Code::IndexBuildAborted | Code::IndexNotFound) => Ok(None),
+            indexed => indexed.map(|()| None),
+        }
+    }
+
+    /// Gives each group one of the ranges that a hashed key starts with. If this stops, the balancer finishes it.
+    async fn spread(&self, entry: &CollectionEntry, groups: &[waybill_protocol::GroupId]) -> Result<(), Cause> {
+        self.install_everywhere(entry).await?;
+        let others = groups.iter().filter(|&&group| group != entry.layout.ranges[0].group);
+        for (place, &group) in (1..entry.layout.ranges.len()).zip(others) {
+            let (min, max) = (entry.layout.ranges[place].min.clone(), Some(entry.layout.max_of(place)?));
+            match self.move_until_done(&entry.namespace, &RangeChoice::Bounds { min, max }, group, None).await {
+                // The balancer has got there first.
+                Err(cause) if cause.code == Code::BadValue => break,
+                moved => moved?,
+            }
+        }
+        Ok(())
     }
 }

@@ -74,7 +74,12 @@ impl ScanPlan {
 
 impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
-        let targets = route.targets(trusted(&plan.query.filter))?;
+        let time = match &operation.scope {
+            Scope::Transaction(transaction) => transaction.snapshot,
+            Scope::Snapshot(Some(at)) => *at,
+            _ => Timestamp::MAX,
+        };
+        let targets = route.targets_at(trusted(&plan.query.filter), time)?;
         match operation.lookup_key(&route, &plan, targets.len()) {
             Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await,
             None => Self::open_in(operation, route, plan, &targets).await,
@@ -152,7 +157,7 @@ impl Scan {
     /// For a change of route that comes too late to start again.
     pub(crate) fn interrupted(&self, operation: &Operation) -> Cause {
         let code = if operation.transaction().is_some() { Code::SnapshotUnavailable } else { Code::QueryPlanKilled };
-        Cause::new(code, format!("{} was dropped, sharded or moved during the query", self.route.entry().namespace))
+        Cause::new(code, format!("{} was dropped, renamed or sharded during the query", self.route.entry().namespace))
     }
 
     pub(super) fn is_exhausted(&self) -> bool {

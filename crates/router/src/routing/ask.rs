@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use waybill_catalog::Route;
-use waybill_protocol::{Failure, GroupId, Page, Read, Reply, Request, Write, Written};
+use waybill_document::Code;
+use waybill_protocol::{Failure, GroupId, Page, Read, ReadTime, Reply, Request, Timestamp, Write, Written};
 
 use crate::Operation;
-use crate::error::{Fault, unexpected_reply};
+use crate::error::{Cause, Fault, unexpected_reply};
 use crate::runtime::Answer;
 
 impl Operation {
@@ -42,8 +43,19 @@ impl Operation {
                     self.call(group, Request::Install(route.entry().install())).await.reply()?;
                 }
                 Err(Failure::StaleRouting) => {
-                    let later = self.worker.route_after(&route).await?;
-                    route = later.filter(|later| later.places_like(&route)).ok_or(Fault::Moved)?;
+                    if self.worker.0.links.borrow().is_gone(group) && !route.groups().contains(&group) {
+                        let message = "the group that held the documents of that time has been removed";
+                        return Err(Cause::new(Code::SnapshotUnavailable, message).into());
+                    }
+                    // A scan's groups have all answered at its time, so any later move is later than that too.
+                    let goes_on = matches!(&request, Request::Read(read) if read.resume.is_some());
+                    let fits = |later: &Arc<Route>| {
+                        later.places_like(&route)
+                            || goes_on
+                                && later.entry().id == route.entry().id
+                                && later.entry().placed_at <= read_time(&request)
+                    };
+                    route = self.worker.route_after(&route).await?.filter(fits).ok_or(Fault::Moved)?;
                     if let Request::Read(Read { collection, .. }) | Request::Write(Write { collection, .. }) =
                         &mut request
                     {
@@ -57,5 +69,12 @@ impl Operation {
 
     fn call(&self, group: GroupId, request: Request) -> impl Future<Output = Answer> {
         self.worker.call(group, request, self.transaction().and_then(|transaction| transaction.watch(group)))
+    }
+}
+
+fn read_time(request: &Request) -> Timestamp {
+    match request {
+        Request::Read(Read { time: ReadTime::At(time), .. }) => *time,
+        _ => Timestamp::ZERO,
     }
 }

@@ -95,6 +95,13 @@ impl Worker {
     /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let collections = SystemCollection::Collections;
+        if next.disturbed_move().is_some() {
+            // An operator waits for this change, and whoever wanted the move will try again.
+            if let Some(route) = self.load_route(&next.namespace).await? {
+                self.end_move(route.entry(), None).await?;
+            }
+            return Ok(false);
+        }
         let filter = rawdoc! { "_id": next.namespace.as_str(), "revision": next.revision as i64 - 1 };
         let stored = self.replace_in_catalog(collections, filter, next.to_document()).await?;
         if stored {

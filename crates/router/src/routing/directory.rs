@@ -1,10 +1,10 @@
-//! The groups that the cluster has. Groups are only ever added, so what is cached is never wrong, only short.
+//! The groups that the cluster has. Entries are only ever added, so what is cached is never wrong, only behind.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use bson::rawdoc;
-use waybill_catalog::{GroupEntry, SystemCollection};
+use waybill_catalog::{GroupEntry, Standing, SystemCollection};
 use waybill_document::trusted;
 use waybill_protocol::{GroupId, Roster};
 
@@ -12,11 +12,16 @@ use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::lock;
 
-/// Each group's addresses.
+/// Each group's addresses, and which of them have been removed.
 #[derive(Default)]
-pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>);
+pub(crate) struct Directory(Mutex<BTreeMap<GroupId, Vec<String>>>, Mutex<BTreeSet<GroupId>>);
 
 impl Directory {
+    pub(crate) fn is_removed(&self, group: GroupId) -> bool {
+        lock(&self.1).contains(&group)
+    }
+
+    /// Removed ones too, since they still vote.
     pub(crate) fn groups(&self) -> Vec<GroupId> {
         lock(&self.0).keys().copied().collect()
     }
@@ -32,7 +37,7 @@ impl Directory {
 }
 
 impl Worker {
-    /// Fresh from the catalog, in order.
+    /// Fresh from the catalog, in order, without those that have been removed.
     pub(crate) async fn load_groups(&self) -> Result<Vec<GroupEntry>, Cause> {
         self.load_key().await?;
         let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
@@ -40,8 +45,11 @@ impl Worker {
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
         entries.iter_mut().for_each(|entry| self.correct_addresses(entry));
         entries.sort_by_key(|entry| entry.id);
+        let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
+        lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));
         lock(&self.process().directory.0).extend(entries.iter().map(|entry| (entry.id, entry.addresses.clone())));
         self.dial_new_groups();
+        entries.retain(|entry| entry.standing != Standing::Removed);
         Ok(entries)
     }
 
@@ -57,7 +65,11 @@ impl Worker {
     pub(crate) fn dial_new_groups(&self) {
         let mut links = self.0.links.borrow_mut();
         for (&group, addresses) in lock(&self.process().directory.0).iter() {
-            links.add_group(self.now().instant, group, addresses);
+            if self.process().directory.is_removed(group) {
+                links.remove_group(self.now().instant, group);
+            } else {
+                links.add_group(self.now().instant, group, addresses);
+            }
         }
         links.add_group(self.now().instant, GroupId::CATALOG, &self.catalog_addresses());
     }

@@ -89,6 +89,10 @@ impl Operation {
         };
         if let Some(route) = &route {
             self.check_history(namespace, route.entry().placed_at)?;
+            if let Scope::Transaction(transaction) = &mut self.scope {
+                // It could read from before a move, but not write.
+                transaction.start_no_earlier_than(route.entry().moved_at());
+            }
         } else if matches!(self.scope, Scope::Snapshot(Some(_)) | Scope::Transaction(_)) {
             let forgotten = Box::pin(self.worker.forgotten()).await?;
             self.check_history(namespace, forgotten.placed_at)?;
@@ -112,14 +116,14 @@ impl Operation {
         if reachable {
             return Ok(());
         }
-        let message = format!("{namespace} was dropped, renamed, sharded or moved after this snapshot was taken");
+        let message = format!("{namespace} was dropped, renamed or sharded after this snapshot was taken");
         Err(Cause::new(Code::SnapshotUnavailable, message))
     }
 }
 
 impl Worker {
     /// A route that is later than one which a group has called stale, unless the collection is gone.
-    pub(super) async fn route_after(&self, stale: &Route) -> Result<Option<Arc<Route>>, Cause> {
+    pub(crate) async fn route_after(&self, stale: &Route) -> Result<Option<Arc<Route>>, Cause> {
         let stale = stale.entry();
         let is_later = |route: &Route| {
             route.entry().revision > stale.revision
@@ -157,6 +161,11 @@ impl Worker {
         }
         let route = match self.load_route(namespace).await? {
             Some(route) if is_served(&route) && good_enough(&route) => Some(route),
+            // Some group is ahead of the entry, so the donor has made its choice.
+            Some(route) if route.entry().moves.current.is_some() => {
+                self.end_move(route.entry(), None).await?;
+                self.load_finished(namespace).await?
+            }
             _ if create => Some(self.create_collection(namespace).await?.0),
             Some(route) if route.entry().stage != Stage::Dropped => self.load_finished(namespace).await?,
             absent => absent,

@@ -4,7 +4,7 @@
 //! and at most once in `SWEEP_GAP`. A request waits as long as its primary answers pings, since it may be queued for a
 //! lock, and for `election_wait` when none does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use waybill_protocol::{
 };
 
 use super::group::Group;
+use super::removed::{StandIn, stand_in};
 use crate::error::Cause;
 
 const SWEEP_GAP: Duration = Duration::from_millis(5);
@@ -32,6 +33,9 @@ const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
 const UNSENT_SIGHTINGS_MAX: usize = 10_000;
 
+/// A removed group that has had no primary for this long has been stopped.
+const REMOVED_SILENCE_MAX: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
     pub group: GroupId,
@@ -44,6 +48,8 @@ pub enum Effect<'a> {
     /// `handle_link_up` and `handle_link_down`. `addresses[0]` is `MemberId(1)`. It comes again when an address
     /// changes: that member's link is to be closed and dialled afresh, and the others left alone.
     Dial { group: GroupId, addresses: &'a [String] },
+    /// The group has been removed: close its links, and dial it no more.
+    HangUp { group: GroupId, members: usize },
     /// Only ever for a link that is up. It may be lost.
     Send { to: NodeId, message: &'a RouterMessage },
 }
@@ -65,6 +71,7 @@ pub(crate) struct Links {
     election_wait: Duration,
     oldest_snapshot: Option<Timestamp>,
     groups: FxHashMap<GroupId, Group>,
+    removed: BTreeSet<GroupId>,
     flights: FxHashMap<RequestId, Flight>,
     last_id: RequestId,
     sweep_due: Option<Instant>,
@@ -95,6 +102,7 @@ enum Waiter {
 
 enum Outgoing {
     Dial(GroupId),
+    HangUp(GroupId, usize),
     /// To whoever is primary when the outbox is drained.
     Request(RequestId),
     ToPrimary(GroupId, RouterMessage),
@@ -109,6 +117,7 @@ impl Links {
             election_wait,
             oldest_snapshot: None,
             groups: FxHashMap::default(),
+            removed: BTreeSet::new(),
             flights: FxHashMap::default(),
             last_id: RequestId(0),
             sweep_due: None,
@@ -126,8 +135,42 @@ impl Links {
         self.outbox.push(Outgoing::Dial(id));
     }
 
+    /// Called again and again, it also notices when the group's nodes have been stopped.
+    pub(crate) fn remove_group(&mut self, now: Instant, id: GroupId) {
+        let silent_since = self.groups.get(&id).and_then(|group| group.troubled_since);
+        let stopped =
+            silent_since.filter(|&since| now - since >= REMOVED_SILENCE_MAX).and_then(|_| self.groups.remove(&id));
+        self.outbox.extend(stopped.as_ref().map(|group| Outgoing::HangUp(id, group.addresses.len())));
+        if self.removed.insert(id) || stopped.is_some() {
+            let flights = self.flights.iter().filter(|(_, flight)| flight.group == id && flight.is_unanswered());
+            for request in flights.map(|(&request, _)| request).collect::<BTreeSet<_>>() {
+                self.redirect(request);
+            }
+        }
+    }
+
+    /// Removed, and not answering reads either.
+    pub(crate) fn is_gone(&self, group: GroupId) -> bool {
+        self.removed.contains(&group) && !self.groups.contains_key(&group)
+    }
+
+    fn redirect(&mut self, id: RequestId) {
+        let Some(Flight { group, message: RouterMessage::Request { request, .. }, .. }) = self.flights.get_mut(&id)
+        else {
+            return;
+        };
+        match stand_in(*group, request, self.groups.contains_key(group)) {
+            StandIn::Itself => {}
+            StandIn::Catalog(poll) => {
+                (*group, *request) = (GroupId::CATALOG, poll);
+                self.outbox.push(Outgoing::Request(id));
+            }
+            StandIn::Answer(result) => self.answer(id, result),
+        }
+    }
+
     pub(crate) fn knows(&self, group: GroupId) -> bool {
-        self.groups.contains_key(&group)
+        self.groups.contains_key(&group) || self.removed.contains(&group)
     }
 
     /// The term of the group's primary, if one is answering.
@@ -140,7 +183,7 @@ impl Links {
     }
 
     pub(crate) fn any_troubled(&self) -> bool {
-        self.groups.values().any(|group| group.troubled_since.is_some())
+        self.groups.iter().any(|(id, group)| group.troubled_since.is_some() && !self.removed.contains(id))
     }
 
     pub(crate) fn reach(&self) -> crate::Reach {
@@ -150,9 +193,10 @@ impl Links {
 
     /// With their addresses, in order.
     pub(crate) fn members(&self) -> BTreeMap<NodeId, String> {
-        let members = self.groups.iter().flat_map(|(&group, known)| {
-            (1..).map(move |member| NodeId { group, member: MemberId(member) }).zip(known.addresses.iter().cloned())
-        });
+        let members =
+            self.groups.iter().filter(|(group, _)| !self.removed.contains(group)).flat_map(|(&group, known)| {
+                (1..).map(move |member| NodeId { group, member: MemberId(member) }).zip(known.addresses.iter().cloned())
+            });
         members.collect()
     }
 
@@ -191,6 +235,9 @@ impl Links {
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
         self.outbox.push(Outgoing::Request(id));
+        if self.removed.contains(&group) {
+            self.redirect(id);
+        }
         id
     }
 
@@ -332,7 +379,13 @@ impl Links {
         for outgoing in self.outbox.drain(..) {
             let (id, member, message) = match &outgoing {
                 &Outgoing::Dial(group) => {
-                    apply(Effect::Dial { group, addresses: &self.groups[&group].addresses });
+                    if let Some(Group { addresses, .. }) = self.groups.get(&group) {
+                        apply(Effect::Dial { group, addresses });
+                    }
+                    continue;
+                }
+                &Outgoing::HangUp(group, members) => {
+                    apply(Effect::HangUp { group, members });
                     continue;
                 }
                 Outgoing::Request(id) => match self.flights.get(id).filter(|flight| flight.is_unanswered()) {

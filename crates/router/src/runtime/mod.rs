@@ -6,6 +6,7 @@ mod executor;
 mod group;
 mod links;
 mod pacer;
+mod removed;
 mod sharded;
 mod timers;
 

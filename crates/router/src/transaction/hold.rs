@@ -11,7 +11,7 @@ use crate::{Result, Router, Worker};
 
 const PARKED_PAUSE: Duration = Duration::from_millis(50);
 
-/// Where a test can park commits.
+/// Where a test can park commits, or moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HoldPoint {
     BeforePrepare,
@@ -24,6 +24,16 @@ pub enum HoldPoint {
     /// Not a stage of a commit: the router ignores primaries' requests to settle transactions in doubt, which would
     /// otherwise finish those that any router has parked.
     BeforeSettle,
+    /// A move is in the catalog, and no group has heard of it.
+    MoveBegun,
+    /// The recipient has some of the range.
+    MoveCopying,
+    /// The donor has paused the collection's writes, for a moment.
+    MovePaused,
+    /// The donor has given the range up, and neither the catalog nor the recipient knows.
+    MoveHandedOver,
+    /// The catalog knows how the move ended.
+    MoveRecorded,
 }
 
 #[derive(Default)]
@@ -37,8 +47,18 @@ struct Hold {
 }
 
 impl HoldPoint {
-    pub const ALL: [HoldPoint; 5] =
-        [Self::BeforePrepare, Self::AfterFirstPrepare, Self::AfterVotes, Self::AfterFirstDecide, Self::BeforeSettle];
+    pub const ALL: [HoldPoint; 10] = [
+        Self::BeforePrepare,
+        Self::AfterFirstPrepare,
+        Self::AfterVotes,
+        Self::AfterFirstDecide,
+        Self::BeforeSettle,
+        Self::MoveBegun,
+        Self::MoveCopying,
+        Self::MovePaused,
+        Self::MoveHandedOver,
+        Self::MoveRecorded,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -47,6 +67,11 @@ impl HoldPoint {
             Self::AfterVotes => "holdAfterVotes",
             Self::AfterFirstDecide => "holdAfterFirstDecide",
             Self::BeforeSettle => "holdBeforeSettle",
+            Self::MoveBegun => "holdMoveBegun",
+            Self::MoveCopying => "holdMoveCopying",
+            Self::MovePaused => "holdMovePaused",
+            Self::MoveHandedOver => "holdMoveHandedOver",
+            Self::MoveRecorded => "holdMoveRecorded",
         }
     }
 }
@@ -81,7 +106,7 @@ impl Worker {
         }
     }
 
-    pub(super) async fn park(&self, point: HoldPoint, written: &[String]) {
+    pub(crate) async fn park(&self, point: HoldPoint, written: &[String]) {
         if self.is_held(point, written) {
             lock(&self.process().holds.0)[point as usize].parked += 1;
             while self.is_held(point, written) {

@@ -69,7 +69,8 @@ impl Worker {
         }
         let fence = Binary { subtype: BinarySubtype::Generic, bytes: encode(&id) };
         self.insert_in_catalog(SystemCollection::Fences, rawdoc! { "_id": fence }).await?;
-        let listed = self.load_groups().await?.into_iter().map(|group| group.id);
+        self.load_groups().await?;
+        let listed = self.process().directory.groups().into_iter();
         self.canvass(id, &listed.filter(|group| !known.contains(group)).collect::<Vec<_>>(), false).await
     }
 

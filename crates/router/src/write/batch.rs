@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
-use waybill_catalog::Route;
+use waybill_catalog::{Route, Standing};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Statement, StatementResult, TransactionId};
 
@@ -125,8 +125,16 @@ impl Operation {
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".
     async fn appoint_witness(&mut self, route: Option<Arc<Route>>) -> Result<(), Cause> {
-        let any_group =
-            if route.is_none() { self.worker.load_groups().await?.first().map(|group| group.id) } else { None };
+        let any_group = if route.is_none() {
+            self.worker
+                .load_groups()
+                .await?
+                .iter()
+                .find(|group| group.standing == Standing::Active)
+                .map(|group| group.id)
+        } else {
+            None
+        };
         if let Some(transaction) = self.transaction_mut() {
             transaction.witness = route.map(|route| route.receipt_group(transaction.id.session)).or(any_group);
         }

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use waybill_catalog::Route;
-use waybill_document::Code;
-use waybill_protocol::{Query, Statement, StatementResult, Yield};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, GroupId, Query, Statement, StatementResult, Yield};
 
 use super::send::Round;
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -43,37 +43,56 @@ impl Operation {
             }
         }
 
-        let mut total = Applied::default();
+        let (mut total, mut route) = (Applied::default(), route.clone());
         loop {
-            let (mut round, mut ids) = (Round::default(), Vec::new());
-            for number in 0.. {
+            let (mut ids, mut bytes) = (Vec::new(), 0);
+            while Round::has_room(ids.len(), bytes) {
                 let next = if found.is_empty() { scan.next(self).await? } else { found.pop_front() };
-                let Some((group, id)) = next else { break };
-                let bytes = write.bytes() + id.len();
-                ids.push(id.clone());
-                round.push(group, Statement { number, change: write.change(Some(id), None) }, bytes);
-                if round.is_full() {
-                    break;
-                }
+                let Some((_, id)) = next else { break };
+                bytes += write.bytes() + id.len();
+                ids.push(id);
             }
-            if round.is_empty() {
+            if ids.is_empty() {
                 break;
             }
-            for run in self.send_round(route, round, None, true).await? {
-                let mut results = run.results.ok_or_else(|| scan.interrupted(self))?.into_iter();
-                for number in run.numbers {
-                    let result = match results.next() {
-                        // A change of shard key stopped the run here.
-                        None | Some(StatementResult::SearchTooLong) if self.transaction().is_none() => {
-                            let found = (run.group, ids[number as usize].clone());
-                            let result = Fault::unless_moved(self.write_as_transaction(route, write, found).await)?;
-                            result.ok_or_else(|| scan.interrupted(self))?
-                        }
-                        result => result.ok_or_else(unexpected_reply)?,
+            // A statement that follows its range to another group keeps its number, and so meets its receipt there.
+            let lent = self.transaction().is_none().then(|| self.worker.lend_id());
+            let mut numbers: Vec<_> = (0..ids.len() as u32).collect();
+            while !numbers.is_empty() {
+                let mut round = Round::default();
+                for number in numbers.drain(..) {
+                    let id = &ids[number as usize];
+                    let group = owner(&route, id).ok_or_else(|| scan.interrupted(self))?;
+                    round.push(group, Statement { number, change: write.change(Some(id.clone()), None) }, 0);
+                }
+                for run in self.send_round(&route, round, lent.as_ref().map(|lent| lent.id), true).await? {
+                    let Some(mut results) = run.results.map(Vec::into_iter) else {
+                        numbers.extend(run.numbers);
+                        continue;
                     };
-                    let applied = Applied::from_result(result)?;
-                    total.matched += applied.matched;
-                    total.modified += applied.modified;
+                    for number in run.numbers {
+                        let result = match results.next() {
+                            // A change of shard key stopped the run here.
+                            None | Some(StatementResult::SearchTooLong) if self.transaction().is_none() => {
+                                let found = (run.group, ids[number as usize].clone());
+                                Fault::unless_moved(self.write_as_transaction(&route, write, found).await)?
+                            }
+                            result => Some(result.ok_or_else(unexpected_reply)?),
+                        };
+                        let Some(result) = result else {
+                            numbers.push(number);
+                            continue;
+                        };
+                        let applied = Applied::from_result(result)?;
+                        total.matched += applied.matched;
+                        total.modified += applied.modified;
+                    }
+                }
+                if !numbers.is_empty() {
+                    let later = self.worker.route_after(&route).await?;
+                    route = later
+                        .filter(|later| later.entry().id == route.entry().id)
+                        .ok_or_else(|| scan.interrupted(self))?;
                 }
             }
         }
@@ -82,5 +101,14 @@ impl Operation {
             return Ok(None);
         }
         Ok(Some(total))
+    }
+}
+
+/// Unknown for a document that was found before its collection was sharded, once ranges have moved.
+fn owner(route: &Route, id: &Document) -> Option<GroupId> {
+    match (trusted(id).get_binary("key"), route.groups()) {
+        (Ok(key), _) => Some(route.owner_of_key(key.bytes)),
+        (_, &[group]) => Some(group),
+        _ => None,
     }
 }

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bson::rawdoc;
-use waybill_catalog::SystemCollection;
+use waybill_catalog::{Standing, SystemCollection};
 use waybill_protocol::{Change, Query, Statement, StatementResult, Target};
 
 use super::send::Round;
@@ -20,7 +20,7 @@ impl Operation {
         let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
         let change = Change::Delete { target: Target { query, only: None }, image: false };
         let mut round = Round::default();
-        for group in self.worker.load_groups().await? {
+        for group in self.worker.load_groups().await?.iter().filter(|group| group.standing != Standing::Closing) {
             numbers.clone().for_each(|number| round.push(group.id, Statement { number, change: change.clone() }, 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);

@@ -11,8 +11,8 @@ use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Change, CollectionId, Document, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp,
-    TransactionId, Yield,
+    Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId,
+    Yield,
 };
 
 use super::op::id_of;
@@ -32,10 +32,7 @@ struct Home<'a> {
     group: GroupId,
     id: TransactionId,
     statement: u32,
-    collection: CollectionId,
-    namespace: &'a str,
-    /// Present if the group is the home only while it owns the statement's key.
-    version: Option<u64>,
+    route: &'a Arc<Route>,
 }
 
 impl Operation {
@@ -84,9 +81,7 @@ impl Operation {
             group: owner.unwrap_or_else(|| route.receipt_group(id.session)),
             id,
             statement: number,
-            collection: route.entry().id,
-            namespace: &route.entry().namespace,
-            version: owner.map(|_| route.entry().version),
+            route,
         });
         let age = self.worker.tick();
         for tries in 0..TRIES_MAX {
@@ -112,14 +107,6 @@ impl Operation {
                 }
                 Err(Fault::Moved) => return Err(Fault::Moved),
                 _ => self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await,
-            }
-            // The home refuses a receipt that was planned by an old route.
-            if !self
-                .route(&route.entry().namespace, false)
-                .await?
-                .is_some_and(|now| now.reference() == route.reference())
-            {
-                return Err(Fault::Moved);
             }
         }
         Err(besieged().into())
@@ -193,9 +180,8 @@ impl Operation {
         home: Option<Home<'_>>,
         result: &StatementResult,
     ) -> Result<bool, Cause> {
-        let receipt = home.map(|Home { group, id, statement, collection, namespace, version }| {
-            let namespace = namespace.to_owned();
-            (group, Receipt { id, statement, result: result.clone(), collection, namespace, version })
+        let receipt = home.map(|Home { group, id, statement, route }| {
+            (group, Receipt { id, statement, result: result.clone(), collection: route.reference() })
         });
         let (sender, receiver) = oneshot::channel();
         self.worker.commit(transaction, receipt, move |outcome| {
@@ -244,11 +230,17 @@ impl Operation {
         }
     }
 
-    async fn recall(&self, home: Home<'_>) -> Result<Option<StatementResult>, Cause> {
-        let request = Request::Recall { id: home.id, statement: home.statement };
-        match self.worker.call(home.group, request, None).await.reply()? {
+    async fn recall(&self, Home { group, id, statement, route }: Home<'_>) -> Result<Option<StatementResult>, Fault> {
+        let answer =
+            self.worker.call(group, Request::Recall { id, statement, collection: route.reference() }, None).await;
+        // The home refuses a receipt that was planned by an old route.
+        if let Err(Failure::StaleRouting) = answer.result {
+            self.worker.route_after(route).await?;
+            return Err(Fault::Moved);
+        }
+        match answer.reply()? {
             Reply::Receipt(result) => Ok(result),
-            _ => Err(unexpected_reply()),
+            _ => Err(unexpected_reply().into()),
         }
     }
 }

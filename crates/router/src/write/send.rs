@@ -54,7 +54,11 @@ impl Round {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.statements >= ROUND_STATEMENTS_MAX || self.bytes >= ROUND_BYTES_MAX
+        !Self::has_room(self.statements, self.bytes)
+    }
+
+    pub(super) fn has_room(statements: usize, bytes: usize) -> bool {
+        statements < ROUND_STATEMENTS_MAX && bytes < ROUND_BYTES_MAX
     }
 
     pub(super) fn is_only_for(&self, group: GroupId) -> bool {

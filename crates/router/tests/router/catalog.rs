@@ -75,11 +75,11 @@ fn bounds_split_a_range_as_it_moves() {
 }
 
 #[test]
-fn no_range_leaves_a_group_that_holds_documents() {
+fn a_collection_is_sharded_with_its_documents() {
     let mut cluster = Cluster::new(3);
     cluster.run(1, async |client| client.write(insert(rawdoc! { "site": 1, "count": 1 })).await).unwrap();
-    assert_eq!(shard(&mut cluster, rawdoc! { "site": "hashed" }), Err(Code::NotImplemented));
-    assert_eq!(describe(&mut cluster).unwrap().shard_key, None);
+    assert_eq!(shard(&mut cluster, rawdoc! { "site": "hashed" }), Ok(()));
+    assert_eq!(describe(&mut cluster).unwrap().ranges.len(), 3);
     assert_eq!(cluster.counts(), [1]);
 }
 

@@ -200,6 +200,7 @@ impl Cluster {
         worker.run(self.now);
         worker.drain_effects(|effect| match effect {
             Effect::Dial { group, .. } => dialled.push(group),
+            Effect::HangUp { .. } => {}
             Effect::Send { to, message } => sent.push((to.group, message.clone())),
         });
         for group in dialled.into_iter().filter(|group| self.groups.contains_key(group)) {

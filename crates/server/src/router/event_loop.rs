@@ -106,6 +106,9 @@ impl EventLoop {
                     self.links.call(instant, Party::Node(group, member), address);
                 }
             }
+            Effect::HangUp { group, members } => {
+                (1..=members as u64).for_each(|member| self.links.hang_up(Party::Node(group, MemberId(member))));
+            }
             Effect::Send { to, message } => {
                 if let Some(link) = self.nodes.get(&to) {
                     self.links.send(*link, message);

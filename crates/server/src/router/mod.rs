@@ -63,6 +63,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let mut core_config = Config {
         access,
         resources,
+        balancer_period: Some(Duration::from_secs(1)),
         test_commands: settings.test_commands,
         cursors_max: settings.cursors_max,
         transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),

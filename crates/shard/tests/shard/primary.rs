@@ -63,6 +63,7 @@ impl Primary {
             namespace: "freight.pallets".into(),
             shard_key: None,
             indexes: Vec::new(),
+            ownership: Default::default(),
             placed_at: Timestamp::ZERO,
             dropped: false,
         };

@@ -37,6 +37,8 @@ pub(crate) type ClusterTime = (Timestamp, Document);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Habits {
+    /// Ranges are being moved and groups removed.
+    pub meets_reshaping: bool,
     pub routers: usize,
     /// Otherwise each operation knows nothing of the earlier ones, like the first in a new process.
     pub causal: bool,
@@ -130,7 +132,11 @@ impl Driver {
             self.cluster_time = Some((time, gossip.clone()));
         }
         let reply = Reply(Some(body));
-        ensure!(reply.is_expected(&command), Promise::SaneReply, "{command} got {reply:?}");
+        ensure!(
+            reply.is_expected(&command) || self.habits.meets_reshaping && reply.was_overtaken(&command),
+            Promise::SaneReply,
+            "{command} got {reply:?}"
+        );
         Ok(reply)
     }
 
@@ -264,6 +270,13 @@ impl Reply {
         labels.is_some_and(|labels| labels.iter().any(|found| found.as_str() == Some(label)))
     }
 
+    /// An operator's command may meet a group that has just been drained, or a move that has just been called off.
+    fn was_overtaken(&self, command: &Document) -> bool {
+        let names = ["moveChunk", "moveRange", "moveCollection", "removeShard", "stopShardDraining", "shardCollection"];
+        let codes = [Code::IllegalOperation, Code::ShardNotFound, Code::Interrupted, Code::NamespaceNotSharded];
+        names.iter().any(|name| command.contains_key(name)) && self.error().is_some_and(|code| codes.contains(&code))
+    }
+
     /// Whether faults or other clients could explain the error, if there is one.
     fn is_expected(&self, command: &Document) -> bool {
         let sent = |field| command.contains_key(field);
@@ -285,8 +298,8 @@ impl Reply {
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
             Some(Code::CursorNotFound) => sent("getMore"),
             Some(Code::MaxTimeMSExpired) => sent("maxTimeMS"),
-            // The collection was dropped, or gained a document, before it could be rearranged.
-            Some(Code::NotImplemented | Code::NamespaceNotFound | Code::NamespaceNotSharded) => {
+            // The collection was dropped before it could be rearranged.
+            Some(Code::NamespaceNotFound | Code::NamespaceNotSharded) => {
                 subject.contains(PASSING) && (sent("shardCollection") || sent("split") || sent("moveChunk"))
             }
             Some(Code::BadValue) => sent("hint") || sent("getMore"),

@@ -20,6 +20,7 @@ pub(crate) use watch::{path_of_reply, path_of_request};
 use crate::client::Habits;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Nemesis, Weather};
+use crate::reshape::{Reshaping, Shift};
 use crate::run::{PROGRESS_LIMIT, Report};
 use crate::violation::Violation;
 use crate::workload::Sharding;
@@ -29,6 +30,8 @@ use model::Record;
 
 /// Seeds from this one up run this workload, and those beneath it the main one.
 pub const COUNTER_SEEDS: u64 = 1_000_000_000;
+/// These also move the counters between groups.
+pub const MOVING_COUNTER_SEEDS: std::ops::Range<u64> = 1_600_000_000..1_700_000_000;
 
 /// The audit reads at, and just before, this many commit times.
 const TIMES_AUDITED: usize = 40;
@@ -83,7 +86,10 @@ impl Plan {
 
 pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
-    let shape = Shape::draw(&mut dice.fork());
+    let (mut shape, reshapes) = (Shape::draw(&mut dice.fork()), MOVING_COUNTER_SEEDS.contains(&seed));
+    if reshapes {
+        Reshaping::adapt(&mut shape, &mut dice);
+    }
     let plan = Rc::new(Plan::draw(&mut dice.fork(), shape.groups));
     let mut weather = Weather::draw(&mut dice.fork());
     // Once one clock is far ahead, the groups count up from it in single ticks, and often give out the same time.
@@ -105,7 +111,12 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
         let habits = Habits { causal: dice.chance(0.5), timeout, retries: dice.pick(&[1, 4]), ..patient };
         clients.push(cast.spawn(&mut world, habits, Client::work));
     }
+    // Receipts stay where they are: their versions' times are the record of commits.
+    let reshaping =
+        Reshaping { collections: vec![(model::COUNTERS, plan.sharding)], groups: plan.groups, changes_groups: false };
+    let operator = reshapes.then(|| reshaping.start(&mut world));
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
+    operator.iter().for_each(Shift::end);
 
     cast.record.borrow_mut().closing = true;
     clients.push(cast.spawn(&mut world, Habits { timeout: seconds(2), ..patient }, Client::prove_progress));
@@ -119,6 +130,7 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
     times.truncate(TIMES_AUDITED);
     let auditor = cast.spawn(&mut world, patient, |client| client.read_around(times));
     world.finish(&[auditor], seconds(120), "the audit")?;
+    operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
     world.settle()?;
 
     (0..world.nodes.len()).for_each(|node| world.tally_node(node));

@@ -62,7 +62,14 @@ impl World {
     }
 
     pub(crate) fn patient_habits(&self) -> Habits {
-        Habits { routers: self.routers.len(), causal: true, timeout: seconds(30), retries: 3, time_limit_max: None }
+        Habits {
+            meets_reshaping: self.shape.router.balancer_period.is_some(),
+            routers: self.routers.len(),
+            causal: true,
+            timeout: seconds(30),
+            retries: 3,
+            time_limit_max: None,
+        }
     }
 
     /// Runs the clients to their end, which must come within `limit`.

@@ -169,6 +169,7 @@ impl World {
             other => result = Err(violation!(Promise::SaneReply, "router-{router} gave {other:?}")),
         });
         thread.worker.drain_effects(|effect| match effect {
+            Effect::HangUp { .. } => {}
             Effect::Dial { group, addresses } => {
                 for (node, address) in Self::members(self.node_index(group, MemberId(1))).zip(addresses) {
                     let wishes = self.routers[router].wishes.entry((worker, node)).or_default();

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use waybill_document::Code;
 use waybill_node::ShardStatus;
 use waybill_protocol::{
-    Failure, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall, StatementResult, Term, Vote,
+    Backlog, Failure, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall, StatementResult, Term,
+    Transfer, Transferred, Vote,
 };
 use waybill_storage::{LogPosition, ReplicaStore};
 
@@ -46,9 +47,14 @@ pub(crate) enum Stage {
     Poll,
     Decide,
     Forget,
+    Import,
+    Pause,
+    HandOver,
+    Close,
 }
 
 impl Stage {
+    pub(crate) const OF_MOVES: [Stage; 4] = [Self::Import, Self::Pause, Self::HandOver, Self::Close];
     pub(crate) const ALL: [Stage; 8] =
         [Self::Read, Self::Write, Self::Written, Self::Seal, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
 }
@@ -64,6 +70,13 @@ impl World {
             RouterMessage::Request { request: Request::Poll { .. }, .. } => (Some(Stage::Poll), None),
             RouterMessage::Request { request: Request::Decide { .. }, .. } => (Some(Stage::Decide), None),
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
+            RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
+                Transfer::Import { .. } => (Some(Stage::Import), None),
+                Transfer::Pause { .. } => (Some(Stage::Pause), None),
+                Transfer::HandOver { .. } => (Some(Stage::HandOver), None),
+                Transfer::Close { .. } => (Some(Stage::Close), None),
+                _ => (None, None),
+            },
             RouterMessage::Forget { .. } => (Some(Stage::Forget), None),
             RouterMessage::Stalled { stall: Stall::Waiting, .. } => (None, Some(Path::Waiting)),
             RouterMessage::Stalled { stall: Stall::Stranded, .. } => (None, Some(Path::Stranded)),
@@ -92,6 +105,10 @@ impl World {
                     (Some(Stage::Written), written.advanced_to.map(|_| Path::SnapshotAdvanced))
                 }
                 Ok(Reply::Receipt(Some(_))) => (None, Some(Path::ReceiptRecalled)),
+                Ok(Reply::Transferred(Transferred::Ready(false))) => (None, Some(Path::MoveStepPutOff)),
+                Ok(Reply::Transferred(Transferred::Parcel { parcel, left: Backlog::Changes(_), .. })) => {
+                    (None, parcel.documents.first().map(|_| Path::ChangesResent))
+                }
                 Err(Failure::StaleRouting) => (None, Some(Path::StaleRouting)),
                 Err(Failure::Error(error)) => match error.code {
                     Code::WriteConflict => (None, Some(Path::WriteConflict)),
@@ -234,6 +251,8 @@ impl World {
             coverage.add(Path::Abandoned, shard.abandoned);
             coverage.add(Path::Replayed, shard.replayed_statements);
             coverage.add(Path::Overloaded, shard.overloaded);
+            coverage.add(Path::RangeHandedOver, shard.ranges_handed_over);
+            coverage.add(Path::OrphanDeleted, shard.orphans_deleted);
         }
         coverage.add(Path::StepDown, counters.step_downs);
         coverage.add(Path::Handover, counters.handovers);

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, MemberId, unknown_format};
 use waybill_server::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, SecretsDir, mark_file};
 
+use super::launch::Start;
+
 pub(super) const FILE_NAME: &str = "cluster.toml";
 /// Of that file.
 pub(crate) const FORMAT: u32 = 2;
@@ -33,7 +35,14 @@ pub(crate) struct Layout {
     /// Random, so that a cluster never mistakes an earlier one's processes or marks for its own.
     pub name: String,
     pub port: u16,
+    /// As it was made.
     pub groups: u32,
+    #[serde(default)]
+    pub added: u32,
+    /// The last group added, until the catalog has it.
+    pub forming: Option<GroupId>,
+    #[serde(default)]
+    pub removed: Vec<GroupId>,
     pub routers: u16,
     #[serde(default)]
     pub zones: bool,
@@ -115,7 +124,7 @@ impl Layout {
     }
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
-        let Self { port, groups, routers, .. } = *self;
+        let (port, groups, routers) = (self.port, self.groups.saturating_add(self.added), self.routers);
         ensure!(port > 0 && groups > 0 && routers > 0, "--port, --groups and --routers must be at least 1");
         ensure!(port.checked_add(routers - 1).is_some(), "{routers} routers do not fit above port {port}");
         let needed =
@@ -142,12 +151,19 @@ impl Layout {
         self.secrets().filter(|_| self.is_on("tls"))
     }
 
-    pub(crate) fn router_ports(&self) -> impl Iterator<Item = u16> + use<> {
+    pub(crate) fn router_ports(&self) -> impl Iterator<Item = u16> + Clone + use<> {
         self.port..=self.port + (self.routers - 1)
     }
 
     pub(crate) fn data_groups(&self) -> impl Iterator<Item = GroupId> + use<> {
-        (0..self.groups).map(GroupId)
+        let removed = self.removed.clone();
+        (0..self.groups + self.added).map(GroupId).filter(move |group| !removed.contains(group))
+    }
+
+    /// A group that is being added has no data to lose until it has formed, which takes all its members.
+    pub(crate) fn start_for(&self, process: &Process) -> Start {
+        let is_new = self.forming.is_some() && process.group() == self.forming && !self.data_dir(process).exists();
+        if is_new { Start::First } else { Start::Again }
     }
 
     pub(crate) fn processes(&self) -> Vec<Process> {
@@ -295,6 +311,9 @@ mod tests {
             name: String::new(),
             port,
             groups,
+            added: 0,
+            forming: None,
+            removed: Vec::new(),
             routers,
             settings: toml::Table::new(),
             replacements: Vec::new(),

@@ -1,5 +1,6 @@
 //! `waybill cluster`: a whole cluster on one machine, each node and router in a process of its own.
 
+mod groups;
 pub(crate) mod launch;
 pub(crate) mod layout;
 mod marks;
@@ -50,6 +51,15 @@ pub(crate) enum Command {
         #[command(flatten)]
         cluster: Existing,
         /// As `status` shows it, such as g0-a or router-1
+        name: String,
+    },
+    /// Start one more group and add it to the running cluster; print its name. The balancer then moves data to it
+    AddGroup(groups::AddArgs),
+    /// Move all data off a group, showing progress, and then take it out of the cluster
+    RemoveGroup {
+        #[command(flatten)]
+        target: groups::Target,
+        /// The group, such as g2
         name: String,
     },
     /// Replace a member, dead or alive, with a new node at a new address; wait until that has caught up; print its name
@@ -106,6 +116,8 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
             Ok(std::io::Write::write_all(&mut std::io::stdout(), (text + "\n").as_bytes())?)
         }
         Command::Start { cluster, name } => start(&Layout::load(&cluster.dir)?, &name),
+        Command::AddGroup(args) => groups::add(&args),
+        Command::RemoveGroup { target, name } => groups::remove(&target, &name),
         Command::Replace { cluster, name } => replace::run(&cluster.dir, &name),
         Command::Restart { cluster, names, settings } => restart::run(&cluster.dir, &names, &settings),
         Command::Down { cluster } => {

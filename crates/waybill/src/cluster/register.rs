@@ -4,9 +4,10 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use bson::spec::BinarySubtype;
 use bson::{Binary, Document, doc};
+use waybill_protocol::GroupId;
 use waybill_router::OPERATOR;
 use waybill_server::GroupName;
 
@@ -22,13 +23,20 @@ pub(crate) trait Socket: Read + Write + Send {}
 
 impl<T: Read + Write + Send> Socket for T {}
 
-/// Adds the groups that the catalog lacks, so that an interrupted first start is finished by the next.
-pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
+/// An answer that asking again would not change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Refused(String);
+
+/// Adds the groups that the catalog lacks, so that an interrupted first start is finished by the next. Returns those
+/// that it has removed.
+pub(crate) fn groups(layout: &Layout) -> anyhow::Result<Vec<GroupId>> {
+    let removed = removed(layout)?;
     let mut router = connect(layout, layout.port)?;
     let listed = run(&mut router, doc! { "listShards": 1 }).context("cannot list the groups")?;
     let known: Vec<_> =
         listed.get_array("shards")?.iter().filter_map(|shard| shard.as_document()?.get_str("_id").ok()).collect();
-    for group in layout.data_groups() {
+    for group in layout.data_groups().filter(|group| !removed.contains(group)) {
         let name = GroupName(group).to_string();
         if !known.contains(&name.as_str()) {
             let members = layout.member_addresses(group).join(",");
@@ -36,7 +44,13 @@ pub(crate) fn groups(layout: &Layout) -> anyhow::Result<()> {
                 .with_context(|| format!("cannot add {name} to the catalog"))?;
         }
     }
-    Ok(())
+    Ok(removed)
+}
+
+pub(crate) fn removed(layout: &Layout) -> anyhow::Result<Vec<GroupId>> {
+    let listed = run(&mut connect(layout, layout.port)?, doc! { "listShards": 1 }).context("cannot list the groups")?;
+    let names = listed.get_array("removed").map_or(&[][..], |names| names);
+    Ok(layout.data_groups().filter(|&group| names.contains(&GroupName(group).to_string().into())).collect())
 }
 
 /// To the router on this port, with every privilege.
@@ -68,7 +82,7 @@ fn log_in(router: &mut Connection, password: &str) -> anyhow::Result<()> {
     Ok(proof.verify(last.get_binary_generic("payload")?)?)
 }
 
-fn run(router: &mut Connection, mut command: Document) -> anyhow::Result<Document> {
+pub(crate) fn run(router: &mut Connection, mut command: Document) -> anyhow::Result<Document> {
     command.insert("$db", "admin");
     let body = command.to_vec()?;
     let header = [(PREFIX_BYTES + body.len()) as u32, 1, 0, OP_MSG, 0].map(u32::to_le_bytes);
@@ -76,6 +90,9 @@ fn run(router: &mut Connection, mut command: Document) -> anyhow::Result<Documen
 
     router.read_exact(&mut [0; PREFIX_BYTES])?;
     let reply = Document::from_reader(router)?;
-    ensure!(!reply.contains_key("errmsg"), "{}", reply.get_str("errmsg")?);
-    Ok(reply)
+    match reply.get_str("errmsg") {
+        Ok(message) if reply.get_str("codeName").is_ok_and(|name| name == "HostUnreachable") => bail!("{message}"),
+        Ok(message) => Err(Refused(message.to_owned()).into()),
+        Err(_) => Ok(reply),
+    }
 }

@@ -9,7 +9,7 @@ const LOGS_MIB_MAX: u64 = 8 << 10;
 
 pub(crate) fn shares(layout: &Layout) -> toml::Table {
     let defaults = Settings::default();
-    let nodes = 3 * u64::from(layout.groups);
+    let nodes = 3 * layout.data_groups().count() as u64;
     let memory_mib = Meminfo::current().map_or(4 << 10, |memory| memory.mem_total >> 20);
     let cache_mib = (memory_mib / 4 / nodes).clamp(32, defaults.cache_mib);
     let log_retention_mib = (LOGS_MIB_MAX / nodes).clamp(64, defaults.log_retention_mib);

@@ -111,16 +111,23 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     super::marks::tidy(&layout);
 
     let stopped: Vec<_> = layout.processes().into_iter().filter(|one| launch::pid(&layout, one).is_none()).collect();
-    let start = if is_new { Start::First } else { Start::Again };
+    let start = |process| if is_new { Start::First } else { layout.start_for(process) };
     let serve = || {
-        let children = stopped.iter().map(|process| Ok((process.clone(), launch::start(&layout, process, start)?)));
-        let children = children.collect::<anyhow::Result<_>>()?;
+        let children =
+            stopped.iter().map(|process| Ok((process.clone(), launch::start(&layout, process, start(process))?)));
+        let children = children.collect::<anyhow::Result<Vec<_>>>()?;
         wait_until_serving(&layout, interrupted)?;
-        register::groups(&layout)?;
-        anyhow::Ok(children)
+        anyhow::Ok((register::groups(&layout)?, children))
     };
     match serve() {
-        Ok(children) => Ok((layout, children)),
+        Ok((removed, mut children)) => {
+            children.retain(|(process, _): &(Process, Child)| {
+                process.group().is_none_or(|group| !removed.contains(&group))
+            });
+            layout.forming = None;
+            super::groups::retire(&mut layout, &removed)?;
+            Ok((layout, children))
+        }
         // Nobody was given the address, so nothing is lost, and the next start can be a first start too.
         Err(error) if is_new => launch::stop(&layout, &stopped).and_then(|()| layout.erase()).and(Err(error)),
         // The operator may want to look at groups that are waiting, or vouch for a member.
@@ -149,6 +156,9 @@ fn plan(args: &Args) -> anyhow::Result<Layout> {
         name: format!("local-{:016x}", getrandom::u64()?),
         port: args.port.unwrap_or(DEFAULT_PORT),
         groups: args.groups.unwrap_or(3),
+        added: 0,
+        forming: None,
+        removed: Vec::new(),
         routers: args.routers.unwrap_or(2),
         zones: args.zones,
         replacements: Vec::new(),
@@ -172,7 +182,7 @@ fn plan(args: &Args) -> anyhow::Result<Layout> {
 fn reload(args: &Args) -> anyhow::Result<Layout> {
     let layout = Layout::load(&args.dir)?;
     let shape = [
-        ("--groups", args.groups, layout.groups),
+        ("--groups", args.groups.filter(|&asked| asked as usize != layout.data_groups().count()), layout.groups),
         ("--routers", args.routers.map(u32::from), layout.routers.into()),
         ("--port", args.port.map(u32::from), layout.port.into()),
     ];
@@ -188,7 +198,7 @@ fn reload(args: &Args) -> anyhow::Result<Layout> {
 
 fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Result<()> {
     let started = Instant::now();
-    let mut serving_since = None;
+    let (mut serving_since, mut removed) = (None, None::<Vec<GroupId>>);
     loop {
         let status = ClusterStatus::gather(layout);
         if let Some(gone) = status.processes.iter().find(|process| process.pid.is_none()) {
@@ -196,7 +206,13 @@ fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Resu
         }
         let has_primary =
             |group| status.processes.iter().any(|one| one.is_primary() && one.process.group() == Some(group));
-        let leaderless = layout.data_groups().chain([GroupId::CATALOG]).find(|group| !has_primary(*group));
+        // One that was removed with `removeShard` alone is still in the layout, and its data may have been deleted.
+        if has_primary(GroupId::CATALOG) && started.elapsed() > STRAGGLER_TIME_MAX && removed.is_none() {
+            removed = register::removed(layout).ok();
+        }
+        let is_needed = |group: &GroupId| removed.as_ref().is_none_or(|removed| !removed.contains(group));
+        let leaderless =
+            layout.data_groups().chain([GroupId::CATALOG]).filter(is_needed).find(|group| !has_primary(*group));
         let routers_are_up = status.processes.iter().all(|one| one.node().is_some() || one.is_healthy());
         if leaderless.is_none() && routers_are_up {
             let waited = serving_since.get_or_insert_with(Instant::now).elapsed();

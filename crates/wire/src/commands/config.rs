@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use bson::{RawDocumentBuf, rawdoc};
+use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Error, Filter, Projection, Sort, namespaces, trusted};
 use waybill_protocol::Document;
-use waybill_router::{CollectionInfo, Find, Operation, Result};
+use waybill_router::{BalancerSettings, CollectionInfo, Find, Operation, Result};
 
 use super::collections::{matching, uuid};
 
@@ -46,13 +46,19 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
     Ok(match namespace {
         "config.shards" => shards(operation).await?,
         "config.version" => vec![rawdoc! { "_id": 1 }],
-        // Shells take a missing setting to mean that ranges split and move by themselves.
-        "config.settings" => vec![
-            rawdoc! { "_id": "balancer", "mode": "off", "stopped": true },
-            rawdoc! { "_id": "autosplit", "enabled": false },
-        ],
-        "config.databases" => {
-            operation.list_databases().await?.into_iter().map(|name| rawdoc! { "_id": name }).collect()
+        "config.settings" => {
+            let BalancerSettings { stopped, range_mib } = operation.balancer_settings().await?;
+            vec![
+                rawdoc! { "_id": "balancer", "mode": if stopped { "off" } else { "full" }, "stopped": stopped },
+                rawdoc! { "_id": "autosplit", "enabled": !stopped },
+                rawdoc! { "_id": "chunksize", "value": range_mib as i32 },
+            ]
+        }
+        "config.databases" => databases(operation.list_collections(None).await?),
+        // Where shells look for the collections that are being moved.
+        "config.locks" => {
+            let moves = operation.balancer_status().await?.moves.into_iter();
+            moves.map(|it| rawdoc! { "_id": it.namespace, "state": 2, "when": it.began }).collect()
         }
         "config.collections" => operation.list_collections(None).await?.iter().filter_map(collection).collect(),
         "config.chunks" => operation.list_collections(None).await?.iter().flat_map(chunks).collect(),
@@ -63,14 +69,34 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
 pub(super) async fn shards(operation: &mut Operation) -> Result<Vec<RawDocumentBuf>> {
     let shards = operation.list_groups().await?.into_iter().map(|group| {
         let host = format!("{}/{}", group.name, group.addresses.join(","));
-        rawdoc! { "_id": group.name, "host": host, "state": 1 }
+        let mut shard = rawdoc! { "_id": group.name, "host": host, "state": 1 };
+        if group.draining {
+            shard.append(bson::cstr!("draining"), true);
+        }
+        shard
     });
     Ok(shards.collect())
 }
 
+/// A database's `primary` is the group of its first unsharded collection, or else of its first range.
+fn databases(mut collections: Vec<CollectionInfo>) -> Vec<RawDocumentBuf> {
+    let name = |collection: &CollectionInfo| collection.namespace.split('.').next().unwrap_or_default().to_owned();
+    collections.sort_by_cached_key(|collection| (name(collection), collection.shard_key.is_some()));
+    collections.dedup_by_key(|collection| name(collection));
+    collections.iter().map(|first| rawdoc! { "_id": name(first), "primary": first.ranges[0].group.as_str() }).collect()
+}
+
 fn collection(collection: &CollectionInfo) -> Option<RawDocumentBuf> {
     let key = trusted(collection.shard_key.as_ref()?).to_owned();
-    Some(rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection), "key": key })
+    let is_the_key = |index: &RawDocument| index.get_document("key").is_ok_and(|own| own == key.as_ref());
+    let unique = collection
+        .indexes
+        .iter()
+        .map(|index| trusted(index))
+        .any(|index| is_the_key(index) && index.get_bool("unique").unwrap_or(false));
+    Some(
+        rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection), "key": key, "unique": unique, "noBalance": false },
+    )
 }
 
 fn chunks(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> {

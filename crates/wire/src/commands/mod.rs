@@ -1,6 +1,7 @@
 //! Every command that Waybill answers. To add one, write its handler in the file of its family and add a row below.
 
 mod backups;
+mod balancing;
 mod bulk_write;
 mod cluster_status;
 mod collections;
@@ -133,6 +134,16 @@ commands! {
     "split": Other, admin, operation(sharding::split);
     "moveChunk" | "movechunk": Other, admin, operation(sharding::move_chunk);
     "moveRange": Other, admin, operation(sharding::move_range);
+    "movePrimary" | "moveprimary": Other, admin, operation(sharding::move_primary);
+    "moveCollection": Other, admin, operation(sharding::move_collection);
+    "abortMove": Other, admin, operation(sharding::abort_move);
+    "removeShard" | "removeshard": Other, admin, operation(balancing::remove_shard);
+    "stopShardDraining": Other, admin, operation(balancing::stop_shard_draining);
+    "balancerStart": Other, admin, operation(balancing::start);
+    "balancerStop": Other, admin, operation(balancing::stop);
+    "balancerStatus": Other, admin, operation(balancing::status);
+    "balancerCollectionStatus": Other, admin, operation(balancing::collection_status);
+    "configureBalancer": Other, admin, operation(balancing::configure);
     "locate": Other, any, operation(sharding::locate);
 
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);

@@ -10,8 +10,7 @@ use crate::call::{Call, check_database, writable};
 use crate::writer::Writer;
 
 /// How a range is moved, in MongoDB. None of them changes where it ends up.
-const MOVE_TUNING: &[&str] =
-    &["_secondaryThrottle", "secondaryThrottle", "_waitForDelete", "waitForDelete", "forceJumbo"];
+const MOVE_TUNING: &[&str] = &["_secondaryThrottle", "secondaryThrottle", "forceJumbo"];
 
 /// `{addShard: "g3/host:port,host:port,host:port"}`, with the members in the order of their numbers.
 pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
@@ -34,6 +33,10 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let shards = config::shards(operation).await?;
     call.reply.array("shards", shards.iter().map(|shard: &RawDocumentBuf| shard.as_bytes()), Writer::document);
+    let removed = operation.removed_groups();
+    if !removed.is_empty() {
+        call.reply.array("removed", removed.iter().map(String::as_str), Writer::string);
+    }
     Ok(())
 }
 
@@ -56,34 +59,69 @@ pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operat
 
 pub(super) async fn split(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = writable(call.subject()?)?;
-    if let Some(option) = ["find", "bounds"].into_iter().find(|option| call.arguments.peek(option).is_some()) {
-        return Err(Error::unsupported(format_args!("split with '{option}': give the new boundary as 'middle'")).into());
-    }
-    let middle = call.arguments.required("middle")?;
+    let range = if call.arguments.peek("middle").is_some() { None } else { Some(chosen_range(call)?) };
+    let middle = call.arguments.optional("middle")?;
     call.finish_arguments()?;
-    operation.split(namespace, middle).await
+    match (middle, range) {
+        (Some(middle), _) => operation.split(namespace, middle).await,
+        (None, range) => operation.halve(namespace, range.ok_or_else(|| call.arguments.missing("middle"))?).await,
+    }
+}
+
+fn chosen_range(call: &mut Call<'_>) -> Result<RangeChoice> {
+    let bounds = call.arguments.optional::<Vec<Document>>("bounds")?.map(<[Document; 2]>::try_from);
+    match (call.arguments.optional("find")?, bounds) {
+        (Some(key), None) => Ok(RangeChoice::Holding(key)),
+        (None, Some(Ok([min, max]))) => Ok(RangeChoice::Bounds { min, max: Some(max) }),
+        _ => Err(Error::new(Code::BadValue, "name a range by either 'find' or a pair of 'bounds'").into()),
+    }
 }
 
 pub(super) async fn move_chunk(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let bounds = call.arguments.optional::<Vec<Document>>("bounds")?.map(<[Document; 2]>::try_from);
-    let range = match (call.arguments.optional("find")?, bounds) {
-        (Some(key), None) => RangeChoice::Holding(key),
-        (None, Some(Ok([min, max]))) => RangeChoice::Bounds { min, max: Some(max) },
-        _ => return Err(Error::new(Code::BadValue, "moveChunk needs either 'find' or a pair of 'bounds'").into()),
-    };
+    let range = chosen_range(call)?;
     move_to(call, operation, range, "to").await
 }
 
 pub(super) async fn move_range(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let range = RangeChoice::Bounds { min: call.arguments.required("min")?, max: call.arguments.optional("max")? };
+    let range = match (call.arguments.optional("min")?, call.arguments.optional("max")?) {
+        (Some(min), max) => RangeChoice::Bounds { min, max },
+        (None, max) => RangeChoice::Below(max.ok_or_else(|| call.arguments.missing("min"))?),
+    };
     move_to(call, operation, range, "toShard").await
+}
+
+pub(super) async fn move_collection(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    move_to(call, operation, RangeChoice::Everything, "toShard").await
 }
 
 async fn move_to(call: &mut Call<'_>, operation: &mut Operation, range: RangeChoice, field: &str) -> Result<()> {
     let (namespace, group) = (writable(call.subject()?)?, call.arguments.required(field)?);
+    let waits = call.arguments.flag("_waitForDelete")? | call.arguments.flag("waitForDelete")?;
     call.arguments.ignore(MOVE_TUNING);
     call.finish_arguments()?;
-    operation.move_range(namespace, range, group).await
+    let began = call.worker().now().instant;
+    operation.move_range(namespace, range, group).await?;
+    if waits {
+        operation.wait_for_orphans(namespace).await?;
+    }
+    call.reply.count("millis", (call.worker().now().instant - began).as_millis() as u64);
+    Ok(())
+}
+
+/// A database has no primary group here: each unsharded collection has its own. This gathers them in one.
+pub(super) async fn move_primary(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (database, group) = (call.subject()?, call.arguments.required("to")?);
+    check_database(database)?;
+    call.finish_arguments()?;
+    operation.move_unsharded(database, group).await
+}
+
+pub(super) async fn abort_move(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace = writable(call.subject()?)?;
+    call.finish_arguments()?;
+    let aborted = operation.abort_move(namespace).await?;
+    call.reply.boolean("aborted", aborted);
+    Ok(())
 }
 
 pub(super) async fn locate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {

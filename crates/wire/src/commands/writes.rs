@@ -21,7 +21,11 @@ pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Re
 }
 
 pub(super) async fn update(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let writes = call.batch("updates")?.iter().map(read_update).collect::<Result<_, _>>()?;
+    let updates = call.batch("updates")?;
+    if call.database == super::CONFIG_DATABASE && call.subject::<&str>()? == "settings" {
+        return Box::pin(super::balancing::update_settings(call, operation, &updates)).await;
+    }
+    let writes = updates.iter().map(read_update).collect::<Result<_, _>>()?;
     let outcomes = write_batch(call, operation, writes).await?;
     call.reply.count("nModified", applied(&outcomes).map(|(_, applied)| applied.modified).sum());
     let upserts = applied(&outcomes).filter_map(|(index, applied)| Some((index, applied.upserted_id.as_ref()?)));

@@ -1,0 +1,206 @@
+//! Deciding what to move, so that every group comes to hold the same amount of each collection.
+//!
+//! Each collection is evened out by itself. That evens out the total too, and spreads each collection's traffic.
+
+use std::collections::BTreeMap;
+
+use bson::RawBsonRef;
+use waybill_document::{Result, trusted};
+use waybill_protocol::{Document, GroupId, Sample};
+
+use crate::layout::{bound, place_of};
+use crate::{Layout, RangeChoice};
+
+/// A group may be this many hundredths above or below the mean.
+const TOLERANCE_PERCENT: u64 = 6;
+const HASHES_SAMPLED: i128 = 4096;
+
+/// A move that would help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shift {
+    pub donor: GroupId,
+    pub recipient: GroupId,
+    /// How much it should carry. Absent if the donor is to give all that it has.
+    pub bytes: Option<u64>,
+    /// The donor is being drained, so any move is better than none.
+    pub draining: bool,
+}
+
+impl Shift {
+    /// `sizes` has every group that is staying, least loaded first, and `leaving` those that own ranges and are not.
+    /// No move is planned that takes less than `bytes_min` from a group that is staying.
+    pub fn plan(
+        sizes: &[(GroupId, u64)],
+        leaving: &[(GroupId, u64)],
+        bytes_min: u64,
+        may_give: impl Fn(GroupId) -> bool,
+        may_take: impl Fn(GroupId) -> bool,
+    ) -> Option<Self> {
+        let mean = sizes.iter().chain(leaving).map(|(_, bytes)| bytes).sum::<u64>().checked_div(sizes.len() as u64)?;
+        let slack = mean * TOLERANCE_PERCENT / 100;
+        let takers = sizes.iter().filter(|&&(group, bytes)| may_take(group) && bytes <= mean);
+        let &(recipient, least) = takers.min_by_key(|(_, bytes)| bytes)?;
+        let room = mean - least;
+        if !leaving.is_empty() {
+            let &(donor, bytes) = leaving.iter().find(|(group, _)| may_give(*group))?;
+            let fits = bytes <= room + (slack / 2).max(bytes_min);
+            let worthwhile = fits || room > slack / 2 || sizes.iter().all(|&(_, bytes)| bytes >= least);
+            return worthwhile.then_some(Self { donor, recipient, bytes: (!fits).then_some(room), draining: true });
+        }
+        let &(donor, most) = sizes.iter().filter(|(group, _)| may_give(*group)).max_by_key(|(_, bytes)| bytes)?;
+        let excess = most.checked_sub(mean)?;
+        let bytes = excess.min(room);
+        let worthwhile = excess.max(room) > slack && bytes >= bytes_min.max(mean / 1000).max(1);
+        worthwhile.then_some(Self { donor, recipient, bytes: Some(bytes), draining: false })
+    }
+}
+
+/// A group's samples, in order of key. Those with one key are joined, since no cut can part them.
+struct Weights(BTreeMap<Vec<u8>, (Document, u64)>);
+
+impl Layout {
+    /// The beginning or the end of a run of the donor's ranges that comes closest to the shift's size, if any helps.
+    pub fn choose(&self, shift: Shift, samples: &[Sample]) -> Result<Option<RangeChoice>> {
+        if self.shard_key.is_none() {
+            return Ok(Some(RangeChoice::Everything));
+        }
+        let (weights, starts) = (self.weigh(samples)?, self.encoded_starts()?);
+        let mut best: Option<(u64, Document, Document)> = None;
+        let mut place = 0;
+        for run in self.ranges.chunk_by(|a, b| a.group == b.group) {
+            let (first, end) = (place, place + run.len());
+            place = end;
+            if run[0].group != shift.donor {
+                continue;
+            }
+            let (min, max) = (run[0].min.clone(), self.max_of(end - 1)?);
+            let Some(wanted) = shift.bytes else { return Ok(Some(RangeChoice::Bounds { min, max: Some(max) })) };
+            let inside = weights.between(&starts[first], starts.get(end));
+            let total: u64 = inside.iter().map(|(_, bytes)| bytes).sum();
+            let mut consider = |bytes: u64, min: &Document, max: &Document| {
+                if best.as_ref().is_none_or(|(held, ..)| bytes.abs_diff(wanted) < held.abs_diff(wanted)) && bytes > 0 {
+                    best = Some((bytes, min.clone(), max.clone()));
+                }
+            };
+            consider(total, &min, &max);
+            let mut before = 0;
+            for (cut, bytes) in inside {
+                if before > 0 && self.can_start_at(cut) {
+                    consider(total - before, cut, &max);
+                    consider(before, &min, cut);
+                }
+                before += bytes;
+            }
+        }
+        let wanted = shift.bytes.unwrap_or(0);
+        match best.filter(|(bytes, ..)| shift.draining || (wanted / 16..wanted * 7 / 4).contains(bytes)) {
+            Some((_, min, max)) => Ok(Some(RangeChoice::Bounds { min, max: Some(max) })),
+            None if shift.draining && shift.bytes.is_some() => self.choose(Shift { bytes: None, ..shift }, samples),
+            None => Ok(None),
+        }
+    }
+
+    /// Where to split those of a group's ranges that hold more than `bytes_max`, into pieces of about half that.
+    pub fn split_points(&self, group: GroupId, samples: &[Sample], bytes_max: u64) -> Result<Vec<Document>> {
+        let (weights, starts, mut points) = (self.weigh(samples)?, self.encoded_starts()?, Vec::new());
+        for place in (0..self.ranges.len()).filter(|&place| self.ranges[place].group == group) {
+            let inside = weights.between(&starts[place], starts.get(place + 1));
+            let total: u64 = inside.iter().map(|(_, bytes)| bytes).sum();
+            let (piece, mut since_cut) = (total / (2 * total / bytes_max.max(1)).max(1), 0);
+            for (cut, bytes) in inside.into_iter().filter(|_| total > bytes_max) {
+                if since_cut >= piece && self.can_start_at(cut) {
+                    points.push(cut.clone());
+                    since_cut = 0;
+                }
+                since_cut += bytes;
+            }
+        }
+        Ok(points)
+    }
+
+    /// The key that best halves the range at `place`, unless all its documents have one key.
+    pub fn median(&self, place: usize, samples: &[Sample]) -> Result<Option<Document>> {
+        let (weights, starts) = (self.weigh(samples)?, self.encoded_starts()?);
+        let inside = weights.between(&starts[place], starts.get(place + 1));
+        let (total, mut before) = (inside.iter().map(|(_, bytes)| bytes).sum::<u64>(), 0);
+        let cuts = inside.iter().map(|&(cut, bytes)| {
+            before += bytes;
+            (before - bytes, cut)
+        });
+        let cuts = cuts.filter(|&(before, cut)| before > 0 && self.can_start_at(cut));
+        Ok(cuts.min_by_key(|(before, _)| before.abs_diff(total / 2)).map(|(_, cut)| cut.clone()))
+    }
+
+    /// For a key that begins with a hash: evenly spaced samples of data yet to come, each with its owner.
+    pub fn expected_samples(&self) -> Result<Vec<(GroupId, Sample)>> {
+        let Some(key) = self.pattern()?.filter(Self::begins_with_hash) else { return Ok(Vec::new()) };
+        let starts = self.starts(&key)?;
+        let sample = |step: i128| {
+            let hash = i128::from(i64::MIN) + ((2 * step + 1) << 63) / HASHES_SAMPLED;
+            let bound = bound(&key, RawBsonRef::Int64(hash as i64), RawBsonRef::MinKey)?;
+            let owner = self.ranges[place_of(&starts, &key.encode_bound(trusted(&bound))?)].group;
+            Ok((owner, Sample { bound, bytes: 1 }))
+        };
+        (0..HASHES_SAMPLED).map(sample).collect()
+    }
+
+    fn weigh(&self, samples: &[Sample]) -> Result<Weights> {
+        let (key, mut weights) = (self.required_pattern()?, BTreeMap::new());
+        for Sample { bound, bytes } in samples {
+            weights.entry(key.encode_bound(trusted(bound))?).or_insert_with(|| (bound.clone(), 0)).1 += bytes;
+        }
+        Ok(Weights(weights))
+    }
+}
+
+impl Weights {
+    fn between(&self, start: &[u8], end: Option<&Document>) -> Vec<(&Document, u64)> {
+        let inside = self.0.range(start.to_vec()..).take_while(|(key, _)| end.is_none_or(|end| key[..] < end[..]));
+        inside.map(|(_, (bound, bytes))| (bound, *bytes)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bson::rawdoc;
+    use waybill_protocol::{CollectionId, Timestamp};
+
+    use super::*;
+    use crate::{CollectionEntry, Route};
+
+    /// Balances a ranged collection of 6,000 keys of uneven weight, and gives the moves taken and each group's bytes.
+    fn settle(entry: &mut CollectionEntry, staying: u32) -> (u64, Vec<u64>) {
+        let sample = |key: i32| Sample { bound: rawdoc! { "k": key }.into_bytes().into(), bytes: 1 + key as u64 / 50 };
+        let samples: Vec<_> = (0..6000).map(sample).collect();
+        for moves in 0..100 {
+            let (route, mut held) = (Route::new(entry.clone()).unwrap(), BTreeMap::<_, Vec<_>>::new());
+            samples
+                .iter()
+                .for_each(|it| held.entry(route.owner(trusted(&it.bound)).unwrap()).or_default().push(it.clone()));
+            let size = |group| (group, held.get(&group).map_or(0, |held| held.iter().map(|it| it.bytes).sum()));
+            let sizes: Vec<_> = (0..staying).map(GroupId).map(size).collect();
+            let leaving: Vec<_> = route.groups().iter().copied().filter(|group| group.0 >= staying).map(size).collect();
+            let Some(shift) = Shift::plan(&sizes, &leaving, 1, |_| true, |_| true) else {
+                assert!(leaving.is_empty());
+                return (moves, sizes.into_iter().map(|(_, bytes)| bytes).collect());
+            };
+            let range = entry.layout.choose(shift, held.get(&shift.donor).map_or(&[], |it| it)).unwrap().unwrap();
+            let begun = entry.begin_move(&range, shift.recipient, None).unwrap().unwrap();
+            *entry = begun.handed_over(begun.moves.current.as_ref().unwrap(), Timestamp(entry.version)).unwrap();
+        }
+        panic!("it never settled");
+    }
+
+    #[test]
+    fn growing_and_shrinking_end_even_in_few_moves() {
+        let entry = CollectionEntry::new("a.b", CollectionId(16), GroupId(0), None);
+        let mut entry = entry.shard_in_place(&rawdoc! { "k": 1 }, 1).unwrap();
+        for groups in [3, 6, 4, 11, 1] {
+            let (moves, sizes) = settle(&mut entry, groups);
+            let mean = sizes.iter().sum::<u64>() / u64::from(groups);
+            assert!(sizes.iter().all(|size| size.abs_diff(mean) * 100 <= mean * 7), "{sizes:?}");
+            assert!(moves <= 25, "{moves} moves to {groups} groups");
+            assert!(entry.layout.receipt_groups.iter().all(|group| entry.layout.groups().contains(group)));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Which group owns a shard key, now and at earlier times.
+//!
+//! Invariant: at every time each key has one owner, and that group holds the key's documents as they then were. A move
+//! copies only the latest versions, so a read of a time before it still goes to the donor.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Timestamp};
+
+/// Keys are encoded shard keys. Those of an unsharded collection are all empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// Where each owner's keys start, in order. The first start is empty.
+    pub starts: Vec<(Bytes, GroupId)>,
+    /// Every move since `Collection::placed_at`, oldest first.
+    pub moves: Vec<PastMove>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastMove {
+    pub keys: KeySpan,
+    pub from: GroupId,
+    /// The donor owns the keys before this, and the recipient from this on.
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeySpan {
+    pub start: Bytes,
+    /// Not included. Absent if the span runs to the end.
+    pub end: Option<Bytes>,
+}
+
+impl Ownership {
+    pub fn owner(&self, key: &[u8], time: Timestamp) -> Option<GroupId> {
+        let moved = self.moves_after(time).iter().find(|moved| moved.keys.contains(key));
+        moved.map(|moved| moved.from).or_else(|| {
+            let place = self.starts.partition_point(|(start, _)| **start <= *key);
+            Some(self.starts[place.checked_sub(1)?].1)
+        })
+    }
+
+    pub fn includes(&self, group: GroupId) -> bool {
+        self.starts.iter().any(|&(_, owner)| owner == group)
+    }
+
+    pub fn moves_after(&self, time: Timestamp) -> &[PastMove] {
+        &self.moves[self.moves.partition_point(|moved| moved.time <= time)..]
+    }
+
+    /// When a range last moved, or zero.
+    pub fn moved_at(&self) -> Timestamp {
+        self.moves.last().map_or(Timestamp::ZERO, |moved| moved.time)
+    }
+}
+
+impl KeySpan {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.end.as_ref().is_none_or(|end| *key < **end)
+    }
+
+    /// With the keys from `start` up to but not including `end`.
+    pub fn overlaps(&self, start: &[u8], end: &[u8]) -> bool {
+        *self.start < *end && self.end.as_ref().is_none_or(|own| *start < **own)
+    }
+}

@@ -1,0 +1,322 @@
+//! The balancer: it evens out each collection, splits ranges that have grown, drains groups, and tidies up after
+//! routers that died in the middle of a move.
+//!
+//! It runs on the router that the catalog's primary names, and keeps nothing that matters: two at once, or none for a
+//! while, do no harm. Each group takes part in one of its moves at a time.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use waybill_catalog::{CollectionEntry, GroupEntry, Shift, Stage, Standing};
+use waybill_protocol::{CollectionId, GroupId, Instant, Request, Sample};
+
+use super::usage::Holdings;
+use crate::Worker;
+use crate::error::Cause;
+
+/// Less than this is not worth a pause in writes.
+const MOVE_BYTES_MIN: u64 = 16 << 10;
+/// How long a range that an operator has placed is left there, at least.
+const BY_HAND_SECONDS: u32 = 30;
+/// Rounds come this much faster while there is work.
+const HURRY: u32 = 5;
+/// In rounds at their idle pace: how long a collection must stay uneven, since a bulk load often is for a moment.
+const UNEVEN_FOR: u32 = 3;
+const REST_AFTER_FAILURE: u32 = 3;
+
+/// What one round of the balancer knows.
+pub(super) struct Census {
+    pub(super) groups: Vec<GroupEntry>,
+    pub(super) holdings: Holdings,
+    pub(super) entries: Vec<CollectionEntry>,
+    pub(super) date: bson::DateTime,
+}
+
+/// With the donor's samples, if they need not be asked for.
+type Plan = (Shift, Option<Vec<Sample>>);
+
+#[derive(Default)]
+struct Memory {
+    /// What each job under way is about, and the groups that it keeps busy.
+    jobs: BTreeMap<Subject, Vec<GroupId>>,
+    resting_until: BTreeMap<Subject, Instant>,
+    uneven_since: BTreeMap<CollectionId, Instant>,
+    /// What a group held when no cut could be found in it. It is not searched again until that changes.
+    uncuttable: BTreeMap<(CollectionId, GroupId), u64>,
+    /// What a group held when its ranges were last measured for splitting, and the limit then.
+    measured: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Collection(CollectionId),
+    Group(GroupId),
+}
+
+#[derive(Clone)]
+struct Balancer {
+    worker: Worker,
+    period: Duration,
+    memory: Rc<RefCell<Memory>>,
+}
+
+impl Worker {
+    pub(crate) async fn run_balancer(self, period: Duration) {
+        let balancer = Balancer { worker: self, period, memory: Rc::default() };
+        loop {
+            let began = balancer.worker.now().instant;
+            if let Err(cause) = balancer.round().await {
+                tracing::debug!(%cause, "a round of the balancer failed");
+            }
+            let (now, mut memory) = (balancer.worker.now().instant, balancer.memory.take());
+            memory.resting_until.retain(|_, until| now < *until + period);
+            let is_idle = memory.jobs.is_empty() && memory.resting_until.is_empty();
+            balancer.memory.replace(memory);
+            // A large catalog makes for long rounds, which must not take up the router.
+            let pause = if is_idle { period } else { period / HURRY };
+            balancer.worker.sleep(pause.max((4 * (now - began)).min(4 * period))).await;
+        }
+    }
+
+    /// Groups are asked first, so that any collection they speak of is among the entries unless it has been dropped.
+    pub(super) async fn census(&self) -> Result<Census, Cause> {
+        let groups = self.load_groups().await?;
+        let holdings = self.holdings(&groups).await;
+        Ok(Census { groups, holdings, entries: self.list_entries(None).await?, date: self.date() })
+    }
+}
+
+impl Balancer {
+    async fn round(&self) -> Result<(), Cause> {
+        let worker = &self.worker;
+        if worker.usage(GroupId::CATALOG).await?.first_router != Some(worker.process().id) {
+            return Ok(());
+        }
+        let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
+        self.tell_laggards(&census);
+        {
+            let (mut memory, live) = (self.memory.borrow_mut(), census.entries.iter().map(|entry| entry.id));
+            let live: BTreeSet<_> = live.collect();
+            let uneven = census.entries.iter().filter(|entry| census.astray(entry).is_some());
+            let since = |id| (id, memory.uneven_since.get(&id).copied().unwrap_or(worker.now().instant));
+            memory.uneven_since = uneven.map(|entry| since(entry.id)).collect();
+            memory.uncuttable.retain(|(id, _), _| live.contains(id));
+            memory.measured.retain(|(id, _), _| live.contains(id));
+        }
+        for group in census.groups.iter().filter(|group| group.standing != Standing::Active) {
+            let (id, has_data) = (group.id, census.entries.iter().any(|entry| entry.involves(group.id)));
+            if group.standing == Standing::Closing || !has_data {
+                self.start(Subject::Group(id), Vec::new(), async move |this| this.worker.finish_removal(id).await);
+            }
+        }
+        for entry in &census.entries {
+            let (subject, owned) = (Subject::Collection(entry.id), || entry.clone());
+            let holders = entry.layout.receipt_holders();
+            if entry.stage != Stage::Ready {
+                let namespace = entry.namespace.clone();
+                self.start(subject, Vec::new(), async move |this| {
+                    this.worker.load_finished(&namespace).await.map(drop)
+                });
+            } else if entry.moves.current.is_some() {
+                let entry = owned();
+                self.start(subject, Vec::new(), async move |this| this.worker.end_move_if_stalled(&entry).await);
+            } else if let Some(&gone) = holders.iter().find(|&&group| worker.process().directory.is_removed(group)) {
+                self.start(subject, Vec::new(), async move |this| this.worker.replace_in_entries(gone).await);
+            } else if !settings.stopped && census.is_settled(entry) && !self.consider_move(&census, entry)? {
+                self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
+            }
+        }
+        Ok(())
+    }
+
+    /// A group that missed the end of a move would keep its copies for ever, or seem to have the wrong ranges.
+    fn tell_laggards(&self, census: &Census) {
+        let entries: BTreeMap<_, _> = census.entries.iter().map(|entry| (entry.id, entry)).collect();
+        for (&group, holdings) in &census.holdings.0 {
+            for held in holdings.values() {
+                let install = match entries.get(&held.collection.id) {
+                    Some(entry) if entry.version <= held.collection.version => continue,
+                    Some(entry) if held.receiving || held.owns_keys != entry.layout.groups().contains(&group) => {
+                        entry.install()
+                    }
+                    None if held.receiving => CollectionEntry::gone(held.collection),
+                    _ => continue,
+                };
+                self.worker.call(group, Request::Install(install), None).detach();
+            }
+        }
+    }
+
+    /// Whether a move was started.
+    fn consider_move(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let (memory, wall) = (self.memory.borrow(), self.worker.now().wall);
+        let is_free = |group| !memory.jobs.values().flatten().any(|&busy| busy == group);
+        let is_cuttable = |group| {
+            let (tried, now) = (memory.uncuttable.get(&(entry.id, group)), census.holdings.bytes(group, entry.id));
+            tried.is_none_or(|&then| now.abs_diff(then) > then / 16)
+        };
+        let planned =
+            census.plan(entry, |group| is_free(group) && (is_cuttable(group) || !census.is_staying(group)), is_free)?;
+        let uneven_for = memory.uneven_since.get(&entry.id).map(|&since| self.worker.now().instant - since);
+        drop(memory);
+        let is_held = wall.seconds().abs_diff(entry.moves.by_hand_at) < BY_HAND_SECONDS
+            || uneven_for.is_none_or(|time| time < UNEVEN_FOR * self.period);
+        let Some((shift, samples)) = planned.filter(|(shift, _)| shift.draining || !is_held) else { return Ok(false) };
+        let (entry, bytes) = (entry.clone(), census.holdings.bytes(shift.donor, entry.id));
+        self.start(Subject::Collection(entry.id), vec![shift.donor, shift.recipient], async move |this| {
+            if !this.shift(&entry, shift, samples).await? {
+                this.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), bytes);
+            }
+            Ok(())
+        });
+        Ok(true)
+    }
+
+    /// Whether there was a range to move.
+    async fn shift(
+        &self,
+        planned: &CollectionEntry,
+        shift: Shift,
+        samples: Option<Vec<Sample>>,
+    ) -> Result<bool, Cause> {
+        let worker = &self.worker;
+        let samples = match samples {
+            None if shift.bytes.is_some() => worker.sample_group(planned, shift.donor).await?,
+            samples => samples.unwrap_or_default(),
+        };
+        let Some(range) = planned.layout.choose(shift, &samples)? else { return Ok(false) };
+        // This fails if anything has changed the entry since the plan was made.
+        if let Some(next) = planned.begin_move(&range, shift.recipient, None)?
+            && worker.store_entry(&next).await?
+        {
+            let takes_data = |group: &GroupEntry| group.id == shift.recipient && group.takes_data();
+            if worker.balancer_settings().await?.stopped || !worker.load_groups().await?.iter().any(takes_data) {
+                worker.end_move(&next, None).await?;
+            } else {
+                worker.run_move(&next).await?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Measuring reads all that a group has of the collection, so it waits for that to grow by a tenth.
+    fn consider_split(&self, census: &Census, entry: &CollectionEntry, bytes_max: u64) {
+        if !entry.layout.is_ranged() {
+            return;
+        }
+        let has_grown = |&group: &GroupId| {
+            let (memory, now) = (self.memory.borrow(), census.holdings.bytes(group, entry.id));
+            let ranges = entry.layout.ranges.iter().filter(|range| range.group == group).count() as u64;
+            match memory.measured.get(&(entry.id, group)).filter(|(_, limit)| *limit == bytes_max) {
+                Some(&(then, _)) => now > then + (then / 10).max(bytes_max / 4),
+                None => now > bytes_max.max(ranges * bytes_max * 5 / 8),
+            }
+        };
+        let Some(group) = entry.layout.groups().into_iter().find(has_grown) else { return };
+        let (entry, bytes) = (entry.clone(), census.holdings.bytes(group, entry.id));
+        self.start(Subject::Collection(entry.id), vec![group], async move |this| {
+            let samples = this.worker.sample_group(&entry, group).await?;
+            let points = entry.layout.split_points(group, &samples, bytes_max)?;
+            if points.is_empty()
+                || !this.worker.balancer_settings().await?.stopped
+                    && this.worker.store_entry(&entry.split(&points)?).await?
+            {
+                this.memory.borrow_mut().measured.insert((entry.id, group), (bytes, bytes_max));
+            }
+            Ok(())
+        });
+    }
+
+    /// Does nothing if the subject has a job under way, or is resting after one.
+    fn start(
+        &self,
+        subject: Subject,
+        groups: Vec<GroupId>,
+        job: impl AsyncFnOnce(&Self) -> Result<(), Cause> + 'static,
+    ) {
+        let (this, mut memory, now) = (self.clone(), self.memory.borrow_mut(), self.worker.now().instant);
+        if memory.jobs.contains_key(&subject) || memory.resting_until.get(&subject).is_some_and(|until| now < *until) {
+            return;
+        }
+        memory.jobs.insert(subject, groups);
+        self.worker.spawn(async move {
+            let began = this.worker.now().instant;
+            let failed = job(&this).await.inspect_err(|cause| tracing::warn!(%cause, "the balancer will try again"));
+            let (mut memory, now) = (this.memory.borrow_mut(), this.worker.now().instant);
+            // A move that can never finish, as when two documents share an `_id`, must not be copied without end.
+            let rest = match failed {
+                Ok(()) => this.period / 2,
+                Err(cause) if cause.code == waybill_document::Code::Interrupted => this.period,
+                Err(_) => REST_AFTER_FAILURE * (this.period + (now - began).min(20 * this.period)),
+            };
+            memory.jobs.remove(&subject);
+            memory.resting_until.insert(subject, now + rest);
+        });
+    }
+}
+
+impl Census {
+    fn is_staying(&self, group: GroupId) -> bool {
+        self.groups.iter().any(|listed| listed.id == group && listed.takes_data())
+    }
+
+    /// Whether every group's count is known, is of the entry's ranges, and has no spare copies in it.
+    fn is_settled(&self, entry: &CollectionEntry) -> bool {
+        let owners = entry.layout.groups();
+        let is_current = |group: &GroupEntry| match self.holdings.get(group.id, entry.id) {
+            Some(held) => !held.receiving && !held.sweeping && held.owns_keys == owners.contains(&group.id),
+            None => self.holdings.0.contains_key(&group.id),
+        };
+        entry.building().is_empty() && self.groups.iter().filter(|group| !group.joining).all(is_current)
+    }
+
+    /// The next move for a collection.
+    fn plan(
+        &self,
+        entry: &CollectionEntry,
+        may_give: impl Fn(GroupId) -> bool,
+        may_take: impl Fn(GroupId) -> bool,
+    ) -> Result<Option<Plan>, Cause> {
+        let total =
+            |group| self.holdings.0.get(&group).map_or(0, |all| all.values().map(|held| held.bytes).sum::<u64>());
+        let mut staying: Vec<_> = self.groups.iter().filter(|group| group.takes_data()).map(|group| group.id).collect();
+        staying.sort_by_cached_key(|&group| total(group));
+        let leaving: Vec<_> = entry.layout.groups().into_iter().filter(|group| !staying.contains(group)).collect();
+        let weigh = |groups: &[GroupId], weight: &dyn Fn(GroupId) -> u64| -> Vec<_> {
+            groups.iter().map(|&group| (group, weight(group))).collect()
+        };
+        let bytes = |group| self.holdings.bytes(group, entry.id);
+        if entry.layout.shard_key.is_none() {
+            let (donor, recipient) = (leaving.first().copied().filter(|&it| may_give(it)), staying.first().copied());
+            let whole = |(donor, recipient)| (Shift { donor, recipient, bytes: None, draining: true }, None);
+            return Ok(donor.zip(recipient.filter(|&it| may_take(it))).map(whole));
+        }
+        let is_small = staying.iter().chain(&leaving).map(|&it| bytes(it)).sum::<u64>()
+            < 4 * MOVE_BYTES_MIN * staying.len() as u64;
+        let lacks_a_group = staying.iter().any(|group| !entry.layout.groups().contains(group));
+        let may_spread =
+            !leaving.is_empty() || entry.moves.by_hand_at == 0 && (lacks_a_group || entry.moves.ever_begun);
+        if is_small && !entry.layout.is_ranged() {
+            // There is too little to go by, but a hash says where data will go.
+            let expected = if may_spread { entry.layout.expected_samples()? } else { Vec::new() };
+            let of = |group| expected.iter().filter(move |(owner, _)| *owner == group).map(|(_, sample)| sample);
+            let share = |group| of(group).count() as u64;
+            let shift = Shift::plan(&weigh(&staying, &share), &weigh(&leaving, &share), 1, may_give, may_take);
+            return Ok(shift.map(|shift| (shift, Some(of(shift.donor).cloned().collect()))));
+        }
+        let shift = Shift::plan(&weigh(&staying, &bytes), &weigh(&leaving, &bytes), MOVE_BYTES_MIN, may_give, may_take);
+        Ok(shift.map(|shift| (shift, None)))
+    }
+
+    /// About how many bytes must move, if the collection is not as the balancer wants it.
+    pub(super) fn astray(&self, entry: &CollectionEntry) -> Option<u64> {
+        let is_even = entry.moves.current.is_none() && matches!(self.plan(entry, |_| true, |_| true), Ok(None));
+        let bytes = |group: &GroupEntry| self.holdings.bytes(group.id, entry.id);
+        let staying = self.groups.iter().filter(|group| group.takes_data()).count().max(1) as u64;
+        let mean = self.groups.iter().map(bytes).sum::<u64>() / staying;
+        let excess = |group: &GroupEntry| bytes(group).saturating_sub(if group.takes_data() { mean } else { 0 });
+        (!is_even || !self.is_settled(entry)).then(|| self.groups.iter().map(excess).sum())
+    }
+}

@@ -1,0 +1,45 @@
+//! Growing and shrinking a live cluster: moving ranges, choosing which to move, and removing groups.
+//!
+//! Invariant: as for every change to the catalog, a router may die at any step. A move that has lost its router holds
+//! up no request, and is called off by the next that wants to change its collection, or by the balancer.
+
+mod balancer;
+mod carry;
+mod moves;
+mod progress;
+mod removal;
+mod settings;
+mod usage;
+
+use waybill_document::Code;
+use waybill_protocol::{Failure, GroupId, Reply, Request, Transfer, Transferred};
+
+pub use self::progress::{BalancerStatus, MoveProgress};
+pub use self::removal::{Removal, RemovalState};
+pub use self::settings::BalancerSettings;
+pub use self::usage::Share;
+use crate::Worker;
+use crate::error::{Cause, unexpected_reply};
+
+impl Worker {
+    async fn transfer_reply(&self, group: GroupId, transfer: Transfer) -> Result<Reply, Cause> {
+        self.call(group, Request::Transfer(Box::new(transfer)), None).await.result.map_err(|failure| match failure {
+            Failure::Error(cause) => cause,
+            _ => Cause::new(Code::Interrupted, "the move was called off"),
+        })
+    }
+
+    async fn transfer(&self, group: GroupId, transfer: Transfer) -> Result<Transferred, Cause> {
+        match self.transfer_reply(group, transfer).await? {
+            Reply::Transferred(answer) => Ok(answer),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
+    async fn is_ready(&self, group: GroupId, transfer: Transfer) -> Result<bool, Cause> {
+        match self.transfer(group, transfer).await? {
+            Transferred::Ready(ready) => Ok(ready),
+            _ => Err(unexpected_reply()),
+        }
+    }
+}

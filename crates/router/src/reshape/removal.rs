@@ -1,0 +1,181 @@
+//! Removing a group. `removeShard` only records the wish, and the balancer does the rest.
+//!
+//! Invariant: a group is listed as removed only when it owns nothing, can never vote for a transaction again, and the
+//! catalog's group has its ledger. So every transaction's status outlives it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{GroupId, Transfer, Transferred};
+
+use super::progress::time_to_move;
+use crate::error::{Cause, unexpected_reply};
+use crate::{Operation, Result, Worker};
+
+/// For requests that chose the group before it was drained, and for routers to tell it of their open cursors.
+const SETTLING_TIME: Duration = Duration::from_millis(1500);
+/// How long a cursor that still reads the group can hold up its removal. It can read on until the nodes are stopped.
+const READERS_TIME_MAX: Duration = Duration::from_secs(20);
+const CLOSE_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub struct Removal {
+    pub state: RemovalState,
+    pub ranges: usize,
+    pub unsharded: usize,
+    pub bytes: u64,
+    pub time_left: Option<Duration>,
+    pub balancer_is_stopped: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RemovalState {
+    Started,
+    Ongoing,
+    Completed,
+}
+
+impl Operation {
+    /// `removeShard`: starts to drain the group, or says how far that has got.
+    pub async fn remove_group(&mut self, name: &str) -> Result<Removal> {
+        self.change(name, async |worker, name| {
+            let group = GroupEntry::id_of(name).map_err(|cause| match name {
+                "catalog" => Cause::new(Code::IllegalOperation, "the catalog's group cannot be removed"),
+                _ => cause,
+            })?;
+            worker.removal(group, worker.begin_draining(group).await?).await
+        })
+        .await
+    }
+
+    /// Ranges that have left come back only as the balancer sees fit.
+    pub async fn stop_draining(&mut self, name: &str) -> Result<()> {
+        self.change(name, async |worker, name| {
+            let group = GroupEntry::id_of(name)?;
+            worker.change_standing(group, Standing::Draining, Standing::Active).await?;
+            if worker.standing(group).await? != Standing::Active {
+                let message = format!("group {name} is empty, and its removal has gone too far to stop");
+                return Err(Cause::new(Code::IllegalOperation, message));
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+impl Worker {
+    async fn begin_draining(&self, group: GroupId) -> Result<RemovalState, Cause> {
+        match self.standing(group).await? {
+            Standing::Active => {}
+            Standing::Removed => return Ok(RemovalState::Completed),
+            Standing::Draining | Standing::Closing => return Ok(RemovalState::Ongoing),
+        }
+        let others_stay = async || -> Result<bool, Cause> {
+            Ok(self.load_groups().await?.iter().any(|other| other.id != group && other.takes_data()))
+        };
+        if others_stay().await? {
+            self.change_standing(group, Standing::Active, Standing::Draining).await?;
+            // Another router may have been asked to remove the other.
+            if others_stay().await? {
+                return Ok(RemovalState::Started);
+            }
+            self.change_standing(group, Standing::Draining, Standing::Active).await?;
+        }
+        let name = GroupEntry::name_of(group);
+        let message = format!("cannot remove {name}: it is the last shard, so its data would have nowhere to go");
+        Err(Cause::new(Code::IllegalOperation, message))
+    }
+
+    async fn removal(&self, group: GroupId, state: RemovalState) -> Result<Removal, Cause> {
+        let (settings, census) = (self.balancer_settings().await?, self.census().await?);
+        let held = || census.entries.iter().filter(|entry| entry.layout.groups().contains(&group));
+        let sharded = held().filter(|entry| entry.layout.shard_key.is_some());
+        let bytes = held().map(|entry| census.holdings.bytes(group, entry.id)).sum();
+        let mut moves = census.moves();
+        moves.retain(|it| it.from == GroupEntry::name_of(group));
+        Ok(Removal {
+            state,
+            ranges: sharded.flat_map(|entry| &entry.layout.ranges).filter(|range| range.group == group).count(),
+            unsharded: held().filter(|it| it.layout.shard_key.is_none()).count(),
+            bytes,
+            time_left: time_to_move(bytes.saturating_sub(moves.iter().map(|it| it.bytes_copied).sum()), &moves),
+            balancer_is_stopped: settings.stopped,
+        })
+    }
+
+    /// For a group that seems to own nothing. It may be repeated, by any router, from any point.
+    pub(super) async fn finish_removal(&self, group: GroupId) -> Result<(), Cause> {
+        self.sleep(SETTLING_TIME).await;
+        // Its draining may have been stopped and begun again meanwhile, and the last other group removed.
+        self.active_groups().await?;
+        self.change_standing(group, Standing::Draining, Standing::Closing).await?;
+        if self.standing(group).await? != Standing::Closing {
+            return Ok(());
+        }
+        let began = self.now().instant;
+        while !self
+            .is_ready(group, Transfer::Close { await_readers: self.now().instant - began < READERS_TIME_MAX })
+            .await?
+        {
+            self.sleep(CLOSE_PAUSE).await;
+        }
+        self.replace_in_entries(group).await?;
+        let mut next = None;
+        loop {
+            let Transferred::Ledger { rows, resume } =
+                self.transfer(group, Transfer::ListLedger { resume: next }).await?
+            else {
+                return Err(unexpected_reply());
+            };
+            self.transfer(GroupId::CATALOG, Transfer::KeepLedger { of: group, rows }).await?;
+            next = resume;
+            if next.is_none() {
+                break;
+            }
+        }
+        self.change_standing(group, Standing::Closing, Standing::Removed).await?;
+        tracing::info!(group = GroupEntry::name_of(group), "a group has been removed, and its nodes may be stopped");
+        self.load_groups().await.map(drop)
+    }
+
+    /// A dropped collection's entry still says where its receipts are. And a router that was paused may have put a new
+    /// collection in the group after it closed.
+    pub(super) async fn replace_in_entries(&self, closed: GroupId) -> Result<(), Cause> {
+        let mut namespaces = BTreeSet::new();
+        for document in self.read_catalog(SystemCollection::Collections, rawdoc! {}).await? {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            if entry.involves(closed) || !matches!(entry.stage, Stage::Ready | Stage::Dropped) {
+                namespaces.insert(entry.namespace);
+            }
+        }
+        let heir = self.active_groups().await?[0];
+        // That includes the receipts of writes that found no collection, which every other group has too.
+        let retries_after = self.pass_on_receipts(&[closed], &[heir]).await?;
+        for namespace in namespaces {
+            while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
+            {
+                self.store_entry(&route.entry().without_group(closed, heir, retries_after)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn standing(&self, group: GroupId) -> Result<Standing, Cause> {
+        match self.load_groups().await?.iter().find(|listed| listed.id == group) {
+            Some(listed) if !listed.joining => Ok(listed.standing),
+            None if self.process().directory.is_removed(group) => Ok(Standing::Removed),
+            _ => {
+                Err(Cause::new(Code::ShardNotFound, format!("the cluster has no group {}", GroupEntry::name_of(group))))
+            }
+        }
+    }
+
+    async fn change_standing(&self, group: GroupId, from: Standing, to: Standing) -> Result<(), Cause> {
+        let filter = rawdoc! { "_id": i64::from(group.0), "standing": from.name() };
+        let update = rawdoc! { "$set": { "standing": to.name() } };
+        self.replace_in_catalog(SystemCollection::Groups, filter, update).await.map(drop)
+    }
+}

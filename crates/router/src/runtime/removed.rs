@@ -1,0 +1,42 @@
+//! What becomes of a request for a group that has been removed.
+//!
+//! Ballots, recovery tokens and stale routes go on naming it. The catalog's group votes in its place, from a copy of its
+//! ledger. Reads of its old versions still go to it for as long as its nodes are left running.
+
+use waybill_document::Code;
+use waybill_protocol::{Failure, GroupId, Placement, Reply, Request, SessionPage, Timestamp, TransactionId};
+
+use crate::error::Cause;
+
+pub(super) enum StandIn {
+    /// The group itself.
+    Itself,
+    Catalog(Request),
+    Answer(Result<Reply, Failure>),
+}
+
+pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -> StandIn {
+    let poll = |id: TransactionId| {
+        StandIn::Catalog(Request::Poll {
+            id: TransactionId { session: id.session.kept_for(group), ..id },
+            attempt: None,
+        })
+    };
+    StandIn::Answer(match request {
+        Request::Poll { id, .. } => return poll(*id),
+        Request::Seal(seal) => return poll(seal.participation.id),
+        Request::Read(_) | Request::Install(_) if still_running => return StandIn::Itself,
+        Request::Read(_) | Request::Write(_) | Request::Recall { .. } => Err(Failure::StaleRouting),
+        Request::Decide { .. } | Request::Release { .. } | Request::AwaitIndex { .. } | Request::AdoptSessions(_) => {
+            Ok(Reply::Done)
+        }
+        Request::Install(install) => {
+            let collection = install.collection.clone();
+            Ok(Reply::Placement(Placement { collection, sessions_complete_from: Timestamp::ZERO }))
+        }
+        Request::ListSessions { .. } => {
+            Ok(Reply::Sessions(SessionPage { sessions: Vec::new(), next: None, complete_from: Timestamp::ZERO }))
+        }
+        _ => Err(Cause::new(Code::NoSuchTransaction, "a group that was needed has been removed").into()),
+    })
+}

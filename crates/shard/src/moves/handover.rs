@@ -1,0 +1,153 @@
+//! The end of a move at the donor.
+//!
+//! Invariant: a range is handed over only when the recipient has stored every change to it, and no transaction holds
+//! any of its documents or is carrying a receipt for its collection. The pause only helps that moment come. It is a
+//! lease, so a router or a recipient that dies cannot keep writes waiting.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use waybill_protocol::{
+    Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Rule, Seal, Step, Timestamp,
+};
+use waybill_storage::{Store, StoreError};
+
+use crate::collections::CollectionState;
+use crate::halt::Result;
+use crate::keys::DocumentKey;
+use crate::locks::LockKey;
+use crate::shard::Shard;
+use crate::waiting::Wait;
+
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
+const PAUSED_WRITE_RETRY: Duration = Duration::from_millis(3);
+const MOVED: &str = "a range that it wrote to was moved to another group";
+
+/// A transaction that has documents of the range.
+struct Holder {
+    attempt: Attempt,
+    since: Instant,
+    prepared: bool,
+}
+
+impl Shard {
+    /// A transaction that has locks in the collection already goes on, so that it can finish.
+    pub(crate) fn check_unpaused(&self, collection: CollectionId, attempt: Option<Attempt>) -> Result<(), Wait> {
+        if self.is_paused(collection) && !self.has_locks_in(collection, attempt) {
+            return Err(Wait::Until(self.now.instant + PAUSED_WRITE_RETRY));
+        }
+        Ok(())
+    }
+
+    /// A pin on a document that has since moved would not hold it. Nor may a stream of them keep a range from moving.
+    pub(crate) fn pins_are_astray(&self, seal: &Seal, pins: &[DocumentKey]) -> bool {
+        pins.iter().map(DocumentKey::collection).any(|id| {
+            self.collections.known(id).is_some_and(|held| held.definition.ownership.moved_at() > seal.snapshot)
+                || self.check_unpaused(id, Some(seal.participation.attempt)).is_err()
+        })
+    }
+
+    fn is_paused(&self, collection: CollectionId) -> bool {
+        let pause = self.moves.outbound.get(&collection).and_then(|outbound| outbound.pause);
+        pause.is_some_and(|(_, until)| self.now.instant < until)
+    }
+
+    fn has_locks_in(&self, collection: CollectionId, attempt: Option<Attempt>) -> bool {
+        let open = attempt.and_then(|attempt| self.open.get(attempt));
+        open.is_some_and(|open| documents_in(&open.locks, collection).next().is_some())
+    }
+
+    /// Whether the range is free of transactions. If it is not, writes go on.
+    pub(super) fn pause(&mut self, store: &dyn Store, step: Step, lease: Duration, evict: bool) -> Result<bool> {
+        let (now, grace) = (self.now.instant, lease / 2);
+        let paused = self.is_paused(step.collection.id);
+        let keys = self.outbound(step)?.keys.clone();
+        let collection = self.collections.routed(&self.overlay, step.collection)?;
+        let mut holders = self.holders(store, &collection, &keys)?;
+        for holder in holders.extract_if(.., |holder| evict && !holder.prepared && now - holder.since >= grace / 2) {
+            self.abort_open(holder.attempt, MOVED);
+        }
+        // Nobody is made to wait for a transaction that shows no sign of ending.
+        if !paused && holders.iter().any(|holder| now - holder.since > lease) {
+            return Ok(false);
+        }
+        let outbound = self.outbound(step)?;
+        let (since, _) = *outbound.pause.insert(outbound.pause.filter(|_| paused).unwrap_or((now, now + lease)));
+        if holders.is_empty() {
+            Ok(true)
+        } else if now - since < grace {
+            Err(Wait::Until(now + LOOK_AGAIN).into())
+        } else {
+            outbound.pause = None;
+            Ok(false)
+        }
+    }
+
+    /// `None` if more must be sent first, or transactions are in the way.
+    pub(super) fn hand_over(
+        &mut self,
+        store: &dyn Store,
+        step: Step,
+        next: &Collection,
+        floor: Timestamp,
+    ) -> Result<Option<Placement>> {
+        let outbound = self.outbound(step)?;
+        if outbound.parcels != step.sequence || outbound.left() != Backlog::Changes(0) {
+            return Ok(None);
+        }
+        let keys = outbound.keys.clone();
+        let collection = self.collections.routed(&self.overlay, step.collection)?;
+        if !self.holders(store, &collection, &keys)?.is_empty() {
+            return Ok(None);
+        }
+        // Above every read that was served here, and every copy that the recipient has written.
+        self.timeline.observe(floor);
+        let (mut next, time) = (next.clone(), self.tick());
+        next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
+        self.redefine(next.clone())?;
+        self.change_custody(next.id, |custody| custody.sweep = Some(Bytes::new()));
+        self.counters.ranges_handed_over += 1;
+        Ok(Some(self.placement(next)))
+    }
+
+    fn holders(
+        &mut self,
+        store: &dyn Store,
+        collection: &CollectionState,
+        keys: &KeySpan,
+    ) -> Result<Vec<Holder>, StoreError> {
+        let (id, mut holders) = (collection.id(), Vec::new());
+        let (view, documents) = (self.overlay.view(store), &mut self.documents);
+        // A lock on a document that does not exist could be for any range.
+        let mut is_in_range = |key: &DocumentKey, after: Option<&Bytes>| -> Result<bool, StoreError> {
+            let before = documents.latest(view, key)?.body;
+            let mut bodies = before.iter().chain(after).peekable();
+            Ok(bodies.peek().is_none() || bodies.any(|body| keys.contains(&collection.shard_key_of(body))))
+        };
+        for (attempt, open) in self.open.iter() {
+            for key in documents_in(&open.locks, id) {
+                if is_in_range(key, open.writes.edits.get(key).and_then(|edit| edit.after.as_ref()))? {
+                    holders.push(Holder { attempt, since: open.began, prepared: false });
+                    break;
+                }
+            }
+        }
+        for sealed in self.sealed.iter().filter(|_| Rule::DrainPrepared.holds()) {
+            let mut holds = sealed.receipt.as_ref().is_some_and(|receipt| receipt.collection.id == id);
+            for key in documents_in(&sealed.locks, id) {
+                holds = holds || is_in_range(key, self.sealed.prepared_body(key))?;
+            }
+            if holds {
+                holders.push(Holder { attempt: sealed.ballot.attempt, since: sealed.held_since, prepared: true });
+            }
+        }
+        Ok(holders)
+    }
+}
+
+fn documents_in(locks: &[LockKey], collection: CollectionId) -> impl Iterator<Item = &DocumentKey> {
+    locks.iter().filter_map(move |lock| match lock {
+        LockKey::Document(key) if key.collection() == collection => Some(key),
+        _ => None,
+    })
+}

@@ -1,0 +1,68 @@
+//! Deleting orphans: the donor's documents after a move, and the recipient's copies after one that was called off.
+//!
+//! They are deleted as any document is, so reads of earlier times still find them until history lets them go. The
+//! sweep's position is logged, and a new primary goes on from there.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use waybill_protocol::Timestamp;
+use waybill_storage::{Store, StoreError};
+
+use crate::collections::CollectionState;
+use crate::halt::Halt;
+use crate::locks::LockKey;
+use crate::shard::Shard;
+
+const PAUSE: Duration = Duration::from_millis(1);
+/// Nobody is waiting for a sweep, so beside live traffic it takes a few hundredths of the thread.
+const BUSY_PAUSE: Duration = Duration::from_millis(8);
+const STEP_BYTES_MAX: usize = 1 << 20;
+
+impl Shard {
+    pub(crate) fn continue_sweeps(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        if self.moves.poll_timeout().is_none_or(|due| self.now.instant < due) {
+            return Ok(());
+        }
+        self.moves.sweep_due = self.now.instant + if self.is_busy() { BUSY_PAUSE } else { PAUSE };
+        if self.disk_full || self.overlay.bytes() > self.config.overlay_bytes_max / 16 {
+            self.moves.sweep_due = self.now.instant + BUSY_PAUSE;
+            return Ok(());
+        }
+        for id in std::mem::take(&mut self.moves.sweeps) {
+            let Some(collection) = self.collections.live(id).cloned() else { continue };
+            let Some(start) = &collection.custody.sweep else { continue };
+            let next = self.sweep_step(store, &collection, start)?;
+            let time = self.tick();
+            self.change_custody(id, |custody| (custody.sweep, custody.tidy_since) = (next, time));
+        }
+        Ok(())
+    }
+
+    /// Returns where the next step starts, if there is one.
+    fn sweep_step(
+        &mut self,
+        store: &dyn Store,
+        collection: &CollectionState,
+        start: &[u8],
+    ) -> Result<Option<Bytes>, StoreError> {
+        let rows = self.turns.rows(self.now.instant).min(self.config.rows_per_turn / 4) as usize;
+        let stretch = self.stretch(store, collection.id(), start, rows, STEP_BYTES_MAX)?;
+        for (key, body) in stretch.documents {
+            if collection.shows(&body, Timestamp::MAX) {
+                continue;
+            }
+            // A transaction may be writing another document under this `_id`.
+            if !self.locks.holders(&LockKey::Document(key.clone())).is_empty() {
+                return Ok(Some(key.bytes().clone()));
+            }
+            let before = crate::documents::Version { body: Some(body), ..Default::default() };
+            match self.write_unseen(collection, key.clone(), before, None) {
+                Ok(()) => self.counters.orphans_deleted += 1,
+                Err(Halt::Store(error)) => return Err(error),
+                Err(Halt::Wait(_) | Halt::Fail(_)) => return Ok(Some(key.bytes().clone())),
+            }
+        }
+        Ok(stretch.next.map(|key| key.bytes().clone()))
+    }
+}

@@ -1,0 +1,144 @@
+//! An operator who moves ranges and adds and removes groups while the workload runs, and the check for orphans.
+//!
+//! The workloads know nothing of it, so their usual checks are what show that a move lost, repeated or revealed nothing.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bson::{Bson, Document, doc};
+use waybill_protocol::GroupId;
+use waybill_storage::{Table, VersionKind, split_version};
+
+use crate::client::{ADMIN, DATABASE, Driver, Habits};
+use crate::coverage::Path;
+use crate::dice::{Dice, millis, seconds};
+use crate::disk::rows_after_compaction;
+use crate::violation::{Promise, Violation, ensure};
+use crate::workload::Sharding;
+use crate::world::{Shape, World};
+
+/// What a seed's operator does.
+#[derive(Clone, Debug)]
+pub(crate) struct Reshaping {
+    pub collections: Vec<(&'static str, Sharding)>,
+    /// The groups that the catalog has at first. The rest of the shape's are running, and may be added.
+    pub groups: u32,
+    /// Whether groups come and go, which moves every collection.
+    pub changes_groups: bool,
+}
+
+/// Set to send the operator home.
+pub(crate) struct Shift(Rc<Cell<bool>>);
+
+impl Reshaping {
+    pub(crate) fn adapt(shape: &mut Shape, dice: &mut Dice) {
+        shape.groups = shape.groups.max(dice.pick(&[2, 3]));
+        shape.router.balancer_period = Some(millis(dice.pick(&[200, 500])));
+    }
+
+    pub(crate) fn start(self, world: &mut World) -> Shift {
+        let (over, ledger, running) = (Rc::new(Cell::new(false)), world.ledger.clone(), world.shape.groups);
+        let habits = Habits { timeout: seconds(1), causal: false, ..world.patient_habits() };
+        let shift = Shift(over.clone());
+        world.spawn(habits, async move |mut driver| {
+            let mut plan = self;
+            // Left alone, the balancer would also move the collections that a run needs to stay put.
+            while !plan.changes_groups && driver.call(ADMIN, doc! {"balancerStop": 1}).await?.success().is_none() {
+                driver.back_off().await;
+            }
+            while !over.get() {
+                driver.start_operation();
+                let (command, path) = plan.draw_command(&mut driver.dice, running);
+                let reply = driver.call(ADMIN, command).await?;
+                if let Some(body) = reply.success() {
+                    let is_done = !matches!(body.get_str("state"), Ok("started" | "ongoing"));
+                    path.filter(|_| is_done).into_iter().for_each(|path| ledger.borrow_mut().coverage.count(path));
+                    plan.groups += u32::from(path == Some(Path::GroupAdded));
+                }
+                let pause = driver.dice.span(millis(1)..=millis(300));
+                driver.port.sleep(pause).await;
+            }
+            Ok(())
+        });
+        shift
+    }
+
+    fn draw_command(&mut self, dice: &mut Dice, running: u32) -> (Document, Option<Path>) {
+        let place = dice.within(0..self.collections.len());
+        let (name, sharding) = self.collections[place];
+        let (namespace, to) = (format!("{DATABASE}.{name}"), format!("g{}", dice.within(0..self.groups)));
+        let hash = Bson::Int64(dice.within(i64::MIN..i64::MAX));
+        let middle = match sharding {
+            Sharding::RangedSite => doc! {"site": dice.within(0..8)},
+            Sharding::HashedId => doc! {"_id": hash},
+            Sharding::HashedSite | Sharding::Unsharded => doc! {"site": hash},
+        };
+        match dice.within(0..20) {
+            0 if self.groups < running => {
+                let members = World::addresses(GroupId(self.groups)).join(",");
+                (doc! {"addShard": format!("g{}/{members}", self.groups)}, Some(Path::GroupAdded))
+            }
+            1 | 2 if self.changes_groups => (doc! {"removeShard": "g0"}, Some(Path::GroupRemoved)),
+            3 if self.changes_groups && dice.chance(0.3) => (doc! {"removeShard": to}, Some(Path::GroupRemoved)),
+            4 if self.changes_groups && dice.chance(0.3) => (doc! {"stopShardDraining": to}, None),
+            5 => (doc! {"abortMove": namespace}, None),
+            6 if sharding == Sharding::Unsharded => {
+                self.collections[place].1 = Sharding::HashedSite;
+                (doc! {"shardCollection": namespace, "key": {"site": "hashed"}}, Some(Path::ShardedWithData))
+            }
+            _ if sharding == Sharding::Unsharded => (doc! {"moveCollection": namespace, "toShard": to}, None),
+            6..10 => (doc! {"moveRange": namespace, "min": middle, "toShard": to}, None),
+            _ => {
+                let key = doc! {"_id": dice.within(0..16), "site": dice.within(0..8)};
+                (doc! {"moveChunk": namespace, "find": key, "to": to}, None)
+            }
+        }
+    }
+}
+
+impl Shift {
+    pub(crate) fn end(&self) {
+        self.0.set(true);
+    }
+
+    /// Every move must end by itself, every draining group must go, and then no document may be on two groups' disks.
+    pub(crate) fn check_tidy(&self, world: &mut World) -> Result<(), Violation> {
+        let inspector = world.spawn(world.patient_habits(), async |mut driver| {
+            // A command that the operator gave up on may still be waiting its turn.
+            let mut quiet = 0;
+            while quiet < 4 {
+                quiet = if is_at_rest(&mut driver).await? { quiet + 1 } else { 0 };
+                driver.port.sleep(millis(400)).await;
+            }
+            Ok(())
+        });
+        world.finish(&[inspector], seconds(90), "the last moves and removals")?;
+        let mut keepers = BTreeMap::new();
+        for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
+            let Some(store) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else {
+                continue;
+            };
+            let rows = store.store().map(|store| rows_after_compaction(store.rows())).unwrap_or_default();
+            let documents = rows.iter().filter(|(table, ..)| *table == Table::Documents);
+            let mut versions: Vec<_> = documents.filter_map(|(_, key, _)| split_version(key)).collect();
+            versions.dedup_by_key(|(document, ..)| *document);
+            for (document, ..) in versions.into_iter().filter(|(.., kind)| *kind != VersionKind::Deleted) {
+                let other = keepers.insert(document.to_vec(), store.name());
+                ensure!(other.is_none(), Promise::NothingLeft, "{document:?} is in {} and {other:?}", store.name());
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn is_at_rest(driver: &mut Driver) -> Result<bool, Violation> {
+    driver.start_operation();
+    let (status, listed) = (doc! {"balancerStatus": 1}, doc! {"listShards": 1});
+    let (status, listed) = (driver.call(ADMIN, status).await?, driver.call(ADMIN, listed).await?);
+    let (Some(status), Some(listed)) = (status.success(), listed.success()) else { return Ok(false) };
+    let groups = listed.get_array("shards").into_iter().flatten().filter_map(Bson::as_document);
+    Ok(status.get_array("moves").is_ok_and(Vec::is_empty)
+        && status.get_i32("orphanSweeps").is_ok_and(|sweeps| sweeps == 0)
+        && !groups.into_iter().any(|group| group.contains_key("draining")))
+}

@@ -1,0 +1,154 @@
+//! The balancer, and draining groups.
+
+use std::time::Duration;
+
+use bson::{RawBsonRef, RawDocument};
+use waybill_catalog::Action;
+use waybill_document::{Code, Error, field, trusted};
+use waybill_protocol::Document;
+use waybill_router::{MoveProgress, Operation, RemovalState, Result};
+
+use crate::call::Call;
+use crate::writer::Writer;
+
+pub(super) async fn start(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    operation.set_balancer_stopped(false).await
+}
+
+pub(super) async fn stop(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    operation.set_balancer_stopped(true).await
+}
+
+/// `{configureBalancer: 1, chunkSize: <MiB>}`.
+pub(super) async fn configure(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let mib = call.arguments.required("chunkSize")?;
+    call.finish_arguments()?;
+    operation.set_range_mib(mib).await
+}
+
+/// MongoDB's way to give the same settings: `update` on `config.settings`.
+pub(super) async fn update_settings(
+    call: &mut Call<'_>,
+    operation: &mut Operation,
+    updates: &[Document],
+) -> Result<()> {
+    call.require(|user| user.may_on_cluster(Action::ManageCluster))?;
+    call.arguments.ignore(&["ordered"]);
+    call.finish_arguments()?;
+    for statement in updates.iter().map(|statement| trusted(statement)) {
+        let (filter, update) = (statement.get_document("q").map_err(Error::from)?, document(statement, "u"));
+        let fields = update.and_then(|update| document(update, "$set")).or(update);
+        for (name, value) in fields.into_iter().flatten().flatten() {
+            match (filter.get_str("_id").unwrap_or_default(), name.as_str()) {
+                (_, "_id") => {}
+                ("chunksize", "value") => operation.set_range_mib(number(value)?).await?,
+                ("balancer", "stopped") => {
+                    operation
+                        .set_balancer_stopped(value.as_bool().map_or_else(|| number(value).map(|it| it != 0), Ok)?)
+                        .await?
+                }
+                (setting, name) => return Err(Error::unsupported(format_args!("the setting {setting}.{name}")).into()),
+            }
+        }
+    }
+    call.reply.count("n", updates.len() as u64).count("nModified", updates.len() as u64);
+    Ok(())
+}
+
+fn number(value: RawBsonRef) -> Result<i64, Error> {
+    let whole = value.as_f64().filter(|number| number.fract() == 0.0).map(|number| number as i64);
+    let number = value.as_i64().or(value.as_i32().map(i64::from)).or(whole);
+    number.ok_or_else(|| Error::new(Code::TypeMismatch, "that setting takes a whole number"))
+}
+
+fn document<'a>(parent: &'a RawDocument, name: &str) -> Option<&'a RawDocument> {
+    field(parent, name).and_then(RawBsonRef::as_document)
+}
+
+pub(super) async fn status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    let status = operation.balancer_status().await?;
+    let is_running = !status.settings.stopped && !status.uneven.is_empty();
+    call.reply.string("mode", if status.settings.stopped { "off" } else { "full" });
+    call.reply.boolean("inBalancerRound", is_running).count("chunkSize", status.settings.range_mib.into());
+    call.reply.boolean("balanced", status.uneven.is_empty());
+    call.reply.count("bytesToMove", status.uneven.iter().map(|(_, bytes)| bytes).sum());
+    call.reply.count("orphanSweeps", status.sweeps as u64).array("moves", &status.moves, write_move);
+    seconds_left(call.reply, status.time_left);
+    Ok(())
+}
+
+fn write_move<'a>(list: &'a mut Writer, place: usize, progress: &MoveProgress) -> &'a mut Writer {
+    list.object(place, |entry| {
+        entry.string("ns", &progress.namespace).string("from", &progress.from).string("to", &progress.to);
+        entry.document("min", &progress.min).document("max", &progress.max).string("phase", progress.phase);
+        entry.count("bytesCopied", progress.bytes_copied).double("fraction", progress.fraction);
+        seconds_left(entry, progress.time_left);
+    })
+}
+
+fn seconds_left(reply: &mut Writer, time: Option<Duration>) {
+    match time {
+        Some(time) => reply.double("secondsLeft", (time.as_secs_f64() * 10.0).ceil() / 10.0),
+        None => reply.null("secondsLeft"),
+    };
+}
+
+pub(super) async fn collection_status(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let namespace: &str = call.subject()?;
+    call.finish_arguments()?;
+    let Some(collection) = operation.describe_collection(namespace).await?.filter(|it| it.shard_key.is_some()) else {
+        return Err(Error::new(Code::NamespaceNotSharded, format!("{namespace} is not sharded")).into());
+    };
+    let status = operation.balancer_status().await?;
+    let is_even = status.uneven.iter().all(|(uneven, _)| uneven != namespace);
+    call.reply.count("chunkSize", status.settings.range_mib.into()).boolean("balancerCompliant", is_even);
+    if !is_even {
+        let groups = operation.list_groups().await?;
+        let drains =
+            groups.iter().any(|group| group.draining && collection.ranges.iter().any(|it| it.group == group.name));
+        call.reply.string("firstComplianceViolation", if drains { "draining" } else { "chunksImbalance" });
+    }
+    let shares = operation.shares().await?;
+    call.reply.array("groups", shares.iter().filter(|share| share.namespace == namespace), |list, place, share| {
+        list.object(place, |entry| {
+            entry.string("group", &share.group).count("bytes", share.bytes).count("documents", share.documents);
+            entry.boolean("settled", share.settled);
+        })
+    });
+    Ok(())
+}
+
+pub(super) async fn remove_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let name: &str = call.subject()?;
+    call.finish_arguments()?;
+    let removal = operation.remove_group(name).await?;
+    let (state, message) = match removal.state {
+        RemovalState::Started => ("started", "draining started successfully"),
+        RemovalState::Ongoing => ("ongoing", "draining ongoing"),
+        RemovalState::Completed => ("completed", "removeshard completed successfully"),
+    };
+    call.reply.string("msg", message).string("state", state).string("shard", name);
+    if removal.state == RemovalState::Completed {
+        return Ok(());
+    }
+    // The balancer moves unsharded collections too, so nothing is left for the operator to move.
+    call.reply.array("dbsToMove", [""; 0], Writer::string).array("collectionsToMove", [""; 0], Writer::string);
+    call.reply.object("remaining", |remaining| {
+        remaining.long("chunks", removal.ranges as i64).long("dbs", 0).long("jumboChunks", 0);
+        remaining.long("collectionsToMove", removal.unsharded as i64).long("bytes", removal.bytes as i64);
+    });
+    seconds_left(call.reply, removal.time_left);
+    if removal.balancer_is_stopped && removal.ranges + removal.unsharded > 0 {
+        call.reply.string("note", "the balancer is stopped, so nothing will move until balancerStart");
+    }
+    Ok(())
+}
+
+pub(super) async fn stop_shard_draining(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let name = call.subject()?;
+    call.finish_arguments()?;
+    operation.stop_draining(name).await
+}

@@ -1,0 +1,109 @@
+"""Adding and removing groups, and the balancer."""
+
+import shutil
+import subprocess
+import time
+from collections import Counter
+
+import pytest
+from harness import WAYBILL, Cluster, eventually, fails, ids, locate, shard, status, transaction_id
+from pymongo import MongoClient
+
+pytestmark = pytest.mark.waybill_only
+
+DOCUMENTS = 4000
+
+
+def spread(collection):
+    return Counter(locate(collection, ({"_id": key} for key in range(DOCUMENTS))))
+
+
+def is_even(collection, groups):
+    mean = DOCUMENTS / len(groups)
+    return spread(collection) == pytest.approx(dict.fromkeys(groups, mean), rel=0.1)
+
+
+def transactions(client, collection):
+    """One that commits and one that aborts in each group, with the answers that they must always give."""
+    answers = []
+    for key in dict(zip(locate(collection, ({"_id": key} for key in range(DOCUMENTS))), range(DOCUMENTS))).values():
+        for answer in ("committed", "aborted"):
+            session = client.start_session()
+            session.start_transaction()
+            collection.update_one({"_id": key}, {"$inc": {"n": 1}}, session=session)
+            identity, token = transaction_id(session), session._transaction.recovery_token
+            session.commit_transaction() if answer == "committed" else session.abort_transaction()
+            answers += [(identity, answer), ({**identity, "recoveryToken": token}, answer)]
+            session.end_session()
+    return answers
+
+
+def test_a_cluster_grows_and_shrinks():
+    with Cluster.running(groups=2) as cluster, MongoClient(cluster.uri) as client:
+        db, admin = client.freight, client.admin
+        collections = [shard(db.hashed), shard(db.ranged, {"_id": 1})]
+        empty = shard(db.empty)
+        for collection in collections + [db.plain, db.other]:
+            collection.insert_many({"_id": key, "pad": "x" * 200} for key in range(DOCUMENTS))
+        db.dropped.insert_one({})
+        db.dropped.drop()
+        eventually(lambda: is_even(db.ranged, ["g0", "g1"]), "the ranged collection is spread")
+        answers = transactions(client, db.hashed)
+
+        admin.command("balancerStop")
+        assert cluster.run("add-group").split() == ["g2"]
+        assert ids(admin.command("listShards")["shards"]) == ["g0", "g1", "g2"]
+        time.sleep(5)
+        assert admin.command("balancerStatus")["mode"] == "off" and "g2" not in spread(db.hashed)
+        admin.command("balancerStart")
+        eventually(lambda: admin.command("balancerStatus")["balanced"], "the balancer has finished")
+        assert all(is_even(collection, ["g0", "g1", "g2"]) for collection in collections + [empty])
+        answers += transactions(client, db.hashed)
+
+        # One by MongoDB's command alone, and one by ours.
+        assert admin.command("removeShard", "g0")["state"] == "started"
+        assert client.config.shards.find_one("g0")["draining"]
+        with fails(20, mentioning="drained"):
+            admin.command("moveCollection", "freight.plain", toShard="g0")
+        with client.start_session(snapshot=True) as then:
+            assert db.hashed.count_documents({}, session=then) == DOCUMENTS
+            eventually(lambda: admin.command("removeShard", "g0")["state"] == "completed", "g0 has been removed")
+            assert db.hashed.count_documents({}, session=then) == DOCUMENTS
+        assert all(is_even(collection, ["g1", "g2"]) for collection in collections)
+        cluster.run("remove-group", "g1")
+        with fails(20, mentioning="last shard"):
+            admin.command("removeShard", "g2")
+        with fails(20, mentioning="never used again"):
+            admin.command("addShard", "g0/127.0.0.1:1")
+
+        def check():
+            assert ids(client.config.shards.find()) == ["g2"]
+            assert [db[name].count_documents({}) for name in ("hashed", "ranged", "plain", "other")] == [DOCUMENTS] * 4
+            for router in map(cluster.router, (0, 1)):
+                assert [status(router, identity) for identity, _ in answers] == [answer for _, answer in answers]
+
+        check()
+        cluster.run("down")
+        for gone in cluster.directory.glob("g[01]-?"):
+            shutil.rmtree(gone)
+        cluster.run("up", "--detach")
+        assert {process.get("group") for process in cluster.processes()} == {"g2", "catalog", None}
+        check()
+        db.dropped.insert_one({})
+
+
+def test_ranges_split_as_they_grow_and_draining_can_be_stopped():
+    with Cluster.running(groups=1) as cluster, MongoClient(cluster.uri) as client:
+        client.config.settings.update_one({"_id": "chunksize"}, {"$set": {"value": 1}}, upsert=True)
+        log = shard(client.freight.log, {"_id": 1})
+        for batch in (0, 1):
+            log.insert_many({"_id": batch * 3000 + key, "pad": "x" * 1000} for key in range(3000))
+            eventually(lambda: client.config.chunks.count_documents({}) >= 4 * (batch + 1), "ranges have split")
+
+        client.admin.command("balancerStop")
+        cluster.run("add-group")
+        assert "balancerStart" in client.admin.command("removeShard", "g0")["note"]
+        refused = subprocess.run([WAYBILL, "cluster", "remove-group", "--uri", cluster.uri, "g1"], capture_output=True)
+        assert refused.returncode and b"last shard" in refused.stderr
+        client.admin.command("stopShardDraining", "g0")
+        assert not any(shard.get("draining") for shard in client.config.shards.find())
