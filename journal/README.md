@@ -42,6 +42,10 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [TLS, and what it costs](tls.md)
 - [Limits on clients and on regular expressions](limits.md)
 
+**Operating it**
+- [Watching a cluster](watching.md)
+- [Nothing grows without bound, but status](bounds.md)
+
 **Speed**
 - [The baseline](baseline.md)
 - [The load generator has its own client](load-generator.md)

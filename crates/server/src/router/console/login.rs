@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use waybill_catalog::{ADMIN_DATABASE, UserName};
 use waybill_router::Account;
@@ -22,8 +22,9 @@ pub(in crate::router) struct Logins {
     /// Passwords are remembered only as digests under this.
     key: [u8; 32],
     proven: Mutex<BTreeMap<Vec<u8>, Verifier>>,
-    /// One check runs at a time, so that guessing costs the router one core at most.
-    checking: Mutex<()>,
+    /// One check runs at a time, so that guessing costs the router one core at most. It holds when a failure was
+    /// last logged.
+    checking: Mutex<Option<Instant>>,
 }
 
 impl Logins {
@@ -44,9 +45,12 @@ impl Logins {
         let digest = waybill_scram::sign(&self.key, login.as_bytes()).to_vec();
         let proven = || self.proven.lock().expect("a panic ends the process");
         if proven().get(&digest) != Some(&verifier) {
-            let _alone = self.checking.lock();
+            let mut logged = self.checking.lock().expect("a panic ends the process");
             if !verifier.matches(password) {
-                tracing::warn!("a login to the console failed");
+                if logged.is_none_or(|logged| logged.elapsed() >= Duration::from_secs(1)) {
+                    *logged = Some(Instant::now());
+                    tracing::warn!("a login to the console failed");
+                }
                 return Err(refusal());
             }
             let mut proven = proven();
