@@ -13,7 +13,7 @@ build: build-tools
 demo: build
 	$(WAYBILL) demo
 
-test: lint test-rust test-drivers
+test: lint test-rust test-drivers test-pymongo-suite
 
 lint: test-tools
 	cargo fmt --all --check

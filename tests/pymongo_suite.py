@@ -2,12 +2,11 @@
 """Runs pymongo's own tests, unchanged, against Waybill: MongoDB's specification tests and the driver's own.
 
 They are fetched from pymongo's source package into target/, and each file gets a small cluster to itself. This fails
-if a test fails that pymongo_suite_failures.txt does not explain, or if too few pass: a broken server makes these tests
-skip, not fail.
+unless the failures are exactly those that pymongo_suite_failures.txt lists, and enough pass: a broken server makes these
+tests skip, not fail.
 """
 
 import argparse
-import fnmatch
 import os
 import subprocess
 import sys
@@ -19,7 +18,9 @@ from xml.etree import ElementTree
 import pymongo
 from harness import ROOT, Cluster
 
-PASSES_MIN = 1380
+PASSES_MIN = 1440
+# Of the tests that run and need none of the features that Waybill leaves out.
+SHARE_MIN = 0.97
 FILES = """
     transactions_unified retryable_reads_unified retryable_writes_unified crud_unified sessions_unified
     causal_consistency collection_management read_write_concern_spec gridfs_spec gridfs gridfs_bucket grid_file
@@ -32,7 +33,8 @@ PYTHON = HOME / "venv/bin/python"
 
 
 def fetch():
-    if SOURCE.exists():
+    fetched = SOURCE / "fetched"
+    if fetched.exists():
         return
     package = f"pymongo=={pymongo.__version__}"
     pip = [PYTHON, "-m", "pip", "--quiet"]
@@ -41,6 +43,7 @@ def fetch():
     subprocess.run([*pip, "download", "--no-deps", "--no-binary", "pymongo", "--dest", HOME, package], check=True)
     with tarfile.open(f"{SOURCE}.tar.gz") as archive:
         archive.extractall(HOME, filter="data")
+    fetched.touch()
 
 
 def run(name):
@@ -62,25 +65,45 @@ def run(name):
     return results
 
 
+def known_failures():
+    """For each test that is listed, whether it needs a feature that is left out."""
+    known, is_left_out = {}, False
+    for line in (ROOT / "tests/pymongo_suite_failures.txt").read_text().splitlines():
+        if line.startswith("#"):
+            is_left_out = line.startswith("# Left out:")
+        elif line:
+            known[line] = is_left_out
+    return known
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("files", nargs="*", help="such as crud_unified (default: all)")
-    parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count()), help="how many files to run at once")
+    parser.add_argument("--jobs", type=int, default=max(3, min(10, len(os.sched_getaffinity(0)))), help="how many files to run at once")
     options = parser.parse_args()
     fetch()
     with ThreadPoolExecutor(options.jobs) as pool:
         results = [result for file in pool.map(run, options.files or FILES) for result in file]
 
-    lines = (ROOT / "tests/pymongo_suite_failures.txt").read_text().splitlines()
-    explained = [line for line in lines if line and not line.startswith("#")]
-    surprises = [
-        f"{test}: {message[:300]}"
+    known = known_failures()
+    problems = [
+        f"{test} failed: {message[:300]}" if outcome == "failed" else f"{test} is listed as failing, but {outcome}"
         for test, outcome, message in results
-        if outcome == "failed" and not any(fnmatch.fnmatchcase(test, pattern) for pattern in explained)
+        if (outcome == "failed") != (test in known)
     ]
     totals = Counter(outcome for _, outcome, _ in results)
-    print(*surprises, f"{dict(totals)}; {len(surprises)} failures are not explained; logs are in {HOME}", sep="\n")
-    return bool(surprises) or (not options.files and totals["passed"] < PASSES_MIN)
+    left_out = sum(outcome == "failed" and known.get(test, False) for test, outcome, _ in results)
+    share = totals["passed"] / max(1, totals["passed"] + totals["failed"] - left_out)
+    if not options.files and (totals["passed"] < PASSES_MIN or share < SHARE_MIN):
+        problems.append(f"at least {PASSES_MIN} must pass, and {SHARE_MIN:.0%}")
+    print(
+        *problems,
+        f"pymongo's suite passes {totals['passed']} tests, {share:.1%} of those that run and need nothing left out.",
+        f"Needing a feature that is left out: {left_out}. Other failures: {totals['failed'] - left_out}. "
+        f"Skipped by the suite: {totals['skipped']}. Logs are in {HOME}.",
+        sep="\n",
+    )
+    return bool(problems)
 
 
 if __name__ == "__main__":

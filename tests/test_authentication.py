@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -284,3 +285,38 @@ def test_users_outlast_a_restart_without_the_password(cluster, client):
         assert len(admin.admin.command("listShards")["shards"]) == 2
     with cluster.router(1) as stranger, fails(UNAUTHORIZED):
         stranger.list_database_names()
+
+
+def test_users_see_and_kill_only_their_own_operations(client, db, user):
+    db.stock.insert_one({"_id": 1})
+    alice, bob, monitor = user("readWrite"), user("readWrite"), user("clusterMonitor@admin")
+
+    def listed(viewer, **options):
+        return viewer.admin.command({"currentOp": 1, "op": "remove", "ns": db.stock.full_name, **options})["inprog"]
+
+    with ThreadPoolExecutor() as pool, client.start_session() as session, session.start_transaction():
+        db.stock.update_one({}, {"$set": {"held": True}}, session=session)
+        stuck = pool.submit(alice[db.name].stock.delete_one, {})
+        [operation] = eventually(lambda: listed(client), "the other router hears of the delete")
+        assert operation["effectiveUsers"] == [{"user": alice.user_name, "db": db.name}]
+        assert [len(listed(viewer, **{"$ownOps": True})) for viewer in (alice, bob)] == [1, 0] and listed(monitor)
+        with fails(UNAUTHORIZED):
+            listed(bob)
+        with fails(UNAUTHORIZED):
+            bob.admin.aggregate([{"$currentOp": {"allUsers": True}}])
+        for stranger in (bob, monitor):
+            with fails(UNAUTHORIZED):
+                stranger.admin.command("killOp", op=operation["opid"])
+        alice.admin.command("killOp", op=operation["opid"])
+        with fails(11601):
+            stuck.result(timeout=30)
+
+
+def test_neither_a_bypass_nor_a_view_widens_a_role(db, user):
+    db.create_collection("stock", validator={"crates": {"$gte": 0}})
+    writer = user("readWrite")[db.name]
+    with fails(UNAUTHORIZED):
+        writer.stock.insert_one({}, bypass_document_validation=True)
+    user("dbOwner")[db.name].stock.insert_one({}, bypass_document_validation=True)
+    with fails(167):
+        writer.create_collection("peek", viewOn="stock", pipeline=[{"$unionWith": "system.secrets"}])

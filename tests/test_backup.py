@@ -122,13 +122,16 @@ def test_every_byte_key_index_and_option_comes_back(source, target, old, new, tm
     db.checked.insert_one({"_id": "stored before the rule"})
     db.command("collMod", "checked", validator={"weight": {"$gt": 0}})
     db.checked.create_index("at", expireAfterSeconds=3600)
+    old.reports.sales.insert_many({"_id": key} for key in range(3))
+    old.reports.create_collection("first", viewOn="sales", pipeline=[{"$match": {"_id": 0}}])
 
     waybill("backup", "--uri", source.uri, "--out", tmp_path / "backup")
     subprocess.run(["sha256sum", "--check", "--quiet", "SHA256SUMS"], cwd=tmp_path / "backup", check=True)
     assert "overwrites nothing" in waybill("backup", "--uri", source.uri, "--out", tmp_path / "backup", succeeds=False)
     waybill("restore", "--uri", target.uri, "--from", tmp_path / "backup")
 
-    assert set(new.list_database_names()) - {"config"} == {"shop"}
+    assert set(new.list_database_names()) - {"config"} == {"shop", "reports"}
+    assert list(new.reports.first.find()) == [{"_id": 0}] and new.reports.first.options() == old.reports.first.options()
     assert sorted(new.shop.list_collection_names()) == sorted(db.list_collection_names())
     for name in db.list_collection_names():
         assert (contents(new.shop[name]), definition(new.shop[name])) == (contents(db[name]), definition(db[name]))

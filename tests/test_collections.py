@@ -164,3 +164,24 @@ def test_validate_counts_documents_and_keys(db, collection):
     assert (reply["valid"], reply["nrecords"], reply["keysPerIndex"]["tags_1"]) == (True, 30, 40)
     with fails(26):
         db.command("validate", "missing")
+
+
+def test_a_view_answers_every_kind_of_query_and_takes_no_writes(client, db, collection):
+    collection.insert_many({"_id": key, "depot": key % 4, "secret": 1} for key in range(400))
+    db.command("create", "public", viewOn=collection.name, pipeline=[{"$unset": "secret"}])
+    north = db.create_collection("north", viewOn="public", pipeline=[{"$match": {"depot": {"$lt": 2}}}])
+    assert list(north.find({"_id": {"$gt": 0}}, sort=[("_id", 1)], skip=1, limit=1)) == [{"_id": 4, "depot": 0}]
+    assert len(list(north.find(batch_size=7))) == north.estimated_document_count() == north.count_documents({}) == 200
+    assert sorted(north.distinct("depot")) == [0, 1] and north.find_one({"secret": 1}) is None
+    with client.start_session() as session, session.start_transaction():
+        collection.insert_one({"depot": -1}, session=session)
+        assert north.find_one({"depot": -1}, {"_id": 0}, session=session) == {"depot": -1}
+    for change in (lambda: north.insert_one({}), lambda: north.delete_many({}), lambda: north.create_index("depot")):
+        with fails(166):
+            change()
+    with fails(5):
+        db.command("collMod", "public", viewOn="north", pipeline=[])
+    db.command("collMod", "north", viewOn="public", pipeline=[{"$limit": 3}])
+    assert north.count_documents({}) == 3 and sorted(db.list_collection_names(filter={"type": "view"})) == ["north", "public"]
+    north.drop()
+    assert north.insert_one({}).acknowledged and north.count_documents({}) == 1

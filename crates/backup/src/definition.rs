@@ -14,7 +14,7 @@ const NAMESPACE_NOT_FOUND: i32 = 26;
 pub(crate) struct Definition {
     pub(crate) database: String,
     pub(crate) name: String,
-    /// `collection`, unless it comes from MongoDB.
+    /// `collection` or `view`, unless it comes from MongoDB.
     pub(crate) kind: String,
     pub(crate) uuid: Option<Vec<u8>>,
     pub(crate) options: Document,
@@ -65,6 +65,10 @@ impl Definition {
         format!("{}.{}", self.database, self.name)
     }
 
+    pub(crate) fn is_view(&self) -> bool {
+        self.options.contains_key("viewOn")
+    }
+
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
         let mut command = doc! {"create": &self.name};
         command.extend(self.options.clone());
@@ -76,10 +80,8 @@ impl Definition {
     }
 
     pub(crate) fn create_index(&self, client: &mut Client, mut index: Document) -> Result<()> {
-        // Older versions of MongoDB list these, and nothing depends on them.
-        for obsolete in ["ns", "background"] {
-            index.remove(obsolete);
-        }
+        // Older versions of MongoDB list this, and nothing depends on it.
+        index.remove("ns");
         run(client, &self.database, doc! {"createIndexes": &self.name, "indexes": [index]})
     }
 

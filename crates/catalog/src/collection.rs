@@ -45,7 +45,8 @@ pub enum Stage {
     Arriving(Arrival),
     /// Some groups may still serve it.
     Dropping,
-    /// The entry stays for an hour or so, and `Forgotten` after it, so that a read of an earlier time fails rather than finds nothing.
+    /// The entry stays for an hour or so, and `Forgotten` after it, so that a read of an earlier time fails rather
+    /// than finds nothing. It stays for as long as it holds a `view`.
     Dropped,
 }
 

@@ -19,6 +19,7 @@ mod role;
 mod route;
 mod system;
 mod user;
+mod view;
 
 pub use balance::Shift;
 pub use collection::{CollectionEntry, Relocation, Stage};
@@ -37,3 +38,4 @@ pub use user::{User, UserName};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";
+pub use view::View;

@@ -91,6 +91,7 @@ macro_rules! named_codes {
 named_codes! {
     InternalError = 1,
     BadValue = 2,
+    GraphContainsCycle = 5,
     HostUnreachable = 6,
     UnknownError = 8,
     FailedToParse = 9,
@@ -137,6 +138,9 @@ named_codes! {
     NamespaceNotSharded = 118,
     DocumentValidationFailure = 121,
     ExceededMemoryLimit = 146,
+    ViewDepthLimitExceeded = 165,
+    CommandNotSupportedOnView = 166,
+    OptionNotSupportedOnView = 167,
     InvalidPipelineOperator = 168,
     CannotIndexParallelArrays = 171,
     QueryPlanKilled = 175,

@@ -35,6 +35,6 @@ pub use router::{Config, Router, Stats};
 pub use runtime::{Effect, NodeId, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};
 pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Status};
-pub use waybill_catalog::{IndexChoice, Modification, RangeChoice};
+pub use waybill_catalog::{IndexChoice, Modification, RangeChoice, View};
 pub use worker::Worker;
 pub use write::{Applied, WriteOp, WriteOutcome};

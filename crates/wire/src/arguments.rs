@@ -36,7 +36,6 @@ const UNSUPPORTED_OPTIONS: &[&str] = &[
     "storageEngine",
     "tailable",
     "timeseries",
-    "viewOn",
 ];
 
 /// More than any command has, and few enough that a hostile one costs little.

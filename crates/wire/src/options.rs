@@ -155,6 +155,10 @@ impl<'a> Options<'a> {
         !self.in_transaction && self.read_concern.is_some_and(|concern| concern.level == Some("snapshot"))
     }
 
+    pub(crate) fn is_linearizable(&self) -> bool {
+        self.read_concern.is_some_and(|concern| concern.level == Some("linearizable"))
+    }
+
     /// The transaction that a commit or an abort is for.
     pub(crate) fn transaction(&self, command: &str) -> Result<TransactionId> {
         match (self.session, self.transaction_number) {

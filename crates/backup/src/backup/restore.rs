@@ -113,6 +113,9 @@ impl Restore<'_> {
         let mut files = Vec::new();
         for (place, collection) in self.manifest.collections.iter().enumerate() {
             let real = collection.definition();
+            if real.is_view() {
+                continue;
+            }
             let staged = Definition { database: STAGING.into(), name: staged_name(run_name, place), ..real.clone() };
             let client = &mut self.client;
             (staged.create(client))
@@ -152,6 +155,10 @@ impl Restore<'_> {
                 self.rename(&name, &definition.database, &definition.name).with_context(what)?;
             }
         }
+        let views = || definitions.iter().filter(|definition| definition.is_view());
+        // All are dropped first, since an old view and a new one could make a cycle.
+        views().filter(|_| self.args.drop).try_for_each(|view| view.drop(&mut self.client))?;
+        views().try_for_each(|view| view.create(&mut self.client))?;
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         let own_account = self.restore_users()?;
         let marker = staged.iter().find(|name| name.starts_with(PUBLISHING) && name.ends_with(run_name));

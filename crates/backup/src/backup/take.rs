@@ -94,6 +94,10 @@ impl BackupArgs {
         let mut client = Client::new(deployment, 0)?;
         let (mut collections, mut parts, mut bytes_expected) = (Vec::new(), Vec::new(), 0);
         for (collection, definition) in snapshot.collections.iter().enumerate() {
+            collections.push(Collection::new(definition.clone(), definition.boundaries(&mut client)?));
+            if definition.is_view() {
+                continue;
+            }
             let reply = client.run(&definition.database, &snapshot.read(definition));
             for group in
                 reply.with_context(|| format!("cannot read {}", definition.namespace()))?.get_array("groups")?
@@ -101,7 +105,6 @@ impl BackupArgs {
                 parts.push(Part { collection, group: group?.as_str().context("a malformed reply")?.to_owned() });
             }
             bytes_expected += size_of(&mut client, definition).unwrap_or(0);
-            collections.push(Collection::new(definition.clone(), definition.boundaries(&mut client)?));
         }
         let progress = Progress::new(bytes_expected, self.mib_per_s);
         let copy = |client: &mut Client, part: &Part, failure: &Failure| {

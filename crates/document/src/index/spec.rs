@@ -21,7 +21,7 @@ pub struct IndexSpec {
     sparse: bool,
     hidden: bool,
     /// It changes nothing, since every index is built in the background, but tools compare what they asked for.
-    background: bool,
+    background: Option<bool>,
     expire_after_seconds: Option<i32>,
     partial: Option<(RawDocumentBuf, Filter)>,
 }
@@ -62,9 +62,9 @@ impl IndexSpec {
             "cannot mix \"partialFilterExpression\" and \"sparse\" options"
         );
         ensure!(
-            index.lifetime().is_none() || index.pattern.fields.len() == 1 && !index.pattern.is_hashed(),
+            index.lifetime().is_none() || index.pattern.fields.len() == 1,
             CannotCreateIndex,
-            "TTL indexes are single-field indexes, compound and hashed indexes do not support TTL"
+            "TTL indexes are single-field indexes, compound indexes do not support TTL"
         );
         ensure!(
             !(index.pattern.paths().eq(["_id"]) && index.lifetime().is_some()),
@@ -94,7 +94,7 @@ impl IndexSpec {
             "unique" => self.unique = flag()?,
             "sparse" => self.sparse = flag()?,
             "hidden" => self.hidden = flag()?,
-            "background" => self.background = flag()?,
+            "background" => self.background = Some(flag()?),
             "dropDups" => drop(flag()?),
             "expireAfterSeconds" => {
                 let seconds = value.number().filter(|number| !number.is_nan() && !number.is_negative());
@@ -181,14 +181,12 @@ impl IndexSpec {
         spec.field("v", ValueBuf::from(2).view());
         spec.field("key", self.pattern.as_document().into());
         spec.field("name", ValueBuf::from(self.name()).view());
-        let flags = [
-            ("background", self.background),
-            ("unique", self.unique),
-            ("sparse", self.sparse),
-            ("hidden", self.hidden),
-        ];
+        let flags = [("unique", self.unique), ("sparse", self.sparse), ("hidden", self.hidden)];
         for (option, _) in flags.into_iter().filter(|(_, set)| *set) {
             spec.field(option, ValueBuf::from(true).view());
+        }
+        if let Some(background) = self.background {
+            spec.field("background", ValueBuf::from(background).view());
         }
         if let Some(seconds) = self.expire_after_seconds {
             spec.field("expireAfterSeconds", ValueBuf::from(seconds).view());

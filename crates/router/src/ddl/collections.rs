@@ -7,6 +7,7 @@ use waybill_catalog::{CollectionEntry, Modification, Route, Stage};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Reply, Request};
 
+use super::check_not_view;
 use crate::error::{Cause, unexpected_reply};
 use crate::{CollectionInfo, Operation, Result, Worker};
 
@@ -21,11 +22,13 @@ impl Operation {
     /// As `create_collection`, but one that is there already must have these options.
     pub async fn create_with_options(&mut self, namespace: &str, options: Document) -> Result<()> {
         self.change(namespace, async move |worker, namespace| {
-            if worker.create_with_options(namespace, trusted(&options)).await?.0.entry().has_options(trusted(&options))
-            {
-                return Ok(());
+            match worker.create_with_options(namespace, trusted(&options)).await {
+                Ok((route, _)) if route.entry().has_options(trusted(&options)) => Ok(()),
+                Err(cause) if cause.code != Code::CommandNotSupportedOnView => Err(cause),
+                _ => {
+                    Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists with different options")))
+                }
             }
-            Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists with different options")))
         })
         .await
     }
@@ -50,6 +53,9 @@ impl Operation {
 
     pub async fn drop_database(&mut self, database: &str) -> Result<()> {
         self.change(database, async |worker, database| {
+            for namespace in worker.list_views(Some(database)).await?.keys() {
+                worker.drop_view(namespace).await?;
+            }
             for entry in worker.list_entries(Some(database)).await? {
                 worker.drop_collection(&entry.namespace).await?;
             }
@@ -73,6 +79,7 @@ impl Worker {
             if found.entry().stage == Stage::Ready {
                 return Ok((found, created));
             }
+            check_not_view(found.entry())?;
             let groups = self.active_groups().await?;
             let id = self.new_collection_id().await?;
             // A late copy of a write to the dropped collection would come to this one.
@@ -94,7 +101,7 @@ impl Worker {
                 return CollectionInfo::of(route.entry()).map(Some);
             }
         }
-        Ok(None)
+        self.drop_view(namespace).await.map(|()| None)
     }
 
     /// The collection's route, fresh from the catalog, if it exists.
@@ -103,7 +110,9 @@ impl Worker {
     }
 
     pub(crate) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
-        let route = self.load_ready(namespace).await?;
+        let route = self.load_finished(namespace).await?;
+        route.as_deref().map(Route::entry).map_or(Ok(()), check_not_view)?;
+        let route = route.filter(|route| route.entry().stage == Stage::Ready);
         route.ok_or_else(|| Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")))
     }
 

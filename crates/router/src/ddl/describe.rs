@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
-use waybill_document::trusted;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId};
 
 use crate::error::Cause;
@@ -56,7 +56,10 @@ impl Operation {
     /// Fresh from the catalog, as are the lists.
     pub async fn describe_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
         perform!(self, async {
-            let Some(route) = self.worker.load_ready(namespace).await? else { return Ok(None) };
+            let route = match self.worker.load_existing(namespace).await {
+                Err(cause) if cause.code == Code::NamespaceNotFound => return Ok(None),
+                route => route?,
+            };
             self.worker.resume_index_builds(route.entry());
             CollectionInfo::of(route.entry()).map(Some)
         })
@@ -70,7 +73,9 @@ impl Operation {
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
         perform!(self, async {
             let entries = self.worker.list_entries(None).await?;
-            let names = entries.iter().filter_map(|entry| entry.namespace.split('.').next());
+            let views = self.worker.list_views(None).await?;
+            let namespaces = entries.iter().map(|entry| &entry.namespace).chain(views.keys());
+            let names = namespaces.filter_map(|namespace| namespace.split('.').next());
             let mut names: Vec<_> = names.map(str::to_owned).collect();
             names.sort();
             names.dedup();
@@ -81,12 +86,8 @@ impl Operation {
 
 impl Worker {
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        // A slash is the character after a dot.
-        let (after, before) = (database.map(|name| format!("{name}.")), database.map(|name| format!("{name}/")));
         let mut filter = rawdoc! { "stage": { "$ne": "dropped" } };
-        if let (Some(after), Some(before)) = (after, before) {
-            filter.append(bson::cstr!("_id"), rawdoc! { "$gt": after, "$lt": before });
-        }
+        confine_to(database, &mut filter);
         loop {
             let documents = self.read_catalog(SystemCollection::Collections, filter.clone()).await?;
             let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
@@ -100,5 +101,13 @@ impl Worker {
             };
             self.load_finished(&unsettled.namespace).await?;
         }
+    }
+}
+
+/// Makes a filter on the catalog's entries match only one database's.
+pub(super) fn confine_to(database: Option<&str>, filter: &mut bson::RawDocumentBuf) {
+    if let Some(name) = database {
+        // A slash is the character after a dot.
+        filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });
     }
 }

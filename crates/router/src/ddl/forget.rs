@@ -90,7 +90,8 @@ impl Worker {
             batch.revisions.push((entry.namespace, entry.revision));
             Ok(())
         };
-        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": "dropped" }, add).await?;
+        let unused = rawdoc! { "stage": "dropped", "options.viewOn": { "$exists": false } };
+        self.walk_catalog(SystemCollection::Collections, unused, add).await?;
         Ok(batch)
     }
 

@@ -10,11 +10,13 @@ mod groups;
 mod indexes;
 mod ranges;
 mod rename;
+mod views;
 
 pub use describe::{CollectionInfo, RangeInfo};
 pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;
+pub(crate) use views::check_not_view;
 
 use crate::error::Cause;
 use crate::operation::perform;

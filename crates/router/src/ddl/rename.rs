@@ -33,7 +33,7 @@ impl Worker {
             }
             let target = self.load_or_vacancy(to).await?;
             let target = target.entry();
-            if !drop_target && target.stage != Stage::Dropped {
+            if !drop_target && (target.stage != Stage::Dropped || target.view().is_some()) {
                 return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
             }
             // Whoever is building an index knows the collection by its name.

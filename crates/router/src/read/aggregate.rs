@@ -44,7 +44,18 @@ impl Operation {
         hint: Option<Document>,
         batching: Batching,
     ) -> Result<Batch> {
-        perform_read!(self, Box::pin(self.run_pipeline(namespace, stages, hint.clone(), BTreeMap::new(), batching)))
+        perform_read!(
+            self,
+            Box::pin(async {
+                match self.run_pipeline(namespace, namespace, stages, hint.clone(), BTreeMap::new(), batching).await {
+                    // Not if it may have written something: the view is then one that it joins or writes to.
+                    Err(cause) if cause.code == Code::CommandNotSupportedOnView && self.read_only => {
+                        self.aggregate_view(namespace, stages, hint.clone(), batching).await
+                    }
+                    result => result,
+                }
+            })
+        )
     }
 
     /// As `aggregate`, with documents that the caller made in place of these namespaces' own.
@@ -55,11 +66,13 @@ impl Operation {
         stages: &[Document],
         batching: Batching,
     ) -> Result<Batch> {
-        perform!(self, Box::pin(self.run_pipeline(namespace, stages, None, given, batching)))
+        perform!(self, Box::pin(self.run_pipeline(namespace, namespace, stages, None, given, batching)))
     }
 
-    async fn run_pipeline(
+    /// The cursor bears the name that the client used, which may be a view's.
+    pub(super) async fn run_pipeline(
         &mut self,
+        cursor_namespace: &str,
         namespace: &str,
         stages: &[Document],
         hint: Option<Document>,
@@ -106,7 +119,7 @@ impl Operation {
                 self.write_results(aggregation, destination).await?;
                 Ok(Batch { documents: Vec::new(), cursor: None })
             }
-            None => self.first_batch(namespace, Results::of_pipeline(aggregation), batching).await,
+            None => self.first_batch(cursor_namespace, Results::of_pipeline(aggregation), batching).await,
         }
     }
 

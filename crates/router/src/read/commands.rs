@@ -25,7 +25,12 @@ pub struct Find {
 impl Operation {
     pub async fn find(&mut self, namespace: &str, find: Find, batching: Batching) -> Result<Batch> {
         perform_read!(self, async {
-            let found = self.found(namespace, find.clone(), None, batching.first_size()).await?;
+            let found = match self.found(namespace, find.clone(), None, batching.first_size()).await {
+                Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
+                    return Box::pin(self.find_in_view(namespace, &find, batching)).await;
+                }
+                found => found?,
+            };
             self.first_batch(namespace, Results::of_scan(found), batching).await
         })
     }
@@ -35,7 +40,13 @@ impl Operation {
             let needed = limit.map(|limit| limit.saturating_add(skip));
             let plan =
                 ScanPlan { limit: needed, ..ScanPlan::whole(Query { sort: None, ..query.clone() }, Yield::Count) };
-            let Some(mut scan) = self.scan(namespace, plan).await? else { return Ok(0) };
+            let scan = match self.scan(namespace, plan).await {
+                Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
+                    return Box::pin(self.count_in_view(namespace, &query, skip, limit)).await;
+                }
+                scan => scan?,
+            };
+            let Some(mut scan) = scan else { return Ok(0) };
             scan.next(self).await?;
             let matched: u64 = scan.streams.iter().map(|stream| stream.matched).sum();
             Ok(matched.min(needed.unwrap_or(u64::MAX)).saturating_sub(skip))
@@ -47,10 +58,17 @@ impl Operation {
             let path: Vec<_> = path.split('.').collect();
             let plan = ScanPlan::whole(Query { sort: None, ..query.clone() }, only_field(path[0])?);
             let mut values = Distinct::default();
-            if let Some(mut scan) = self.scan(namespace, plan).await? {
-                while let Some((_, document)) = scan.next(self).await? {
-                    values.gather(trusted(&document).into(), &path)?;
+            let mut gather = |document: &Document| values.gather(trusted(document).into(), &path);
+            match self.scan(namespace, plan).await {
+                Ok(Some(mut scan)) => {
+                    while let Some((_, document)) = scan.next(self).await? {
+                        gather(&document)?;
+                    }
                 }
+                Err(cause) if cause.code == Code::CommandNotSupportedOnView => {
+                    Box::pin(self.visit_view(namespace, &query, gather)).await?
+                }
+                absent => drop(absent?),
             }
             Ok(values.by_key.into_values().collect())
         })

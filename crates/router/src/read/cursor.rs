@@ -154,7 +154,12 @@ impl Operation {
         Ok(Batch { documents, cursor: Some(id) })
     }
 
-    async fn next_batch(&mut self, namespace: &str, id: CursorId, size: Option<u32>) -> Result<Batch, Cause> {
+    pub(super) async fn next_batch(
+        &mut self,
+        namespace: &str,
+        id: CursorId,
+        size: Option<u32>,
+    ) -> Result<Batch, Cause> {
         let worker = self.worker.clone();
         let cursors = &worker.process().cursors;
         let mut results = self.check_out_cursor(namespace, id)?;

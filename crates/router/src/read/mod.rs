@@ -26,6 +26,7 @@ mod pins;
 mod results;
 mod scan;
 mod snapshot;
+mod views;
 
 pub(crate) use aggregate::Aggregation;
 pub use aggregate::NO_COLLECTION;

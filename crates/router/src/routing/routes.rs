@@ -10,6 +10,7 @@ use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::Timestamp;
 
+use crate::ddl::check_not_view;
 use crate::error::Cause;
 use crate::operation::Scope;
 use crate::{Operation, Worker};
@@ -88,6 +89,7 @@ impl Operation {
             None => Box::pin(self.worker.fetch_route(namespace, create, |_| true)).await?,
         };
         if let Some(route) = &route {
+            check_not_view(route.entry())?;
             self.check_history(namespace, route.entry().placed_at)?;
             if let Scope::Transaction(transaction) = &mut self.scope {
                 // It could read from before a move, but not write.

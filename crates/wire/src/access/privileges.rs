@@ -39,7 +39,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
 
         "startSession" | "refreshSessions" | "endSessions" | "killSessions" => Need::Login,
         "currentOp" | "killOp" => Need::Login,
-        "killAllSessions" | "killAllSessionsByPattern" => Need::Cluster(ManageHosts),
+        "killAllSessions" | "killAllSessionsByPattern" | "fsync" => Need::Cluster(ManageHosts),
 
         "create" | "drop" | "createIndexes" | "dropIndexes" => Need::Database(&[Define]),
         "renameCollection" => Need::Rename,

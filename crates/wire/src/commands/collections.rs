@@ -5,7 +5,7 @@ use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, Filter, Validator, field, trusted};
 use waybill_protocol::Document;
-use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result};
+use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result, View};
 
 use super::reads::listing_cursor_option;
 use super::statistics::database_entry;
@@ -18,6 +18,9 @@ use crate::writer::Writer;
 /// transaction too: one that aborts leaves its new collection behind, and must still be able to run again.
 pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
+    if let Some(view) = take_view(call)? {
+        return operation.define_view(&namespace, view, false).await;
+    }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     call.finish_arguments()?;
     operation.create_with_options(&namespace, options).await
@@ -34,6 +37,9 @@ pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Opera
 /// `collMod`.
 pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
+    if let Some(view) = take_view(call)? {
+        return operation.define_view(&namespace, view, true).await;
+    }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     let index = call.arguments.optional::<&RawDocument>("index")?;
     let index = index.map(|index| read_index_change(call.arguments.nested("collMod.index", index)?)).transpose()?;
@@ -52,6 +58,17 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     call.reply.fields(&report);
     Ok(())
+}
+
+/// If the command defines a view, it may do nothing else.
+fn take_view(call: &mut Call) -> Result<Option<View>, Error> {
+    let Some(source) = call.arguments.optional::<&str>("viewOn")? else { return Ok(None) };
+    let stages = call.arguments.optional("pipeline")?.unwrap_or_default();
+    call.finish_arguments()?;
+    if call.options.in_transaction {
+        return Err(Error::new(Code::OperationNotSupportedInTransaction, "Cannot create a view in a transaction."));
+    }
+    Ok(Some(View { source: source.to_owned(), stages }))
 }
 
 fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), Error> {
@@ -107,7 +124,9 @@ pub(super) async fn list_collections(call: &mut Call<'_>, operation: &mut Operat
     call.finish_arguments()?;
 
     let collections = operation.list_collections(Some(call.database)).await?;
-    let entries = matching(collections.iter().map(|collection| describe(collection, name_only)), &filter)?;
+    let views = operation.list_views(Some(call.database)).await?;
+    let views = views.iter().map(|(namespace, view)| describe_view(namespace, view, name_only));
+    let entries = matching(collections.iter().map(|collection| describe(collection, name_only)).chain(views), &filter)?;
     let namespace = format!("{}.$cmd.listCollections", call.database);
     let batch = operation.cursor_over(&namespace, entries, batching).await?;
     reply::first_batch(call.reply, &namespace, &batch, None);
@@ -123,6 +142,15 @@ fn describe(collection: &CollectionInfo, name_only: bool) -> RawDocumentBuf {
         if let Some(primary) = collection.indexes.first() {
             entry.append(cstr!("idIndex"), trusted(primary));
         }
+    }
+    entry
+}
+
+fn describe_view(namespace: &str, view: &View, name_only: bool) -> RawDocumentBuf {
+    let mut entry = rawdoc! { "name": namespace.split_once('.').map_or("", |(_, name)| name), "type": "view" };
+    if !name_only {
+        entry.append(cstr!("options"), view.to_options());
+        entry.append(cstr!("info"), rawdoc! { "readOnly": true });
     }
     entry
 }

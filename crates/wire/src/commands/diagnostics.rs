@@ -100,6 +100,14 @@ pub(super) async fn get_default_concerns(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Every acknowledged write has been synced already.
+pub(super) async fn fsync(call: &mut Call<'_>) -> Result<()> {
+    if call.arguments.flag("lock")? {
+        return Err(Error::unsupported("fsync with lock; `waybill backup` needs no lock").into());
+    }
+    Ok(())
+}
+
 pub(super) async fn is_db_grid(call: &mut Call<'_>) -> Result<()> {
     call.reply.int("isdbgrid", 1);
     Ok(())

@@ -178,6 +178,7 @@ commands! {
     "listCommands": Other, any, direct(diagnostics::list_commands);
     "serverStatus": Other, any, direct(diagnostics::server_status);
     "getDefaultRWConcern": Other, admin, direct(diagnostics::get_default_concerns);
+    "fsync": Other, admin, direct(diagnostics::fsync);
     "currentOp": Other, admin, direct(operations::current_op);
     "killOp": Other, admin, direct(operations::kill_op);
 

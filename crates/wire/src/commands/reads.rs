@@ -2,7 +2,7 @@
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, trusted};
+use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
@@ -66,6 +66,10 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     operation.unvalidated = call.bypasses_validation()?;
     call.finish_arguments()?;
+    let writes = |stage: &Document| ["$out", "$merge"].iter().any(|name| field(trusted(stage), name).is_some());
+    if call.options.is_linearizable() && stages.last().is_some_and(writes) {
+        return Err(Error::new(Code::InvalidOptions, "$out and $merge cannot have read concern linearizable").into());
+    }
     let batch = if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
         operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?
     } else if call.database == CONFIG_DATABASE {

@@ -100,6 +100,7 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
     call.arguments.ignore(&["freeStorage"]);
     call.finish_arguments()?;
     let collections = operation.list_collections(Some(call.database)).await?;
+    let views = operation.list_views(Some(call.database)).await?.len();
     let mut total = Figures::default();
     for collection in &collections {
         total = figures(operation, collection).await?.iter().fold(total, |sum, (_, part)| sum.plus(part));
@@ -108,7 +109,7 @@ pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> 
     call.reply.fields(&rawdoc! {
         "db": call.database,
         "collections": number(collections.len() as u64),
-        "views": 0,
+        "views": number(views as u64),
         "objects": number(total.count),
         "avgObjSize": total.data as f64 / total.count.max(1) as f64,
         "dataSize": scaled(total.data),
@@ -139,8 +140,11 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
     if call.arguments.flag("repair")? {
         return Err(Error::unsupported("validate with repair; a member mends damage by itself").into());
     }
+    if call.arguments.flag("background")? && call.arguments.flag("full")? {
+        return Err(Error::new(Code::CommandNotSupported, "validate cannot have both background and full").into());
+    }
     // It always reads everything, and never blocks anyone.
-    call.arguments.ignore(&["full", "scandata", "background", "checkBSONConformance"]);
+    call.arguments.ignore(&["full", "scandata", "checkBSONConformance"]);
     call.finish_arguments()?;
     let mut found = operation.validate(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
     if found.noncompliant > 0 {

@@ -1,0 +1,130 @@
+//! Defining, listing and resolving views. No router caches one, so a change is seen everywhere at once.
+
+use std::collections::BTreeMap;
+
+use bson::{RawArrayBuf, rawdoc};
+use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View};
+use waybill_document::{Access, Code, Environment, Pipeline, Variables, namespaces, trusted};
+use waybill_protocol::Document;
+
+use super::collections::check_namespace;
+use crate::error::Cause;
+use crate::operation::perform;
+use crate::{Operation, Result, Worker};
+
+const DEPTH_MAX: usize = 20;
+
+impl Operation {
+    /// With `replace`, the view must exist; without, it must not, unless it is the same.
+    pub async fn define_view(&mut self, namespace: &str, view: View, replace: bool) -> Result<()> {
+        perform!(self, async { self.check_view(namespace, &view).await })?;
+        self.change(namespace, async move |worker, namespace| {
+            loop {
+                let route = worker.load_or_vacancy(namespace).await?;
+                let entry = route.entry();
+                let is_taken = entry.stage != Stage::Dropped || !replace && entry.view().is_some_and(|it| it != view);
+                if is_taken {
+                    return Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists")));
+                }
+                if replace && entry.view().is_none() {
+                    return Err(Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")));
+                }
+                if worker.store_entry(&entry.with_view(Some(&view))).await? {
+                    return Ok(());
+                }
+            }
+        })
+        .await
+    }
+
+    /// Of one database, or of all, by namespace.
+    pub async fn list_views(&mut self, database: Option<&str>) -> Result<BTreeMap<String, View>> {
+        perform!(self, self.worker.list_views(database))
+    }
+
+    async fn check_view(&self, namespace: &str, view: &View) -> Result<(), Cause> {
+        let database = database_of(namespace);
+        let source = format!("{database}.{}", view.source);
+        check_namespace(namespace).and_then(|()| check_namespace(&source))?;
+        // Whoever may read a view's database may read all that the view does.
+        let mut reached = namespaces(database, view.stages.iter().map(|stage| trusted(stage)));
+        reached.push((source.clone(), Access::Read));
+        let is_open = |name: &str| database_of(name) == database && !name[database.len()..].starts_with(".system.");
+        if let Some((name, _)) = reached.iter().find(|(name, access)| *access != Access::Read || !is_open(name)) {
+            let message = format!("a view may only read the ordinary collections of its own database, not use {name}");
+            return Err(Cause::new(Code::OptionNotSupportedOnView, message));
+        }
+
+        let (variables, mut stages) = (Variables::new(None, self.worker.date())?, RawArrayBuf::new());
+        for stage in &view.stages {
+            stages.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
+        }
+        let (database, resources) = (database.to_owned(), self.resources());
+        let environment = Environment { database, resources, seed: 0.into(), given: Default::default() };
+        Pipeline::parse(Some(&source), &stages, environment)?;
+        self.worker.resolve_view(&source, Some(namespace)).await.map(drop)
+    }
+}
+
+impl Worker {
+    /// The collection beneath any number of views, and the stages that lead from it to `namespace`. `outer` is a view
+    /// that is about to be defined on it.
+    pub(crate) async fn resolve_view(
+        &self,
+        namespace: &str,
+        outer: Option<&str>,
+    ) -> Result<(String, Vec<Document>), Cause> {
+        let (mut namespace, mut stages) = (namespace.to_owned(), Vec::new());
+        for _ in 0..DEPTH_MAX {
+            if outer == Some(&namespace) {
+                return Err(Cause::new(
+                    Code::GraphContainsCycle,
+                    format!("the view {namespace} would depend on itself"),
+                ));
+            }
+            let Some(view) = self.load_view(&namespace).await?.and_then(|entry| entry.view()) else {
+                return Ok((namespace, stages));
+            };
+            stages.splice(..0, view.stages);
+            namespace = format!("{}.{}", database_of(&namespace), view.source);
+        }
+        Err(Cause::new(Code::ViewDepthLimitExceeded, format!("views may be nested {DEPTH_MAX} deep")))
+    }
+
+    pub(super) async fn drop_view(&self, namespace: &str) -> Result<(), Cause> {
+        while let Some(entry) = self.load_view(namespace).await? {
+            self.store_entry(&entry.with_view(None)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn list_views(&self, database: Option<&str>) -> Result<BTreeMap<String, View>, Cause> {
+        let mut filter = rawdoc! { "options.viewOn": { "$exists": true } };
+        super::describe::confine_to(database, &mut filter);
+        let documents = self.read_catalog(SystemCollection::Collections, filter).await?;
+        let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        Ok(entries.into_iter().filter_map(|entry| Some((entry.namespace.clone(), entry.view()?))).collect())
+    }
+
+    async fn load_view(&self, namespace: &str) -> Result<Option<CollectionEntry>, Cause> {
+        let route = self.load_route(namespace).await?;
+        Ok(route.as_deref().map(Route::entry).filter(|entry| entry.view().is_some()).cloned())
+    }
+}
+
+/// Fails for a view's entry.
+pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
+    if entry.view().is_none() {
+        return Ok(());
+    }
+    let message = format!(
+        "Namespace {} is a view, not a collection: it can be queried, but not joined or changed",
+        entry.namespace
+    );
+    Err(Cause::new(Code::CommandNotSupportedOnView, message))
+}
+
+fn database_of(namespace: &str) -> &str {
+    namespace.split_once('.').map_or(namespace, |(database, _)| database)
+}

@@ -1,0 +1,83 @@
+//! Reading a view: the query becomes stages, after the view's own, over the collection beneath it.
+//!
+//! A read is tried as one of a collection first, and comes here when that is refused, so others pay nothing for views.
+
+use std::collections::BTreeMap;
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{field, trusted};
+use waybill_protocol::{Document, Query};
+
+use super::results::shared;
+use crate::error::Cause;
+use crate::{Batch, Batching, Find, Operation};
+
+impl Operation {
+    pub(super) async fn aggregate_view(
+        &mut self,
+        namespace: &str,
+        stages: &[Document],
+        hint: Option<Document>,
+        batching: Batching,
+    ) -> Result<Batch, Cause> {
+        let (source, mut all) = self.worker.resolve_view(namespace, None).await?;
+        all.extend_from_slice(stages);
+        self.run_pipeline(namespace, &source, &all, hint, BTreeMap::new(), batching).await
+    }
+
+    pub(super) async fn find_in_view(
+        &mut self,
+        namespace: &str,
+        find: &Find,
+        batching: Batching,
+    ) -> Result<Batch, Cause> {
+        if find.query.hint.as_ref().is_some_and(|hint| trusted(hint).iter().count() > 1) {
+            return Err(Cause::unsupported("min and max on a view"));
+        }
+        let mut stages = stages_of(&find.query, find.skip, find.limit);
+        stages.extend(find.projection.as_ref().map(|it| shared(rawdoc! { "$project": trusted(it).to_owned() })));
+        self.aggregate_view(namespace, &stages, find.query.hint.clone(), batching).await
+    }
+
+    pub(super) async fn count_in_view(
+        &mut self,
+        namespace: &str,
+        query: &Query,
+        skip: u64,
+        limit: Option<u64>,
+    ) -> Result<u64, Cause> {
+        let mut stages = stages_of(query, skip, limit);
+        stages.push(shared(rawdoc! { "$count": "n" }));
+        let batching = Batching { single_batch: true, ..Batching::default() };
+        let batch = self.aggregate_view(namespace, &stages, query.hint.clone(), batching).await?;
+        let count = batch.documents.first().and_then(|document| field(trusted(document), "n"));
+        Ok(count.and_then(|count| count.as_i64().or(count.as_i32().map(i64::from))).map_or(0, i64::unsigned_abs))
+    }
+
+    pub(super) async fn visit_view(
+        &mut self,
+        namespace: &str,
+        query: &Query,
+        mut visit: impl FnMut(&Document) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
+        let stages = stages_of(query, 0, None);
+        let mut batch = self.aggregate_view(namespace, &stages, query.hint.clone(), Batching::default()).await?;
+        loop {
+            let visited = batch.documents.iter().try_for_each(&mut visit);
+            let Some(cursor) = batch.cursor else { return visited };
+            visited.inspect_err(|_| _ = self.worker.kill_cursor(cursor))?;
+            batch = self.next_batch(namespace, cursor, None).await?;
+        }
+    }
+}
+
+fn stages_of(query: &Query, skip: u64, limit: Option<u64>) -> Vec<Document> {
+    let number = |count: u64| i64::try_from(count).unwrap_or(i64::MAX);
+    let stages: [Option<RawDocumentBuf>; 4] = [
+        Some(rawdoc! { "$match": trusted(&query.filter).to_owned() }),
+        query.sort.as_ref().map(|sort| rawdoc! { "$sort": trusted(sort).to_owned() }),
+        (skip > 0).then(|| rawdoc! { "$skip": number(skip) }),
+        limit.map(|limit| rawdoc! { "$limit": number(limit) }),
+    ];
+    stages.into_iter().flatten().map(shared).collect()
+}
