@@ -7,14 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from browser import chromium, count, text
-from harness import Cluster, eventually, transaction_id
+from harness import Cluster, eventually, locate, shard, transaction_id
 
 pytestmark = pytest.mark.waybill_only
 
 
 @pytest.fixture(scope="module")
 def watched():
-    with Cluster.running(groups=1, settings={"log_retention_mib": 1, "resync_mib_per_s": 1}) as running:
+    with Cluster.running(groups=2, settings={"log_retention_mib": 1, "resync_mib_per_s": 1}) as running:
         yield running
 
 
@@ -52,7 +52,7 @@ def test_it_plots_traffic_and_loads_nothing_from_elsewhere(watched, page):
 
     with watched.router(0) as client:
         eventually(all_are_plotted, "writes are plotted")
-    assert count(page, ".group.good") == 2 and count(page, ".group .member.primary") == 2
+    assert count(page, ".group.good") == 3 and count(page, ".group .member.primary") == 3
     assert "term" in text(page, "[data-group=g0]")
     loaded = page.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert all(address.startswith(page.current_url) for address in loaded)
@@ -89,21 +89,41 @@ def test_it_looks_up_a_transaction(watched, page):
     assert "UUID" in look_up(page, "nonsense")
 
 
+def test_it_shows_a_range_on_the_move(watched, page):
+    with watched.router(1) as client, ThreadPoolExecutor() as pool:
+        pallets = shard(client.test.pallets, {"site": 1})
+        pallets.insert_many({"site": site, "load": "x" * 400} for site in range(3000))
+        [source] = locate(pallets, [{"site": 0}])
+        target = {"g0": "g1", "g1": "g0"}[source]
+        client.admin.command("configureFailPoint", "holdMoveCopying", mode="alwaysOn")
+        try:
+            move = pool.submit(client.admin.command, "moveChunk", pallets.full_name, find={"site": 0}, to=target)
+            eventually(lambda: f"test.pallets{source} → {target}" in text(page, "#work"), "the move is shown")
+            assert count(page, "#work progress") == 1
+        finally:
+            client.admin.command("configureFailPoint", "holdMoveCopying", mode="off")
+        move.result(timeout=60)
+        eventually(lambda: text(page, "#work") == "Nothing is being copied.", "the move has ended")
+        pallets.drop()
+
+
 def test_it_follows_a_failover_and_a_resync(watched, page):
     with watched.router(0) as client:
         client.test.heavy.insert_many({"_id": n, "load": os.urandom(1 << 18)} for n in range(24))
-    victim = watched.process(watched.primary("g0"))
+        [group] = locate(client.test.heavy, [{"_id": 0}])
+    tile = f"[data-group={group}]"
+    victim = watched.process(watched.primary(group))
     os.kill(victim["pid"], signal.SIGKILL)
-    eventually(lambda: count(page, "[data-group=g0].warn .unreachable") == 1, "the dead member is shown")
-    heir = watched.process(watched.primary("g0"))
+    eventually(lambda: count(page, f"{tile}.warn .unreachable") == 1, "the dead member is shown")
+    heir = watched.process(watched.primary(group))
     eventually(lambda: f"{heir['name']} elected in term {heir['term']}" in text(page, "#events"), "it is listed")
-    assert text(page, "[data-group=g0] .primary") == heir["name"][-1] and "g0" in text(page, "#verdict")
+    assert text(page, f"{tile} .primary") == heir["name"][-1] and group in text(page, "#verdict")
 
     # The log must no longer reach back to its start, or the emptied member would simply replay it.
     with watched.router(0) as client:
         eventually(
             lambda: client.test.heavy.insert_one({"load": os.urandom(1 << 16)})
-            and all(node["log_base"] > 0 for node in watched.processes() if node.get("group") == "g0" and node["pid"]),
+            and all(node["log_base"] > 0 for node in watched.processes() if node.get("group") == group and node["pid"]),
             "the log has been trimmed",
         )
     shutil.rmtree(victim["data_dir"])

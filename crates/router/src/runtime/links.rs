@@ -187,8 +187,9 @@ impl Links {
     }
 
     pub(crate) fn reach(&self) -> crate::Reach {
-        let troubled = self.groups.values().filter(|group| group.troubled_since.is_some());
-        crate::Reach { groups: self.groups.len(), groups_without_primary: troubled.count() }
+        let listed = || self.groups.iter().filter(|(id, _)| !self.removed.contains(id));
+        let troubled = listed().filter(|(_, group)| group.troubled_since.is_some());
+        crate::Reach { groups: listed().count(), groups_without_primary: troubled.count() }
     }
 
     /// With their addresses, in order.

@@ -38,7 +38,7 @@ async function refresh() {
 
 async function refreshMoves() {
   if (!document.hidden) moves = await call("api/moves").then((answer) => answer.moves, () => null);
-  setTimeout(refreshMoves, PERIOD_MS);
+  setTimeout(refreshMoves, 2 * PERIOD_MS);
 }
 
 function render({ cluster: name, router, version, user, seconds, groups }, now) {
@@ -131,3 +131,4 @@ byId("hot").addEventListener("click", ({ target }) => {
   byId("transaction").focus();
 });
 refresh();
+refreshMoves();

@@ -99,7 +99,7 @@ export function work(groups, moves) {
   }));
   const ranges = moves?.map(({ ns, from, to, phase, bytesCopied, fraction, secondsLeft }) =>
     item(ns, `${from} → ${to}`, fraction, `${phase}: ${bytes(bytesCopied ?? 0)}`, secondsLeft));
-  const items = [...members, ...(ranges ?? [html("li", {}, quiet("Moves are unknown: the catalog is not answering."))])];
+  const items = [...members, ...(ranges ?? [html("li", {}, quiet("Moves cannot be listed just now."))])];
   return items.length ? [html("ul", {}, items)] : empty("Nothing is being copied.");
 }
 
