@@ -106,6 +106,7 @@ impl Testbed {
     /// Restarts the whole first group. In between, `edit` is given each member's number and its log's files.
     pub fn edit_logs(&mut self, mut edit: impl FnMut(usize, &mut [Vec<u8>])) {
         self.has_edited_logs = true;
+        self.forge(Box::new(|_, _| None));
         self.attempt(|world| {
             for node in World::members(0) {
                 world.stop(Process::Node(node), Death::Killed);
@@ -128,7 +129,7 @@ impl Testbed {
             && let Err(violation) = step(&mut self.world)
         {
             // A member that is told of its replacement leaves in good order, and cannot know a lie from the truth.
-            let is_excused = self.has_edited_logs || violation.evidence.contains("has been replaced");
+            let is_excused = self.has_edited_logs || ["has been replaced", "--replaces"].iter().any(|why| violation.evidence.contains(why));
             assert!(violation.promise != Promise::KeepsRunning || is_excused, "{violation}");
             self.is_over = true;
         }

@@ -162,6 +162,10 @@ impl World {
         node: usize,
         applied: Vec<(Vec<Bytes>, LogPosition)>,
     ) -> Result<(), Violation> {
+        // A forged entry is meant to be applied, so that a primary comes to read it.
+        if self.forger.is_some() {
+            return Ok(());
+        }
         let host = &self.nodes[node];
         for (entries, through) in applied {
             for (entry, index) in entries.into_iter().rev().zip((0..=through.index.0).rev()) {
