@@ -79,6 +79,8 @@ def test_a_backup_of_the_main_job_outlives_kills_and_restores_in_balance(source,
             wait_for(backup, "Backing up")
             with source.killed(source.primary("g1")):
                 wait_for(backup, "Backing up")
+            move_a_range(old, "larkspur.invoices", {"customer": 1})
+            move_a_range(old, "larkspur.pallets", {"_id": 1})
             for _ in range(HISTORY_S + 2):
                 wait_for(backup, "Backing up")
             with source.killed("router-0"), source.killed("router-1"):

@@ -221,6 +221,7 @@ impl Layout {
         if layout.ranges.is_empty() || layout.receipt_groups.is_empty() {
             return Err(malformed("ranges"));
         }
+        layout.encoded_starts()?;
         Ok(layout)
     }
 }

@@ -129,7 +129,8 @@ impl Testbed {
             && let Err(violation) = step(&mut self.world)
         {
             // A member that is told of its replacement leaves in good order, and cannot know a lie from the truth.
-            let is_excused = self.has_edited_logs || ["has been replaced", "--replaces"].iter().any(|why| violation.evidence.contains(why));
+            let is_excused = self.has_edited_logs
+                || ["has been replaced", "--replaces"].iter().any(|why| violation.evidence.contains(why));
             assert!(violation.promise != Promise::KeepsRunning || is_excused, "{violation}");
             self.is_over = true;
         }
