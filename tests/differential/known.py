@@ -8,6 +8,8 @@ from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
 
 TRIES_MAX = 400
+# In `$indexOfArray`, `$setEquals` and `$graphLookup`.
+OTHER_CODES = [(50809, 40090), (5887502, 17044), (13111, 40103)]
 PATH_COLLISIONS = [{"error": 31249}, {"error": 31250}]
 
 
@@ -53,6 +55,8 @@ def reason(case, layout, answer, peer):
         return "MongoDB counts a document as modified if a pipeline drops the _id that it then puts back"
     if expected == {"error": 2} and "error" not in answer and re.search(r'sort":\{[^}]*\.[01][."]', text):
         return "a sort may name two positions in one array, though both hold arrays"
+    if (expected.get("error"), answer.get("error")) in OTHER_CODES:
+        return "MongoDB has a second code for the same fault, when an argument is constant or of one type"
     if expected == INVALID_TEXT:
         return "MongoDB cuts a character in half"
     return None

@@ -4,7 +4,7 @@ use bson::{RawDocument, RawDocumentBuf};
 
 use super::{Reshape, namespaces::named_by, stages::Spec};
 use crate::{
-    Result, path,
+    Code, Result, path,
     value::{Value, ValueBuf, Writer},
     variables::Definitions,
 };
@@ -42,12 +42,17 @@ impl Destination {
     pub(super) fn parse((name, operand): Spec, database: &str) -> Result<Self> {
         let is_out = name == "$out";
         let legal = operand.is_document() || operand.str().is_some();
-        ensure!(legal, if is_out { 16990 } else { 51182 }, "{name} requires a string or an object, not {operand}");
+        ensure!(
+            legal,
+            if is_out { 16990 } else { Code::TypeMismatch.0 },
+            "{name} requires a string or an object, not {operand}"
+        );
         let namespace = named_by(database, name, operand)?;
         let namespace = namespace.ok_or_else(|| error!(40414, "BSON field '$merge.into' is missing but required"))?;
         let (database, collection) = path::split(&namespace);
         let is_internal = matches!(database, "admin" | "config" | "local");
         ensure!(!is_internal, if is_out { 31321 } else { 31320 }, "Cannot {name} to internal database: {database}");
+        ensure!(!namespace.contains('$'), IllegalOperation, "Cannot {name} to a collection with $ in its name");
         let is_special = collection.is_some_and(|collection| collection.starts_with("system."));
         ensure!(!is_special, if is_out { 17385 } else { 31319 }, "Cannot {name} to special collection: {namespace}");
         if is_out { Ok(Self::Out(namespace)) } else { Merge::parse(namespace, operand).map(Self::Merge) }
@@ -117,8 +122,8 @@ impl Merge {
 
 impl Matched {
     fn parse(mode: Value, definitions: Value) -> Result<Self> {
+        ensure!(definitions.is_missing() || definitions.is_document(), TypeMismatch, "'let' must be an object");
         if mode.is_array() {
-            ensure!(definitions.is_missing() || definitions.is_document(), TypeMismatch, "'let' must be an object");
             let root = ValueBuf::from("$$ROOT");
             let new = definitions.get("new").present().unwrap_or(root.view());
             ensure!(new == root.view(), 51273, "'let' may not define a value for the reserved 'new' variable");

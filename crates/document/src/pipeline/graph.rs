@@ -53,6 +53,9 @@ impl GraphLookup {
                     ensure!(value.is_document(), 40185, "restrictSearchWithMatch must be an object, found {value}");
                     Parser::TOP_LEVEL.filter(value)?;
                 }
+                "as" | "connectFromField" | "connectToField" if value.str() == Some("") => {
+                    bail!(40105, "{name} cannot be empty")
+                }
                 "as" | "connectFromField" | "connectToField" | "depthField" => path::check(
                     value.str().ok_or_else(|| error!(40103, "expected a string for {name}, found {value}"))?,
                 )?,

@@ -62,6 +62,7 @@ impl Lookup {
         for (name, value) in operand.fields() {
             match name {
                 "from" => {}
+                "as" | "localField" | "foreignField" if value.str() == Some("") => {}
                 "pipeline" => {
                     ensure!(value.is_array(), TypeMismatch, "'pipeline' option must be specified as an array")
                 }
@@ -72,7 +73,7 @@ impl Lookup {
                 _ => bail!(FailedToParse, "unknown argument to $lookup: {name}"),
             }
         }
-        let text = |name| operand.get(name).str().map(str::to_owned);
+        let text = |name| operand.get(name).str().filter(|text| !text.is_empty()).map(str::to_owned);
         let target = text("as").ok_or_else(|| error!(FailedToParse, "must specify 'as' field for a $lookup"))?;
         let (pipeline, definitions) = (operand.get("pipeline"), operand.get("let"));
         let fields = match (text("localField"), text("foreignField")) {

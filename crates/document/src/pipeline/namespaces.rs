@@ -5,7 +5,7 @@
 
 use bson::RawDocument;
 
-use crate::{Result, value::Value};
+use crate::{Code, Result, value::Value};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
@@ -59,13 +59,20 @@ pub(super) fn named_by(database: &str, stage: &str, operand: Value) -> Result<Op
         _ => (Some(database), name.str()),
     };
     let (Some(database), Some(collection)) = (database, collection) else {
-        bail!(FailedToParse, "{stage} must name its collection with a string, but found {name}")
+        let code = match stage {
+            "$merge" if name.is_document() => 5786801,
+            "$merge" => 51178,
+            "$out" => 16994,
+            _ => Code::FailedToParse.0,
+        };
+        bail!({ code }, "{stage} must name its collection with a string, but found {name}")
     };
+    ensure!(stage != "$merge" || !collection.is_empty(), 5786800, "$merge 'into' field cannot be an empty string");
     let valid = !database.is_empty()
         && !database.contains(['.', '/', '\\', ' ', '"', '$', '\0'])
         && !collection.is_empty()
         && !collection.starts_with('.')
-        && !collection.contains(['$', '\0']);
+        && !collection.contains('\0');
     ensure!(valid, InvalidNamespace, "invalid {stage} namespace: {database}.{collection}");
     Ok(Some(format!("{database}.{collection}")))
 }
