@@ -19,6 +19,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A fresh read across groups in one round](fresh-reads.md)
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)
+- [Changing a shard key](changing-a-shard-key.md)
 - [Late copies of a retryable write](late-copies.md)
 
 **Storage**
@@ -36,6 +37,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The catalog is ordinary documents](catalog.md)
 - [Speaking to drivers](wire-protocol.md)
 - [Documents stay as bytes](raw-documents.md)
+- [Pipelines: joins, partial groups and one memory budget](pipelines.md)
 
 **Security**
 - [Logins, signed times, and whose a session is](logins.md)

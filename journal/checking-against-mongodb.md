@@ -1,7 +1,7 @@
 # Checking the query language against MongoDB
 
 MongoDB's rules for arrays, null and error codes are mostly unwritten, so the real server is the specification.
-`crates/document/tests/oracle/record.py` asks MongoDB 6.0.5 random questions, and `tests/golden.rs` replays them with no
+`tests/differential/golden.py` asks MongoDB 6.0.5 random questions, and `tests/golden.rs` replays them with no
 server, comparing types, field order and error codes. The first run differed on 268 of 14,440 cases.
 
 ## Bugs that it found

@@ -3,6 +3,7 @@
 import random
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import Binary, Int64
@@ -130,3 +131,25 @@ def test_moving_documents_are_each_in_one_place_through_a_failover(cluster, pall
             mover.join()
     assert [key for key, _ in homes(pallets, range(SITES))] == list(range(SITES))
     assert sum(pallet["moves"] for pallet in pallets.find()) == sum(moves)
+
+
+def test_keys_change_and_joins_hold_while_ranges_move(client, db):
+    pallets, sites = shard(db.pallets, {"site": 1}), db.sites
+    pallets.insert_many({"_id": key, "site": key} for key in range(SITES))
+    sites.insert_many({"_id": site} for site in range(SITES))
+    client.admin.command("split", pallets.full_name, middle={"site": SITES // 2})
+
+    def move_ranges():
+        for turn in range(6):
+            client.admin.command("moveChunk", pallets.full_name, find={"site": turn % 2 * SITES}, to=f"g{turn % 5}")
+
+    join = [{"$lookup": {"from": "pallets", "localField": "_id", "foreignField": "site", "as": "pallets"}}]
+    with ThreadPoolExecutor() as pool:
+        moving = pool.submit(move_ranges)
+        while not moving.done():
+            change = {"$set": {"site": random.randrange(SITES)}}
+            assert pallets.update_one({"_id": random.randrange(SITES)}, change).matched_count == 1
+            assert pallets.update_many({}, [{"$set": {"site": {"$mod": [{"$add": ["$site", 7]}, SITES]}}}]).modified_count == SITES
+            assert sorted(key for site in sites.aggregate(join) for key in ids(site["pallets"])) == list(range(SITES))
+        moving.result()
+    assert [key for key, _ in homes(pallets, range(SITES))] == list(range(SITES))

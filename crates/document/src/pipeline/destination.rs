@@ -52,7 +52,8 @@ impl Destination {
         let (database, collection) = path::split(&namespace);
         let is_internal = matches!(database, "admin" | "config" | "local");
         ensure!(!is_internal, if is_out { 31321 } else { 31320 }, "Cannot {name} to internal database: {database}");
-        ensure!(!namespace.contains('$'), IllegalOperation, "Cannot {name} to a collection with $ in its name");
+        let code = if is_out { Code::IllegalOperation } else { Code::InvalidNamespace };
+        ensure!(!namespace.contains('$'), code.0, "Cannot {name} to a collection with $ in its name");
         let is_special = collection.is_some_and(|collection| collection.starts_with("system."));
         ensure!(!is_special, if is_out { 17385 } else { 31319 }, "Cannot {name} to special collection: {namespace}");
         if is_out { Ok(Self::Out(namespace)) } else { Merge::parse(namespace, operand).map(Self::Merge) }

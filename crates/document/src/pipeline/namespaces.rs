@@ -67,7 +67,11 @@ pub(super) fn named_by(database: &str, stage: &str, operand: Value) -> Result<Op
         };
         bail!({ code }, "{stage} must name its collection with a string, but found {name}")
     };
-    ensure!(stage != "$merge" || !collection.is_empty(), 5786800, "$merge 'into' field cannot be an empty string");
+    ensure!(
+        stage != "$merge" || !operand.is_document() || !collection.is_empty(),
+        5786800,
+        "$merge 'into' field cannot be an empty string"
+    );
     let valid = !database.is_empty()
         && !database.contains(['.', '/', '\\', ' ', '"', '$', '\0'])
         && !collection.is_empty()
