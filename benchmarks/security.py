@@ -19,6 +19,8 @@ import statistics
 import struct
 import subprocess
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 PASSWORD = base64.b64encode(os.urandom(18)).decode()
@@ -38,11 +40,11 @@ def output(*words):
 
 
 @contextlib.contextmanager
-def cluster(binary, args, settings):
+def cluster(binary, args, settings, port):
     with tempfile.TemporaryDirectory(dir=args.data) as directory:
         flags = [f"--set={setting.format(dir=directory)}" for setting in settings]
         try:
-            output(binary, "cluster", "up", "--detach", "--dir", directory, "--groups", 5, "--port", args.port, *flags)
+            output(binary, "cluster", "up", "--detach", "--dir", directory, "--groups", 5, "--port", port, *flags)
             yield Path(directory), json.loads(output(binary, "cluster", "status", "--json", "--dir", directory))
         finally:
             output(binary, "cluster", "down", "--dir", directory)
@@ -50,16 +52,24 @@ def cluster(binary, args, settings):
 
 def cost(args):
     arms = [("before", args.before, [])] * bool(args.before) + [(name, args.waybill, it) for name, it in ARMS.items()]
-    results = {name: [] for name, _, _ in arms}
-    for _ in range(args.runs):
-        for name, binary, settings in arms:
-            with cluster(binary, args, settings) as (_, status):
-                uri = status["uri"].replace("//", "//admin@") if "auth=true" in settings else status["uri"]
-                pids = ",".join(str(process["pid"]) for process in status["processes"])
-                load = ["--rate", 0, "--clients", 128, "--docs", 50_000, "--seconds", args.seconds, "--pids", pids]
-                report = json.loads(output(args.waybill, "bench", "--uri", uri, "--json", "--quiet", *load))
-            results[name].append(round(report["writes_per_server_cpu_s"]))
-            print(name, {key: report[key] for key in ("writes_per_server_cpu_s", "writes_per_s", "failures")}, flush=True)
+
+    def measure(place):
+        name, binary, settings = arms[place]
+        with cluster(binary, args, settings, args.port + 2 * place) as (_, status):
+            uri = status["uri"].replace("//", "//admin@") if "auth=true" in settings else status["uri"]
+            pids = ",".join(str(process["pid"]) for process in status["processes"])
+            load = ["--rate", args.together, "--docs", 5000] if args.together else ["--rate", 0, "--docs", 50_000]
+            load += ["--clients", 128, "--seconds", args.seconds, "--pids", pids]
+            if args.together:
+                all_are_up.wait()
+            report = json.loads(output(args.waybill, "bench", "--uri", uri, "--json", "--quiet", *load))
+        results[name].append(round(report["writes_per_server_cpu_s"]))
+        print(name, {key: report[key] for key in ("writes_per_server_cpu_s", "writes_per_s", "failures")}, flush=True)
+
+    results, all_are_up = {name: [] for name, _, _ in arms}, threading.Barrier(len(arms), timeout=120)
+    with ThreadPoolExecutor(len(arms) if args.together else 1) as pool:
+        for _ in range(args.runs):
+            list(pool.map(measure, range(len(arms))))
     for name, runs in results.items():
         print(f"{name}: {statistics.median(runs)} writes per CPU-second, of {runs}")
 
@@ -93,7 +103,7 @@ def log_in(connection, salted={}):
 def crowd(args):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     for name in ("off", "both"):
-        with cluster(args.waybill, args, ARMS[name]) as (directory, status), contextlib.ExitStack() as stack:
+        with cluster(args.waybill, args, ARMS[name], args.port) as (directory, status), contextlib.ExitStack() as stack:
             router = next(process for process in status["processes"] if process["name"] == "router-0")
             peak = lambda: int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{router['pid']}/status").read_text())[1]) >> 10
             tls = name == "both" and ssl.create_default_context(cafile=directory / "secrets/ca.pem")
@@ -115,6 +125,7 @@ if __name__ == "__main__":
     parser.add_argument("what", choices=["cost", "crowd"])
     parser.add_argument("waybill")
     parser.add_argument("--before", help="a binary without either feature, to show what they cost when off")
+    parser.add_argument("--together", type=int, metavar="RATE", help="run all at once, to share the machine's noise")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=15)
     parser.add_argument("--port", type=int, default=27017)
