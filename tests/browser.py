@@ -20,7 +20,7 @@ def chromium(width=1440, height=1000):
     options.binary_location = program
     # Chromium's sandbox does not start as root.
     sandbox = ["no-sandbox"] if os.geteuid() == 0 else []
-    for flag in ["headless", "disable-gpu", "disable-dev-shm-usage", f"window-size={width},{height}", *OFFLINE, *sandbox]:
+    for flag in ["headless", "disable-gpu", "disable-dev-shm-usage", "hide-scrollbars", f"window-size={width},{height}", *OFFLINE, *sandbox]:
         options.add_argument(f"--{flag}")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(options, webdriver.ChromeService(driver)) as browser:

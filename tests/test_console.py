@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from browser import chromium, count, text
-from harness import Cluster, eventually, locate, shard, transaction_id
+from harness import Cluster, eventually, fails, locate, shard, transaction_id
 
 pytestmark = pytest.mark.waybill_only
 
@@ -132,6 +132,26 @@ def test_it_follows_a_failover_and_a_resync(watched, page):
     eventually(lambda: page.execute_script(progress), "the resync is under way")
     assert f"{victim['name']} is resyncing" in text(page, "#work")
     eventually(lambda: f"{victim['name']} finished a resync" in text(page, "#events"), "the resync has ended")
+
+
+def test_it_lists_a_rollback(watched, page):
+    with watched.router(0, retryWrites=False) as client:
+        client.test.lost.insert_one({"_id": 0})
+        [group] = locate(client.test.lost, [{"_id": 0}])
+        primary = watched.primary(group)
+        backups = [node for node in watched.processes() if node.get("group") == group and node["name"] != primary]
+        for backup in backups:
+            os.kill(backup["pid"], signal.SIGSTOP)
+        with fails(50):
+            client.test.command("insert", "lost", documents=[{"_id": 1}], maxTimeMS=500)
+    # The write is now in the primary's log and in no other.
+    with watched.killed(primary):
+        for backup in backups:
+            os.kill(backup["pid"], signal.SIGKILL)
+        for backup in backups:
+            watched.run("start", backup["name"])
+        watched.primary(group)
+    eventually(lambda: f"{primary} rolled back 1 unacknowledged write" in text(page, "#events"), "it is listed")
 
 
 def test_it_says_when_its_router_is_gone(watched, page):

@@ -5,7 +5,7 @@ import { bytes, count, duration, html } from "./dom.js";
 const LAG_WORTH_NOTING = 1000;
 const HOT_DOCUMENTS_MAX = 10;
 
-// As `waybill cluster` names them: member 1 of g0 is g0-a.
+// A place in a group, as `waybill cluster` names its first holder: member 1 of g0 is g0-a.
 const letter = (member) => (member <= 26 ? String.fromCharCode(96 + member) : String(member));
 export const nameOf = (group, member) => `${group.name}-${letter(member)}`;
 const empty = (words) => [html("p", { class: "empty" }, words)];
@@ -66,7 +66,7 @@ export function hotDocuments(groups) {
   const rows = all.slice(0, HOT_DOCUMENTS_MAX).map((hot) => html("tr", {},
     html("td", {}, html("div", { title: hot.id }, quiet("_id "), html("code", {}, hot.id)),
       html("div", { title: hot.namespace }, quiet(`${hot.group} · ${hot.namespace}`))),
-    html("td", {}, ["waits", "conflicts", "shares"].filter((kind) => hot[kind]).map((kind) =>
+    html("td", {}, !heat(hot) && quiet("–"), ["waits", "conflicts", "shares"].filter((kind) => hot[kind]).map((kind) =>
       html("div", {}, count(hot[kind]), " ", quiet(hot[kind] === 1 ? kind.slice(0, -1) : kind)))),
     parties(hot.holders, hot.holding),
     parties(hot.waiters, hot.waiting)));
@@ -78,7 +78,7 @@ function parties(some, total) {
   const shown = some.slice(0, total > 3 ? 2 : 3);
   const lines = shown.map(({ kind, transaction, for_ms }) => html("div", {},
     transaction && html("button", { class: "link", title: `${kind} ${transaction}`, "data-transaction": transaction },
-      transaction.replace(/^(.{6}).*:/, "$1…:")),
+      transaction.replace(/^(.{4}).*:/, "$1…:")),
     " ", quiet(`${transaction && kind === "transaction" ? "" : kind} ${duration(for_ms)}`)));
   return html("td", {}, total ? lines : quiet("–"), total > shown.length && quiet(`and ${total - shown.length} more`));
 }
@@ -108,7 +108,7 @@ export function events(newestFirst, now) {
     const [tone, words] = {
       elected: ["good", `elected in term ${term}`],
       stepped_down: ["", "stepped down"],
-      rolled_back: ["warn", `rolled back ${count(operations)} unacknowledged operations`],
+      rolled_back: ["warn", `rolled back ${count(operations)} unacknowledged ${operations === 1 ? "write" : "writes"}`],
       resynced: ["reads", "finished a resync"],
     }[kind] ?? ["", kind];
     return html("li", { class: `row ${tone}` }, html("i", { class: "dot" }),
