@@ -12,7 +12,9 @@ usual path costs nothing more.
 - Outside one, the group does nothing and leaves no receipt. The router then runs the write as it does
   [one without its shard key](writes-without-the-shard-key.md): in a transaction of its own that also stores the
   receipt, where a repeat will look for it. So retries needed nothing new.
-- `updateMany` does that for each document. MongoDB refuses it; it costs a commit each, one after another.
+- `updateMany` does that for each document. MongoDB refuses it; it costs a commit each, one after another. At first
+  these commits left no receipt. Reading the code again showed that a late copy of the direct request could then have
+  updated a document twice. No test had caught it; one does now.
 
 A transaction's batch goes to all its groups at once, so a later statement could have run before the document arrived.
 A write that may change the key now ends its round.

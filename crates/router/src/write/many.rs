@@ -71,13 +71,15 @@ impl Operation {
                         continue;
                     };
                     for number in run.numbers {
-                        let result = match results.next() {
+                        let result = match (results.next(), &lent) {
                             // A change of shard key stopped the run here.
-                            None | Some(StatementResult::SearchTooLong) if self.transaction().is_none() => {
+                            (None | Some(StatementResult::SearchTooLong), Some(lent)) => {
                                 let found = (run.group, ids[number as usize].clone());
-                                Fault::unless_moved(self.write_as_transaction(&route, write, found).await)?
+                                Fault::unless_moved(
+                                    self.write_as_transaction(&route, write, (lent.id, number), found).await,
+                                )?
                             }
-                            result => Some(result.ok_or_else(unexpected_reply)?),
+                            (result, _) => Some(result.ok_or_else(unexpected_reply)?),
                         };
                         let Some(result) = result else {
                             numbers.push(number);

@@ -83,9 +83,31 @@ impl Operation {
             statement: number,
             route,
         });
+        self.write_alone(route, write, home, None).await
+    }
+
+    /// For one document of an `updateMany`, whose direct request was turned away. A late copy of that can still run.
+    pub(super) async fn write_as_transaction(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        (id, statement): (TransactionId, u32),
+        known: (GroupId, Document),
+    ) -> Result<StatementResult, Fault> {
+        self.write_alone(route, write, Some(Home { group: known.0, id, statement, route }), Some(known)).await
+    }
+
+    /// With a `known` document, there is no search and no upsert.
+    async fn write_alone(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        home: Option<Home<'_>>,
+        known: Option<(GroupId, Document)>,
+    ) -> Result<StatementResult, Fault> {
         let age = self.worker.tick();
         for tries in 0..TRIES_MAX {
-            let result = self.try_alone(route, write, home, age).await;
+            let result = self.try_alone(route, write, home, known.as_ref(), age).await;
             if let Ok(Some(done @ StatementResult::Done { .. })) = result {
                 return Ok(done);
             }
@@ -118,9 +140,16 @@ impl Operation {
         route: &Arc<Route>,
         write: &WriteOp,
         home: Option<Home<'_>>,
+        known: Option<&(GroupId, Document)>,
         age: Timestamp,
     ) -> Result<Option<StatementResult>, Fault> {
-        let found = self.search(route, write).await?;
+        let found = match known {
+            Some(known) => {
+                self.read_time = self.worker.tick();
+                Some(known.clone())
+            }
+            None => self.search(route, write).await?,
+        };
         let lent = self.worker.lend_id();
         let mut transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
         // The search need not hold at a later time if any match will do, but it must if it found the first, or none.
@@ -131,38 +160,11 @@ impl Operation {
         inner.unvalidated = self.unvalidated;
         let result = match inner.write_found(route, write, found).await? {
             Some(done @ StatementResult::Done { .. }) => done,
+            None if known.is_some() => StatementResult::NO_MATCH,
             other => return Ok(other),
         };
         let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
         Ok(self.commit_with_receipt(transaction, lent, home, &result).await?.then_some(result))
-    }
-
-    /// For one document of an `updateMany`, which has no receipt to leave.
-    pub(super) async fn write_as_transaction(
-        &self,
-        route: &Arc<Route>,
-        write: &WriteOp,
-        found: (GroupId, Document),
-    ) -> Result<StatementResult, Fault> {
-        let age = self.worker.tick();
-        for tries in 0..TRIES_MAX {
-            let lent = self.worker.lend_id();
-            let transaction = Transaction::new(&self.worker, lent.id, self.worker.tick(), age);
-            let mut inner = self.worker.operation(Scope::Transaction(transaction));
-            inner.unvalidated = self.unvalidated;
-            match inner.write_found(route, write, Some(found.clone())).await {
-                Ok(Some(done @ StatementResult::Done { .. })) => {
-                    let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
-                    if self.commit_with_receipt(transaction, lent, None, &done).await? {
-                        return Ok(done);
-                    }
-                }
-                Err(Fault::Failed(cause)) if is_transient(cause.code) && !is_outage(cause.code) => drop(inner),
-                other => return Ok(other?.unwrap_or(StatementResult::NO_MATCH)),
-            }
-            self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await;
-        }
-        Err(besieged().into())
     }
 
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.

@@ -185,6 +185,15 @@ impl Cluster {
         }
     }
 
+    /// A copy of a request that the network held up. Its reply goes to nobody.
+    pub(crate) fn deliver_again(&mut self, to: GroupId, request: Request) {
+        let (id, group) = (RequestId(u64::MAX), self.groups.get_mut(&to).unwrap());
+        self.doomed_replies.push((0, id));
+        let (now, message) = (group.local(self.now), RouterMessage::Request { id, request });
+        group.shard.as_mut().unwrap().handle_message(&group.store, now, LinkId(0), message).unwrap();
+        self.pass(1);
+    }
+
     /// A round trip takes one millisecond.
     pub(crate) fn pass(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {

@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Timestamp, TransactionId};
+use waybill_protocol::{Request, Timestamp, TransactionId, Write, WriteScope};
 use waybill_router::*;
 
 use crate::client::*;
@@ -171,4 +171,18 @@ fn a_late_copy_applies_neither_after_its_collection_is_renamed_nor_after_another
         assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
         assert!(cluster.counts().is_empty());
     }
+}
+
+#[test]
+fn a_late_copy_does_not_repeat_an_update_of_many_that_changed_a_shard_key() {
+    let mut cluster = Cluster::with_stock();
+    cluster.requests.clear();
+    let change = update(rawdoc! {}, rawdoc! { "$set": { "site": -1 }, "$inc": { "count": 1 } }, false, true);
+    assert_eq!(cluster.run(0, async |client| client.write(change).await).unwrap().modified, 3);
+    for (group, request) in cluster.requests.clone() {
+        if matches!(&request, Request::Write(Write { scope: WriteScope::Alone { .. }, .. })) {
+            cluster.deliver_again(group, request);
+        }
+    }
+    assert_eq!(cluster.counts(), [1; 3]);
 }
