@@ -157,6 +157,14 @@ def test_figures_are_real(client, db, collection):
     assert size / 100 < listed["sizeOnDisk"] < size * 10 and not listed["empty"]
 
 
+def test_a_large_collections_figures_are_right_too(db, sharded):
+    sharded.insert_many(({"_id": key} for key in range(110_000)), ordered=False)
+    sharded.delete_many({"_id": {"$lt": 1000}})
+    stats = db.command("collStats", sharded.name)
+    assert (stats["count"], stats["size"]) == (109_000, 109_000 * len(bson.encode({"_id": 0})))
+    assert stats["size"] / 10 < stats["storageSize"] < stats["size"] * 20
+
+
 def test_validate_counts_documents_and_keys(db, collection):
     collection.insert_many({"tags": list(range(key % 3))} for key in range(30))
     collection.create_index("tags")

@@ -224,6 +224,25 @@ def test_an_index_can_be_built_during_a_move(cluster, stock):
     assert stored(stock) == {"g0": 1500, "g1": 1500}
 
 
+def test_a_validator_and_expiry_travel_with_a_range_and_a_rename_outlasts_its_move(cluster, db, stock):
+    db.command("collMod", "stock", validator={"n": {"$gte": 0}})
+    stock.update_one({"_id": 15, "site": 15}, {"$set": {"n": -1}}, bypass_document_validation=True)
+    stock.create_index("until", expireAfterSeconds=0)
+    move(stock, "g1")
+    with fails(121):
+        stock.insert_one({"site": 15, "n": -1})
+    with held_move(cluster, stock, "holdMoveCopying", to="g2"):
+        stock.update_many({"_id": {"$gte": 2000}}, {"$currentDate": {"until": True}})
+        eventually(lambda: stock.count_documents({}) == 2000, "documents expire in the middle of a move")
+        assert db.command("collStats", "stock")["count"] == 2000
+        stock.rename("renamed")
+    move(db.renamed, "g2")
+    found = db.validate_collection("renamed")
+    assert (found["nrecords"], found["nNonCompliantDocuments"], found["valid"]) == (2000, 1, True)
+    assert {group: count for group, count in stored(db.renamed).items() if count} == {"g0": 1000, "g2": 1000}
+    assert db.list_collection_names() == ["renamed"]
+
+
 def test_a_move_shows_its_progress_and_can_be_aborted(cluster, client, stock):
     with held_move(cluster, stock, "holdMoveCopying") as moving:
         (shown,) = client.admin.command("balancerStatus")["moves"]

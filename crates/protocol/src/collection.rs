@@ -76,4 +76,16 @@ pub struct Footprint {
     /// How many reads and writes each index has served since this primary took over.
     pub uses: Vec<(IndexId, u64)>,
     pub counted_since: Timestamp,
+    pub tally: Tally,
+}
+
+/// A group's running count of a collection's latest versions. An election can put it out by a thousandth.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    #[serde(deserialize_with = "crate::countable")]
+    pub documents: u64,
+    #[serde(deserialize_with = "crate::countable")]
+    pub bytes: u64,
+    /// It includes the copies of a range that is arriving, or has left.
+    pub has_orphans: bool,
 }

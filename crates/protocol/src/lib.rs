@@ -22,7 +22,7 @@ mod write;
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into, unknown_format};
-pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement};
+pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement, Tally};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
 pub use ids::{
     Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, RequestId, RouterId, SessionId, Term,

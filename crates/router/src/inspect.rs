@@ -6,7 +6,7 @@ use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
 use waybill_document::{Code, Filter, IndexSpec, Sort, Validator, trusted};
-use waybill_protocol::{Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Tally, Timestamp, Yield};
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
@@ -35,6 +35,7 @@ pub struct GroupSize {
     /// How many requests each of those has served since the group's last election.
     pub uses: Vec<u64>,
     pub counted_since: Timestamp,
+    pub tally: Tally,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,8 +48,6 @@ pub struct Validation {
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
 }
-
-const ERRORS_MAX: usize = 100;
 
 impl Operation {
     /// Runs the query in each group that it would go to, as far as `limit` would take it there. Unless `to_the_end`,
@@ -144,6 +143,7 @@ impl Operation {
             indexes: names.zip(each_index(&footprint.indexes)).collect(),
             uses: each_index(&footprint.uses),
             counted_since: footprint.counted_since,
+            tally: footprint.tally,
         })
     }
 
@@ -158,13 +158,10 @@ impl Operation {
         let mut found = Validation::default();
         // For each index, the documents that it should hold, and their keys.
         let mut expected = vec![(0, 0); specs.len()];
-        while let Some((group, document)) = scan.next(self).await? {
+        while let Some((_, document)) = scan.next(self).await? {
             let document = trusted(&document);
             found.documents += 1;
             found.noncompliant += u64::from(validator.as_ref().is_some_and(|it| !it.accepts(document)));
-            if route.owner(document) != Ok(group) && found.errors.len() < ERRORS_MAX {
-                found.errors.push(format!("{} has a document outside its ranges", GroupEntry::name_of(group)));
-            }
             for (spec, (documents, keys)) in specs.iter().zip(&mut expected) {
                 let listed = spec.keys(document)?.keys.len() as u64;
                 (*documents, *keys) = (*documents + listed.min(1), *keys + listed);

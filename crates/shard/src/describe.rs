@@ -46,6 +46,7 @@ impl Shard {
         for index in &collection.indexes {
             footprint.indexes.push((index.id, self.weigh(store, Table::Indexes, &index_prefix(id, index.id))?));
         }
+        footprint.tally = self.tally(&collection);
         footprint.documents = self.weigh(store, Table::Documents, &collection_prefix(id))?;
         Ok(footprint)
     }

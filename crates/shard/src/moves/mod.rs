@@ -105,6 +105,12 @@ impl Shard {
         Usage { first_router: self.routers.alive().first().copied(), collections: holdings.collect() }
     }
 
+    pub(crate) fn tally(&self, held: &crate::collections::CollectionState) -> waybill_protocol::Tally {
+        let size = self.moves.sizes.of(held.id());
+        let has_orphans = held.custody.inbound.is_some() || held.custody.sweep.is_some();
+        waybill_protocol::Tally { documents: size.documents, bytes: size.bytes, has_orphans }
+    }
+
     fn is_busy(&self) -> bool {
         self.turns.rows(self.now.instant) < self.config.rows_per_turn
     }

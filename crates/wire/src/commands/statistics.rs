@@ -1,16 +1,21 @@
 //! How large collections and databases are, and whether they are sound.
 //!
-//! Counts and data sizes are exact, since they come from reading the documents. Storage sizes are the stores' own
-//! estimates, and cost next to nothing.
+//! A small collection's count and data size are exact, since they come from reading it. A large one's are the groups'
+//! running tallies, so that a monitor which asks every few seconds costs nothing. Storage sizes are estimates.
 
 use bson::raw::CString;
 use bson::{RawArrayBuf, RawBson, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, trusted};
 use waybill_protocol::Query;
-use waybill_router::{CollectionInfo, Operation, Result};
+use waybill_router::{CollectionInfo, GroupSize, Operation, Result};
 
 use crate::arguments::{Arguments, EMPTY_DOCUMENT};
 use crate::call::{Call, check_database};
+
+const READ_DOCUMENTS_MAX: u64 = 100_000;
+const READ_BYTES_MAX: u64 = 128 << 20;
+/// While a range moves, tallies count its documents twice, and more reading is worth it.
+const MOVING_FACTOR: u64 = 10;
 
 /// Of a collection or a database, in one group or in several.
 #[derive(Clone, Default)]
@@ -165,9 +170,19 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
 
 /// For each of the collection's groups.
 async fn figures(operation: &mut Operation, collection: &CollectionInfo) -> Result<Vec<(String, Figures)>> {
+    let mut sizes = operation.measure(collection).await?;
+    let tallies = || sizes.iter().map(|size| size.tally);
+    let factor = if tallies().any(|tally| tally.has_orphans) { MOVING_FACTOR } else { 1 };
+    if tallies().map(|tally| tally.documents).sum::<u64>() > READ_DOCUMENTS_MAX * factor
+        || tallies().map(|tally| tally.bytes).sum::<u64>() > READ_BYTES_MAX * factor
+    {
+        let figures = sizes.into_iter().map(|GroupSize { group, documents: storage, indexes, tally, .. }| {
+            (group, Figures { count: tally.documents, data: tally.bytes, storage, indexes })
+        });
+        return Ok(figures.collect());
+    }
     let everything = Query { filter: EMPTY_DOCUMENT, sort: None, hint: None };
     let scans = operation.explain(&collection.namespace, everything, None, true).await?;
-    let mut sizes = operation.measure(collection).await?;
     let figures = scans.into_iter().map(|scan| {
         let size = sizes.iter_mut().find(|size| size.group == scan.group).map(std::mem::take).unwrap_or_default();
         let (count, data) = (scan.matched, scan.bytes_matched);
