@@ -42,6 +42,7 @@ def test_the_shells_helpers_work(cluster, db, tmp_path):
     shard(db.parcels).insert_many({"_id": key, "depot": key % 10} for key in range(200))
     helpers = {
         "sh.status()": f"'{db.name}.parcels'",
+        "sh.getShardedDataDistribution().toArray()": "numOwnedDocuments",
         "db.adminCommand({listDatabases: 1})": db.name,
         "db.getCollectionInfos()": "name: 'parcels'",
         "db.stats().objects": "200",

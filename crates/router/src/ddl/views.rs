@@ -119,7 +119,7 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
         return Ok(());
     }
     let message = format!(
-        "Namespace {} is a view, not a collection: it can be queried, but not joined or changed",
+        "Namespace {} is a view, not a collection: it can only be queried, and not by a join",
         entry.namespace
     );
     Err(Cause::new(Code::CommandNotSupportedOnView, message))

@@ -39,12 +39,12 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
 
         "startSession" | "refreshSessions" | "endSessions" | "killSessions" => Need::Login,
         "currentOp" | "killOp" => Need::Login,
-        "killAllSessions" | "killAllSessionsByPattern" | "fsync" => Need::Cluster(ManageHosts),
+        "killAllSessions" | "killAllSessionsByPattern" | "fsync" | "flushRouterConfig" => Need::Cluster(ManageHosts),
 
         "create" | "drop" | "createIndexes" | "dropIndexes" => Need::Database(&[Define]),
         "renameCollection" => Need::Rename,
         "listCollections" | "listIndexes" | "locate" | "collStats" | "dbStats" => Need::Database(&[List]),
-        "dropDatabase" | "collMod" | "validate" => Need::Database(&[Administer]),
+        "dropDatabase" | "profile" | "collMod" | "validate" => Need::Database(&[Administer]),
         "listDatabases" => Need::Login,
 
         "enableSharding" | "shardCollection" => Need::Namespace(Shard),

@@ -3,7 +3,7 @@
 use bson::raw::{CStr, CString};
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, Filter, Validator, field, trusted};
+use waybill_document::{Code, Error, Filter, IndexSpec, Validator, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result, View};
 
@@ -20,6 +20,12 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     let namespace = call.writable_namespace()?;
     if let Some(view) = take_view(call)? {
         return operation.define_view(&namespace, view, false).await;
+    }
+    // Restoring tools spell out the index that every collection has.
+    if let Some(index) = call.arguments.optional::<&RawDocument>("idIndex")?
+        && IndexSpec::parse(index)? != *IndexSpec::primary()
+    {
+        return Err(Error::new(Code::BadValue, "idIndex must be the ordinary index on _id").into());
     }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     call.finish_arguments()?;

@@ -108,6 +108,20 @@ pub(super) async fn fsync(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
+/// As on a mongos, the profiler is always off.
+pub(super) async fn profile(call: &mut Call<'_>) -> Result<()> {
+    if call.subject::<i64>()? > 0 || call.arguments.finish().is_err() {
+        return Err(Error::unsupported("the profiler; slow commands are logged, by the setting slow_command_ms").into());
+    }
+    call.reply.int("was", 0);
+    Ok(())
+}
+
+/// A group turns a stale route away, so there is never a reason to drop one.
+pub(super) async fn flush_router_config(_: &mut Call<'_>) -> Result<()> {
+    Ok(())
+}
+
 pub(super) async fn is_db_grid(call: &mut Call<'_>) -> Result<()> {
     call.reply.int("isdbgrid", 1);
     Ok(())

@@ -15,6 +15,8 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
     let specs: Vec<Document> = call.arguments.required("indexes")?;
     // An index is built through its group's log, so every member has it as it has any write.
     call.arguments.ignore(&["commitQuorum"]);
+    // Restoring tools send this. An unknown option is refused all the same, since it may be a constraint.
+    call.arguments.ignore(&["ignoreUnknownIndexOptions"]);
     call.finish_arguments()?;
     if specs.is_empty() {
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());

@@ -179,6 +179,8 @@ commands! {
     "serverStatus": Other, any, direct(diagnostics::server_status);
     "getDefaultRWConcern": Other, admin, direct(diagnostics::get_default_concerns);
     "fsync": Other, admin, direct(diagnostics::fsync);
+    "profile": Other, any, direct(diagnostics::profile);
+    "flushRouterConfig": Other, admin, direct(diagnostics::flush_router_config);
     "currentOp": Other, admin, direct(operations::current_op);
     "killOp": Other, admin, direct(operations::kill_op);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_catalog::{Action, User};
-use waybill_document::{Code, Error, Filter, field, trusted};
+use waybill_document::{Filter, field, trusted};
 use waybill_protocol::{Instant, SessionId};
 use waybill_router::{OpenTransaction, Result};
 
@@ -64,16 +64,14 @@ pub(super) async fn local_sessions_stage(call: &Call<'_>, mut options: Arguments
 
 /// As in MongoDB, it succeeds whether or not there is such an operation, and does not wait for its end.
 pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
-    let opid: &str = call.arguments.required("op")?;
+    // No operation has a number for its ID.
+    let opid = call.arguments.required::<RawBsonRef>("op")?.as_str().unwrap_or_default();
     call.finish_arguments()?;
     let may_kill_any = |user: &User| user.may_on_cluster(Action::ManageHosts);
     if !call.user_may(may_kill_any)
         && !visible(call, false, true).await?.iter().any(|it| it.get_str("opid").ok() == Some(opid))
     {
         call.require(may_kill_any)?;
-    }
-    if !opid.contains(':') {
-        return Err(Error::new(Code::BadValue, "op must be an opid that currentOp gave").into());
     }
     if !kill_here(&call.connection.host, opid) {
         call.worker().request_kill(opid).await?;

@@ -21,7 +21,9 @@ pub(super) async fn documents(
     let (name, has_collection) = (name.as_str(), call.subject.as_str().is_some());
     let misplaced = match name {
         "$collStats" | "$indexStats" => (!has_collection).then_some("on a collection"),
-        "$currentOp" => (has_collection || call.database != "admin").then_some("on admin, with {aggregate: 1}"),
+        "$currentOp" | "$shardedDataDistribution" => {
+            (has_collection || call.database != "admin").then_some("on admin, with {aggregate: 1}")
+        }
         "$listLocalSessions" => has_collection.then_some("with {aggregate: 1}"),
         _ => return Ok(None),
     };
@@ -37,6 +39,7 @@ pub(super) async fn documents(
     Ok(Some(match name {
         "$collStats" => statistics::coll_stats_stage(call, operation, options).await?,
         "$indexStats" => statistics::index_stats_stage(call, operation, options).await?,
+        "$shardedDataDistribution" => statistics::distribution_stage(operation, options).await?,
         "$currentOp" => operations::current_op_stage(call, options).await?,
         _ => operations::local_sessions_stage(call, options).await?,
     }))

@@ -99,6 +99,22 @@ pub(super) async fn index_stats_stage(
     Ok(documents)
 }
 
+/// The documents of a `$shardedDataDistribution` stage: one for each sharded collection.
+pub(super) async fn distribution_stage(
+    operation: &mut Operation,
+    options: Arguments<'_>,
+) -> Result<Vec<RawDocumentBuf>> {
+    options.finish()?;
+    let mut documents = Vec::new();
+    for collection in operation.list_collections(None).await?.iter().filter(|it| it.shard_key.is_some()) {
+        let shards = figures(operation, collection).await?.into_iter().map(|(group, Figures { count, data, .. })| {
+            rawdoc! { "shardName": group, "numOwnedDocuments": number(count), "ownedSizeBytes": number(data) }
+        });
+        documents.push(rawdoc! { "ns": collection.namespace.as_str(), "shards": shards.collect::<RawArrayBuf>() });
+    }
+    Ok(documents)
+}
+
 pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     check_database(call.database)?;
     let scale = read_scale(&mut call.arguments)?;
