@@ -36,6 +36,8 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The router is async code on an executor of its own](router-core.md)
 - [The catalog is ordinary documents](catalog.md)
 - [Speaking to drivers](wire-protocol.md)
+- [Renames, expiry and views, with nobody in charge](renames-and-expiry.md)
+- [An `$or` over several indexes, and figures that cost little](planner.md)
 - [Documents stay as bytes](raw-documents.md)
 - [Pipelines: joins, partial groups and one memory budget](pipelines.md)
 

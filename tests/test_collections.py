@@ -165,6 +165,14 @@ def test_a_large_collections_figures_are_right_too(db, sharded):
     assert stats["size"] / 10 < stats["storageSize"] < stats["size"] * 20
 
 
+def test_the_options_that_mongorestore_sends_are_taken(db):
+    db.command("create", "stock", idIndex={"v": 2, "key": {"_id": 1}, "name": "_id_"})
+    db.command("createIndexes", "stock", indexes=[{"key": {"at": 1}, "name": "at"}], ignoreUnknownIndexOptions=True)
+    if db.client.is_mongos:
+        db.command("insert", "stock", documents=[{"at": bson.Timestamp(0, 0)}], bypassEmptyTsReplacement=True)
+        assert db.stock.find_one()["at"] == bson.Timestamp(0, 0)
+
+
 def test_validate_counts_documents_and_keys(db, collection):
     collection.insert_many({"tags": list(range(key % 3))} for key in range(30))
     collection.create_index("tags")

@@ -79,6 +79,8 @@ impl<'a> Call<'a> {
     /// Takes `bypassDocumentValidation`, which is for those who could as well remove the validator.
     pub(crate) fn bypasses_validation(&mut self) -> Result<bool> {
         let (bypasses, database) = (self.arguments.flag("bypassDocumentValidation")?, self.database);
+        // Restoring tools send this beside it. Waybill always stores an empty timestamp as it is.
+        self.arguments.ignore(&["bypassEmptyTsReplacement"]);
         // `bulkWrite` runs on admin, and may write to any database.
         let is_allowed = |user: &User| match self.name {
             "bulkWrite" => user.may_on_any_database(Action::Administer),

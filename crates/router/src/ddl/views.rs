@@ -118,10 +118,8 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
     if entry.view().is_none() {
         return Ok(());
     }
-    let message = format!(
-        "Namespace {} is a view, not a collection: it can only be queried, and not by a join",
-        entry.namespace
-    );
+    let message =
+        format!("Namespace {} is a view, not a collection: it can only be queried, and not by a join", entry.namespace);
     Err(Cause::new(Code::CommandNotSupportedOnView, message))
 }
 
