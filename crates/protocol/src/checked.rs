@@ -5,7 +5,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use waybill_document::is_well_formed;
 
-use crate::Document;
+use crate::{Document, IndexId};
 
 pub fn well_formed<'de, D: Deserializer<'de>, T: Deserialize<'de> + Documents>(input: D) -> Result<T, D::Error> {
     let documents = T::deserialize(input)?;
@@ -41,6 +41,18 @@ pub fn countable<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
     let count = u64::deserialize(input)?;
     if count <= COUNT_MAX { Ok(count) } else { Err(D::Error::custom("an impossible count")) }
 }
+
+/// For a size or a tally, which is only reported or weighed. Those of every group can be added up without overflow.
+pub(crate) fn amount<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+    u64::deserialize(input).map(|amount| amount.min(AMOUNT_MAX))
+}
+
+pub(crate) fn amounts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(IndexId, u64)>, D::Error> {
+    let amounts = Vec::<(IndexId, u64)>::deserialize(input)?;
+    Ok(amounts.into_iter().map(|(index, amount)| (index, amount.min(AMOUNT_MAX))).collect())
+}
+
+const AMOUNT_MAX: u64 = 1 << 48;
 
 #[cfg(test)]
 mod tests {

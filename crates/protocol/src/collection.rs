@@ -71,9 +71,12 @@ pub struct Placement {
 /// The bytes that a collection takes in one group's store, with the versions that are still kept. An estimate.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Footprint {
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub documents: u64,
+    #[serde(deserialize_with = "crate::checked::amounts")]
     pub indexes: Vec<(IndexId, u64)>,
     /// How many reads and writes each index has served since this primary took over.
+    #[serde(deserialize_with = "crate::checked::amounts")]
     pub uses: Vec<(IndexId, u64)>,
     pub counted_since: Timestamp,
     pub tally: Tally,

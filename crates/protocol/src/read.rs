@@ -64,6 +64,7 @@ pub enum Yield {
 pub struct Page {
     #[serde(deserialize_with = "crate::well_formed")]
     pub documents: Vec<Document>,
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub matched: u64,
     /// The time that was read at. Nothing will ever be written at or beneath it in what was examined.
     pub time: Timestamp,

@@ -105,7 +105,7 @@ pub struct Sample {
     #[serde(deserialize_with = "crate::well_formed")]
     pub bound: Document,
     /// How much data it stands for.
-    #[serde(deserialize_with = "crate::countable")]
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes: u64,
 }
 
@@ -121,8 +121,9 @@ pub struct Usage {
 pub struct Holding {
     pub collection: CollectionRef,
     /// Of latest versions, hidden ones included. An election can put the count out by a little.
-    #[serde(deserialize_with = "crate::countable")]
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes: u64,
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub documents: u64,
     pub owns_keys: bool,
     pub receiving: bool,
@@ -136,7 +137,9 @@ pub struct Holding {
 pub struct Sending {
     pub left: Backlog,
     /// The first pass looks at all of `Holding::bytes`.
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes_examined: u64,
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes_sent: u64,
     pub elapsed: Duration,
 }

@@ -23,6 +23,8 @@ pub(crate) struct RaftStorage<F> {
 
 /// A backup that is catching up is sent about this much for each acknowledgement, so that clients are not kept waiting.
 const STEP_READ_BYTES_MAX: usize = 1 << 20;
+/// More elections than a group could hold in a century.
+const TERM_LEAP_MAX: u64 = 1 << 36;
 const MESSAGE_BYTES_MAX: u64 = 128 << 10;
 const MESSAGES_IN_FLIGHT_MAX: usize = 64;
 
@@ -57,12 +59,20 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if message.term == 0 && self.peers.iter().any(|peer| peer.member.0 == message.from) && !is_local(&message) {
             return;
         }
+        if !self.is_believable(Term(message.term)) {
+            return;
+        }
         // It would otherwise read unapplied entries back before a campaign, looking for changes of membership.
         self.raft.raft_log.applied = self.raft.raft_log.committed;
         self.raft.store().read_bytes.set(0);
         // The only error is a dropped proposal, which `may_propose` rules out.
         self.raft.step(message).expect("raft-rs accepts the message");
         self.absorb();
+    }
+
+    /// One message with the highest term that decodes would otherwise leave the group unable ever to elect again.
+    pub(crate) fn is_believable(&self, term: Term) -> bool {
+        term.0.saturating_sub(self.raft.term) <= TERM_LEAP_MAX
     }
 
     /// Moves new entries and promises into the log, and then the messages that may rest on them to the outbox.

@@ -124,6 +124,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn handle_report(&mut self, from: MemberId, sender: Incarnation, nonce: u64, report: Report) {
+        if !self.is_believable(report.term.max(report.end.term)) {
+            return;
+        }
         let next_nonce = self.random.random();
         let peer = self.peer_mut(from);
         if nonce != peer.nonce {

@@ -192,8 +192,8 @@ impl GroupPlan {
     fn add(&mut self, page: &Document) -> Result<(), Cause> {
         let page = trusted(page);
         self.stages = page.get_document("plan")?.to_owned();
-        self.keys_examined += page.get_i64("keys")? as u64;
-        self.bytes_matched += page.get_i64("bytes")? as u64;
+        self.keys_examined += page.get_i64("keys")?.clamp(0, 1 << 40) as u64;
+        self.bytes_matched += page.get_i64("bytes")?.clamp(0, 1 << 40) as u64;
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 #![no_main]
 
+use std::backtrace::Backtrace;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex};
 use std::{env, fs, panic};
@@ -58,7 +59,8 @@ fn start() {
         let place = panic.location().map(|place| format!("{}-{}", place.file(), place.line())).unwrap_or_default();
         let mut parts: Vec<_> = place.split('/').filter(|part| *part != "src").rev().take(2).collect();
         parts.reverse();
-        *PANIC.lock().unwrap() = (parts.join("-").replace(".rs", "").replace('.', "_"), panic.to_string());
+        *PANIC.lock().unwrap() =
+            (parts.join("-").replace(".rs", "").replace('.', "_"), format!("{panic}\n{}", Backtrace::force_capture()));
     }));
 }
 

@@ -114,7 +114,7 @@ impl Worker {
         let change = update(rawdoc! { "_id": "collections" }, rawdoc! { "$inc": { "used": 1_i64 } }, true);
         let counter =
             self.write_catalog(SystemCollection::Counters, change).await?.image.ok_or_else(unexpected_reply)?;
-        let id = trusted(&counter).get_i64("used")? + i64::from(SystemCollection::ID_MAX);
+        let id = trusted(&counter).get_i64("used")?.saturating_add(SystemCollection::ID_MAX.into());
         id.try_into().map(CollectionId).map_err(|_| Cause::new(Code::Overflow, "every collection id has been used"))
     }
 
