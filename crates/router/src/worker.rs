@@ -18,7 +18,7 @@ use crate::error::Cause;
 use crate::expiry::EXPIRY_INTERVAL;
 use crate::router::Process;
 use crate::routing::Loads;
-use crate::runtime::{Executor, Links, Timers, lock};
+use crate::runtime::{Executor, Links, Pace, Timers, lock};
 use crate::{Effect, NodeId, Result, Router, TaskId};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +43,7 @@ pub(crate) struct Core {
     pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
     chores: RefCell<FxHashSet<Chore>>,
     random: RefCell<SmallRng>,
+    pub(crate) pace: Cell<Pace>,
     ping_due: Cell<Instant>,
     /// The last eight bytes of the latest ObjectId.
     object_ids: Cell<u64>,
@@ -77,6 +78,7 @@ impl Worker {
             chores: RefCell::default(),
             object_ids: Cell::new(random.next_u64()),
             random: RefCell::new(random),
+            pace: Cell::default(),
             ping_due: Cell::new(now.instant),
         }))
     }

@@ -18,7 +18,7 @@ pub(crate) use executor::Executor;
 pub use executor::TaskId;
 pub(crate) use links::{Answer, Links, Watch};
 pub use links::{Effect, NodeId};
-pub(crate) use pacer::Pacer;
+pub(crate) use pacer::{Pace, Pacer};
 pub(crate) use sharded::Sharded;
 pub(crate) use timers::{TimeLimit, Timers};
 

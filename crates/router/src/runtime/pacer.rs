@@ -4,10 +4,27 @@ use std::time::Duration;
 
 use waybill_document::WorkMeter;
 
+use waybill_protocol::Instant;
+
 use crate::Worker;
 
 /// About a millisecond.
 const SLICE_WORK: usize = 1 << 20;
+
+/// One step on a huge document can take many slices. A short command needs the thread several times, and would wait for
+/// such a step each time, so all paced work then rests for long enough to let one through.
+const LONG_STEP_WORK: usize = 8 * SLICE_WORK;
+const REST: Duration = Duration::from_millis(5);
+
+/// What a thread's pacers share.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Pace {
+    #[default]
+    Working,
+    /// After a long step in the `Worker::run` of this time. A later one will know when the step ended.
+    Overran(Instant),
+    RestingUntil(Instant),
+}
 
 /// Tells a task that has worked for long without waiting to pause. That is also when its time limit is noticed.
 pub(crate) struct Pacer {
@@ -29,7 +46,23 @@ impl Pacer {
 
     /// Any sleep lasts until the next `Worker::run`, and so lets the thread see to its sockets.
     pub(crate) async fn pause(&mut self) {
-        self.worker.sleep(Duration::from_micros(1)).await;
+        let (pace, mut span) = (&self.worker.0.pace, Duration::ZERO);
+        if self.meter.read() >= LONG_STEP_WORK {
+            pace.set(Pace::Overran(self.worker.now().instant));
+        }
+        loop {
+            self.worker.sleep(span.max(Duration::from_micros(1))).await;
+            let now = self.worker.now().instant;
+            span = match pace.get() {
+                Pace::Overran(then) if then == now => Duration::ZERO,
+                Pace::Overran(_) => {
+                    pace.set(Pace::RestingUntil(now + REST));
+                    REST
+                }
+                Pace::RestingUntil(end) if now < end => end - now,
+                _ => break,
+            };
+        }
         self.meter = WorkMeter::start();
     }
 }
