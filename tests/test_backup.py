@@ -277,3 +277,28 @@ def test_the_roles_suffice_behind_locked_doors_and_users_come_back(tmp_path):
         assert admin.shop.command("usersInfo", "clerk")["users"][0]["customData"] == {"desk": 7}
         run_as("restore", "restore", "--from", tmp_path / "backup", "--drop", "--replace-users")
         assert admin.admin.command("usersInfo", "backup")["users"][0]["roles"] == [{"role": "backup", "db": "admin"}]
+
+
+def test_a_backup_outlives_a_drained_group_a_paused_router_and_the_catalogs_primary(target, new, tmp_path):
+    with Cluster.running(groups=3, settings={"history_s": HISTORY_S}) as cluster, cluster.router(1) as client:
+        things = shard(client.shop.things)
+        fill(things, 12_000)
+        before = contents(things)
+        with started("backup", "--uri", cluster.uri, "--out", tmp_path, "--mib-per-s", 0.3, "--jobs", 1) as backup:
+            wait_for(backup, "Backing up")
+            things.delete_many({"site": {"$lt": 10}})
+            eventually(lambda: client.admin.command("removeShard", "g2") and owns_nothing(client, "g2"), "g2 is drained")
+            assert backup.poll() is None, "the backup ended before the group was drained"
+            paused = cluster.process("router-0")["pid"]
+            os.kill(paused, signal.SIGSTOP)
+            try:
+                with cluster.killed(cluster.primary("catalog")):
+                    assert "Starting again" not in finish(backup)
+            finally:
+                os.kill(paused, signal.SIGCONT)
+    waybill("restore", "--uri", target.uri, "--from", tmp_path)
+    assert contents(new.shop.things) == before
+
+
+def owns_nothing(client, group):
+    return client.config.chunks.find_one({"shard": group}) is None

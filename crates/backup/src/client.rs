@@ -34,6 +34,8 @@ pub(crate) struct Client {
     writes: i64,
     cluster_time: Option<RawDocumentBuf>,
     pub(crate) is_sharded: bool,
+    /// After this long without a reply, another router is tried.
+    pub(crate) reply_limit: Duration,
 }
 
 /// The server's answer to a command or to one document.
@@ -69,6 +71,7 @@ impl Client {
             writes: 0,
             cluster_time: None,
             is_sharded: deployment.is_sharded(),
+            reply_limit: REPLY_LIMIT,
         })
     }
 
@@ -92,7 +95,7 @@ impl Client {
         let mut command = command.to_owned();
         command.append(cstr!("lsid"), &self.session);
         self.cluster_time.iter().for_each(|time| command.append(cstr!("$clusterTime"), time));
-        let reply = self.caller.call(database, &command, REPLY_LIMIT)?;
+        let reply = self.caller.call(database, &command, self.reply_limit)?;
         self.cluster_time = reply.get_document("$clusterTime").ok().map(ToOwned::to_owned).or(self.cluster_time.take());
         match reply.get_document("writeConcernError").unwrap_or(&reply) {
             failure if failure.get_str("errmsg").is_ok() => Err(Refusal::read(failure).into()),

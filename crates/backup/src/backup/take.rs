@@ -195,6 +195,8 @@ fn holding<T>(deployment: &Deployment, time: Timestamp, work: impl FnOnce() -> T
     // It is not joined: it may be waiting for a cluster that the work has given up on.
     thread::spawn(move || {
         let mut client = Client::new(&deployment, 0)?;
+        // A router that hangs is not declared lost for ten seconds, and groups may remember a hold for less.
+        client.reply_limit = RENEW_EVERY / 2;
         while ended.recv_timeout(RENEW_EVERY) == Err(RecvTimeoutError::Timeout) {
             if let Err(error) = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1, "readConcern": at(time)}) {
                 eprintln!("warning: cannot renew the hold on old versions: {error:#}");

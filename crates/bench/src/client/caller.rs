@@ -18,6 +18,7 @@ pub struct Deployment(Arc<Topology>);
 pub struct Caller {
     pool: Rc<Pool>,
     server: Option<usize>,
+    failed: Option<usize>,
     runtime: Runtime,
 }
 
@@ -36,6 +37,7 @@ impl Deployment {
         Ok(Caller {
             pool: Pool::new(self.0.clone(), 2),
             server,
+            failed: None,
             runtime: Builder::new_current_thread().enable_all().build()?,
         })
     }
@@ -49,9 +51,10 @@ impl Caller {
         self.runtime.block_on(async {
             let server = match self.server.take().filter(|&server| self.pool.topology.servers[server].is_available()) {
                 Some(server) => server,
-                None => self.pool.select(None, deadline).await?,
+                None => self.pool.select(self.failed, deadline).await?,
             };
-            self.pool.round_trip(server, &mut request, &mut reply, deadline).await?;
+            let answered = self.pool.round_trip(server, &mut request, &mut reply, deadline).await;
+            answered.inspect_err(|_| self.failed = Some(server))?;
             self.server = Some(server);
             Ok(body(&reply)?.to_owned())
         })
