@@ -21,6 +21,10 @@ Ordinary cursors were not enough, for two reasons.
 
 The catalog is listed before the time is picked and after, until the two listings agree.
 
+With the pin's memory switched off, the test of the main job fails as it should. A second test, which pauses a router, found a
+bug: the renewal waited ten seconds for that router to be declared lost, longer than the test's groups remember. It now tries
+another after one second.
+
 ## Restoring under other names
 
 A flag in the catalog could have made routers refuse a half-restored cluster, but every request would pay to test it.
