@@ -104,11 +104,12 @@ impl Shift {
 
     /// Every move must end by itself, every draining group must go, and then no document may be on two groups' disks.
     pub(crate) fn check_tidy(&self, world: &mut World) -> Result<(), Violation> {
-        let inspector = world.spawn(world.patient_habits(), async |mut driver| {
+        let lost_router = world.routers.iter().position(|router| !router.is_running());
+        let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
             // A command that the operator gave up on may still be waiting its turn.
             let mut quiet = 0;
             while quiet < 4 {
-                quiet = if is_at_rest(&mut driver).await? { quiet + 1 } else { 0 };
+                quiet = if is_at_rest(&mut driver, lost_router).await? { quiet + 1 } else { 0 };
                 driver.port.sleep(millis(400)).await;
             }
             Ok(())
@@ -132,8 +133,11 @@ impl Shift {
     }
 }
 
-async fn is_at_rest(driver: &mut Driver) -> Result<bool, Violation> {
+async fn is_at_rest(driver: &mut Driver, lost_router: Option<usize>) -> Result<bool, Violation> {
     driver.start_operation();
+    if lost_router == Some(driver.router) {
+        driver.switch_router();
+    }
     let (status, listed) = (doc! {"balancerStatus": 1}, doc! {"listShards": 1});
     let (status, listed) = (driver.call(ADMIN, status).await?, driver.call(ADMIN, listed).await?);
     let (Some(status), Some(listed)) = (status.success(), listed.success()) else { return Ok(false) };
