@@ -112,7 +112,20 @@ fn best_chain(leads: &Leads) -> Vec<Move> {
             }
         }
     }
-    best.1
+    if !best.1.is_empty() {
+        return best.1;
+    }
+    // Machines that share no groups are joined by no chain. Two of them can still trade, leaving the zones as they were.
+    let steps =
+        || exits.iter().flat_map(|(&from, steps)| steps.iter().map(move |&step| (from, step, gain(from, step.to).1)));
+    let trade = steps().filter(|&(.., gained)| gained > 0).find_map(|(from, out, gained)| {
+        let is_return = |other: Place, to: Place| {
+            (other.zone, to.zone) == (out.to.zone, from.zone) && other != out.to && to != from
+        };
+        let (_, back, _) = steps().find(|&(other, back, more)| is_return(other, back.to) && gained + more > 0)?;
+        (from.zone != out.to.zone).then(|| vec![out, back])
+    });
+    trade.unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -159,6 +172,16 @@ mod tests {
             // As after the third zone's outage.
             let (_, ends) = settle(&groups, (0..60).map(|_| random.random_range(0..2)).collect());
             assert!(groups.iter().flatten().all(|machine| count(&ends, |place| place == machine) == 4), "{ends:?}");
+        }
+    }
+
+    #[test]
+    fn machines_that_share_no_groups_end_even_too() {
+        let mut random = SmallRng::seed_from_u64(0);
+        let groups: Vec<_> = (0..60).map(|group| [0, 1, 2].map(|zone| Place { zone, machine: group % 20 })).collect();
+        for _ in 0..50 {
+            let (_, ends) = settle(&groups, (0..60).map(|_| random.random_range(0..3)).collect());
+            assert!(groups.iter().flatten().all(|machine| count(&ends, |place| place == machine) == 1), "{ends:?}");
         }
     }
 
