@@ -67,6 +67,7 @@ def start(args):
 
     for member in (member for members in groups.values() for member in members if member.host == args.me):
         identity = ["--group", member.group, "--member", member.number, "--members", addresses(groups[member.group])]
+        identity += ["--zone", member.name[-1], "--machine", member.host]
         ports = ["--listen", f"0.0.0.0:{member.port}", "--http", f"0.0.0.0:{member.port + 1}"]
         launch(member.name, "node", *identity, *ports, "--data-dir", args.data / member.name, *["--new-group"] * args.new)
     if args.me in args.routers:
@@ -104,7 +105,7 @@ def status(args):
     primaries = [(member, answer) for member, answer in answers if answer["state"] == "primary"]
     summary = {
         "states": collections.Counter(answer["state"] for _, answer in answers),
-        "primaries_on": collections.Counter(member.host for member, _ in primaries),
+        "machines_by_primaries": collections.Counter(collections.Counter(one.host for one, _ in primaries).values()),
         "terms": collections.Counter(answer["term"] for _, answer in primaries),
         "resyncs": sum(answer.get("resyncs", 0) for _, answer in answers),
         "waiting": {member.name: answer["waiting_for"] for member, answer in answers if answer.get("waiting_for")},

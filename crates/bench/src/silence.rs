@@ -19,7 +19,7 @@ pub(crate) struct Silence {
     pub(crate) outages: Vec<Range<Duration>>,
 }
 
-const OUTAGE_MIN: Duration = Duration::from_millis(250);
+const OUTAGE_MIN: Duration = Duration::from_millis(500);
 
 impl Silences {
     pub(crate) fn new(groups: usize) -> Self {

@@ -93,7 +93,7 @@ pub struct GroupReport {
     pub txn_avoiding_p99_after_gap_ms: Option<f64>,
 }
 
-/// Groups that each went 250 ms or more without acknowledging a write, at overlapping times: what one fault does.
+/// Groups that each went 500 ms or more without acknowledging a write, at overlapping times: what one fault does.
 /// At a low rate, a gap may only mean that nothing was sent.
 #[derive(Debug, Serialize)]
 pub struct OutageReport {
