@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Instant, MemberId, Sighting, Term};
+use waybill_protocol::{Attempt, Instant, MemberId, RouterMessage, Sighting, Term};
 
 /// Counted in pings rather than in time, so that a router which was itself paused does not blame every group.
 const UNANSWERED_PINGS_MAX: u32 = 3;
@@ -30,6 +30,8 @@ pub(super) struct Group {
     round_trip: Duration,
     /// They ride with the next message to the primary, and so cost no packet of their own.
     pub(super) sightings: Vec<Sighting>,
+    /// As do these attempts' `Forget`s.
+    pub(super) finished: Vec<Attempt>,
 }
 
 impl Group {
@@ -45,6 +47,7 @@ impl Group {
             pinged_at: None,
             round_trip: Duration::ZERO,
             sightings: Vec::new(),
+            finished: Vec::new(),
         }
     }
 
@@ -123,6 +126,11 @@ impl Group {
         self.pinged_at = Some(now);
         let members = (1..=self.up.len() as u64).map(MemberId);
         members.filter(|&member| self.troubled_since.is_some() || self.primary == Some(member))
+    }
+
+    pub(super) fn take_riders(&mut self) -> impl Iterator<Item = RouterMessage> {
+        let sighted = (!self.sightings.is_empty()).then(|| RouterMessage::Sighted(std::mem::take(&mut self.sightings)));
+        self.finished.drain(..).map(|attempt| RouterMessage::Forget { attempt }).chain(sighted)
     }
 
     fn patience(&self) -> Duration {

@@ -211,6 +211,11 @@ impl Links {
         self.outbox.push(Outgoing::ToPrimary(group, message));
     }
 
+    /// Sent with the next ping at the latest, which is well before the group would report the attempt in doubt.
+    pub(crate) fn forget(&mut self, group: GroupId, attempt: Attempt) {
+        self.groups.get_mut(&group).into_iter().for_each(|group| group.finished.push(attempt));
+    }
+
     pub(crate) fn report_sighting(&mut self, keeper: GroupId, sighting: Sighting) {
         if let Some(group) = self.groups.get_mut(&keeper).filter(|it| it.sightings.len() < UNSENT_SIGHTINGS_MAX) {
             group.sightings.push(sighting);
@@ -401,8 +406,8 @@ impl Links {
                 && let Some(member) = member.or(group.primary).filter(|&member| group.is_up(member))
             {
                 let to = NodeId { group: id, member };
-                if !group.sightings.is_empty() && group.primary == Some(member) {
-                    apply(Effect::Send { to, message: &RouterMessage::Sighted(std::mem::take(&mut group.sightings)) });
+                if group.primary == Some(member) {
+                    group.take_riders().for_each(|rider| apply(Effect::Send { to, message: &rider }));
                 }
                 apply(Effect::Send { to, message });
             }

@@ -5,9 +5,7 @@
 
 use waybill_catalog::GroupEntry;
 use waybill_document::Code;
-use waybill_protocol::{
-    Attempt, Ballot, Decision, GroupId, InDoubt, Reply, Request, RouterMessage, Timestamp, TransactionId, Vote,
-};
+use waybill_protocol::{Attempt, Ballot, Decision, GroupId, InDoubt, Reply, Request, Timestamp, TransactionId, Vote};
 
 use super::HoldPoint;
 use crate::Worker;
@@ -89,7 +87,7 @@ impl Worker {
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.
     pub(super) async fn announce(&self, attempt: Attempt, groups: &[GroupId], decision: Decision) {
         if self.call_each(groups, |_| Request::Decide { attempt, decision }).all().await.is_ok() {
-            groups.iter().for_each(|&group| self.tell(group, RouterMessage::Forget { attempt }));
+            groups.iter().for_each(|&group| self.0.links.borrow_mut().forget(group, attempt));
         }
     }
 }
