@@ -36,6 +36,9 @@ struct Proposal {
 /// Each member syncs one batch at a time, so a second entry in flight would commit little sooner, and waiting for the
 /// first lets entries grow with the load. But a slow network is filled, by not waiting longer than this.
 const PACE: Duration = Duration::from_millis(4);
+/// For a vote that a queue is waiting on. A busy document can pass only as many transactions as fit end to end.
+const HURRIED_PACE: Duration = Duration::from_millis(1);
+const HURRIED_IN_FLIGHT_MAX: usize = 3;
 
 impl Primary {
     pub(crate) fn new(term: Term, shard: Shard) -> Self {
@@ -74,6 +77,9 @@ impl Primary {
             self.shard.handle_timeout(replica.store(), now)?;
         }
 
+        if self.shard.holds_up_others() && self.in_flight.len() < HURRIED_IN_FLIGHT_MAX {
+            self.paced_until = self.in_flight.back().map(|last| last.proposed + HURRIED_PACE);
+        }
         self.paced_until.take_if(|until| *until <= now.instant || self.in_flight.is_empty());
         if self.paced_until.is_none()
             && replica.may_propose()

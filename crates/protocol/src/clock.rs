@@ -43,6 +43,11 @@ impl Timestamp {
         Duration::new(self.seconds().into(), self.increment().min(999_999_999))
     }
 
+    /// About `span` earlier, and never later than `self`.
+    pub fn before(self, span: Duration) -> Self {
+        Self::from_unix(self.to_unix().saturating_sub(span))
+    }
+
     /// About `span` later, and never earlier than `self`.
     pub fn after(self, span: Duration) -> Self {
         Self::from_unix(self.to_unix() + span).max(self)

@@ -22,6 +22,8 @@ pub struct Seal {
     /// If the transaction shared a document: its reads in this group. The group refuses unless those documents are as
     /// they were at `snapshot`, and keeps them so until the decision.
     pub pins: Vec<Pin>,
+    /// It holds a busy document in some group, so others are probably waiting for every one of its votes.
+    pub contended: bool,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.

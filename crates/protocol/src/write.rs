@@ -37,6 +37,8 @@ pub enum WriteScope {
         may_share: bool,
         /// The pins of its reads in this group. Neither advancing nor sharing can help it with these documents.
         pins: Vec<Pin>,
+        /// It holds a busy document elsewhere, or may by now. It goes ahead in queues, to let go of that the sooner.
+        contended: bool,
     },
 }
 

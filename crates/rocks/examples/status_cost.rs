@@ -75,8 +75,9 @@ impl Primary {
         let participation = Participation { id, attempt, sequence: 0, term: None };
         let query = Query { filter: bson::rawdoc! { "_id": 1 }.into_bytes().into(), sort: None, hint: None };
         let change = Change::Delete { target: Target { query, only: None }, image: false };
-        let (may_advance, may_share, pins) = Default::default();
-        let scope = WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance, may_share, pins };
+        let (may_advance, may_share, pins, contended) = Default::default();
+        let scope =
+            WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance, may_share, pins, contended };
         let statements = vec![Statement { number: 0, change }];
         self.ask(Request::Write(Write {
             collection: self.collection,
@@ -86,7 +87,14 @@ impl Primary {
             unvalidated: false,
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
-        self.ask(Request::Seal(Seal { participation, groups: vec![GROUP], snapshot, receipt: None, pins: Vec::new() }));
+        self.ask(Request::Seal(Seal {
+            participation,
+            groups: vec![GROUP],
+            snapshot,
+            receipt: None,
+            contended: false,
+            pins: Vec::new(),
+        }));
         assert_eq!(self.shard.status().open, 0);
     }
 

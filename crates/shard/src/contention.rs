@@ -15,13 +15,20 @@ const DOCUMENTS_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Contention {
-    last_fought_over: FxHashMap<DocumentKey, Instant>,
+    last_fought_over: FxHashMap<DocumentKey, Fights>,
+}
+
+struct Fights {
+    last: Instant,
+    /// Since it was last calm.
+    count: u32,
 }
 
 impl Contention {
     pub(crate) fn note(&mut self, key: &DocumentKey, now: Instant) {
         if self.last_fought_over.len() < DOCUMENTS_MAX || self.contains(key) {
-            self.last_fought_over.insert(key.clone(), now);
+            let fights = self.last_fought_over.entry(key.clone()).or_insert(Fights { last: now, count: 0 });
+            (fights.last, fights.count) = (now, fights.count.saturating_add(1));
         }
     }
 
@@ -29,7 +36,11 @@ impl Contention {
         self.last_fought_over.contains_key(key)
     }
 
+    pub(crate) fn count(&self, key: &DocumentKey) -> u32 {
+        self.last_fought_over.get(key).map_or(0, |fights| fights.count)
+    }
+
     pub(crate) fn forget_calm(&mut self, now: Instant) {
-        self.last_fought_over.retain(|_, fought_over| now - *fought_over < MEMORY);
+        self.last_fought_over.retain(|_, fights| now - fights.last < MEMORY);
     }
 }

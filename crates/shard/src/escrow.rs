@@ -8,7 +8,8 @@
 //! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
 //!   for every increment that might commit before it.
 //!
-//! Sharing is tried only when a statement would otherwise wait or conflict, so a quiet document never pays for it.
+//! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
+//! lately happened several times. A quiet document never pays for it.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -27,6 +28,9 @@ use crate::search::{Searched, Source};
 use crate::shard::Shard;
 use crate::statement::Context;
 use crate::waiting::Wait;
+
+/// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
+const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Escrow {
@@ -134,8 +138,20 @@ impl Shard {
         self.shared_in_vain.note(key, self.now.instant);
         Err(fail(Code::WriteConflict, "Write conflict: this transaction needs a document that others are incrementing"))
     }
-    /// Takes the statement as a share of its document, if it can be.
-    pub(crate) fn try_share(&mut self, context: Context<'_>, attempt: Attempt, change: &Change) -> Result<bool> {
+
+    pub(crate) fn is_often_shared(&self, key: &DocumentKey) -> bool {
+        self.often_shared.count(key) >= MEETINGS_OF_A_BUSY_DOCUMENT
+    }
+
+    /// Takes the statement as a share of its document, if it can be. `met` says that another was in its way.
+    pub(crate) fn try_share(
+        &mut self,
+        context: Context<'_>,
+        attempt: Attempt,
+        change: &Change,
+        rank: Timestamp,
+        met: bool,
+    ) -> Result<bool> {
         let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
         let increment = Increment { filter: target.query.filter.clone(), update: update.clone(), wall: self.now.wall };
         if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
@@ -148,7 +164,7 @@ impl Shard {
         let lock = LockKey::Document(key.clone());
         if context.has_read(&key)
             || self.shared_in_vain.contains(&key)
-            || !self.locks.may_share(&lock, Mode::Increment, attempt, self.age_of(attempt))
+            || !self.locks.may_share(&lock, Mode::Increment, attempt, rank)
         {
             return Ok(false);
         }
@@ -172,6 +188,9 @@ impl Shard {
             return Ok(false);
         }
 
+        if met {
+            self.often_shared.note(&key, self.now.instant);
+        }
         let pool = self.escrow.pools.entry(key.clone()).or_default();
         if !pool.shares.is_empty() {
             self.hotspots.note(&key, |heat| &mut heat.shares);

@@ -2,7 +2,8 @@
 //!
 //! A write outside a transaction takes none: it runs and is staged in one step, once the locks that it needs are free.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -63,7 +64,19 @@ struct Lock {
     readers: Vec<Ticket>,
     /// Oldest first. In order of arrival, a transaction that holds one busy document would queue for the next behind
     /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
-    writers: BTreeSet<(Timestamp, Ticket)>,
+    /// Each comes with the age of the youngest transaction that may join the holders ahead of it.
+    writers: BTreeMap<(Timestamp, Ticket), Timestamp>,
+}
+
+/// A write outside a transaction holds nothing while it waits, and those that queue behind it do. So on a busy
+/// document it lets them share for this long, and waits for a gap.
+const LONE_WRITE_PATIENCE: Duration = Duration::from_millis(50);
+
+/// A transaction's place in queues. One that holds a busy document counts as older, since a whole queue waits as long
+/// as it does. The head start is bounded, so that the others still get their turn.
+pub(crate) fn rank(age: Timestamp, contended: bool) -> Timestamp {
+    const HEAD_START: Duration = Duration::from_millis(500);
+    if contended { age.before(HEAD_START) } else { age }
 }
 
 impl Locks {
@@ -83,11 +96,12 @@ impl Locks {
         if self.holders(&key).iter().all(|&holder| Some(holder) == asker) { Ok(()) } else { Err(Wait::ToWrite(key)) }
     }
 
-    /// Nobody joins ahead of an older waiter, or a writer that needs the document to itself would never get it.
+    /// Nobody joins ahead of an older waiter for long, or a writer that needs the document to itself would never get it.
     pub(crate) fn may_share(&self, key: &LockKey, mode: Mode, attempt: Attempt, age: Timestamp) -> bool {
         self.by_key.get(key).is_none_or(|lock| {
             let compatible = lock.holders.is_empty() || (lock.mode == mode && !lock.holders.contains(&attempt));
-            compatible && lock.writers.first().is_none_or(|&(oldest, _)| age <= oldest)
+            let mut older = lock.writers.iter().take_while(|&(&(waiter, _), _)| waiter < age);
+            compatible && older.all(|(_, &yields_to)| age <= yields_to)
         })
     }
 
@@ -121,7 +135,7 @@ impl Locks {
         self.woken_readers.extend(self.by_key.get_mut(key).into_iter().flat_map(|lock| lock.readers.drain(..)));
     }
 
-    pub(crate) fn enqueue(&mut self, wait: &Wait, ticket: Ticket, age: Timestamp) {
+    pub(crate) fn enqueue(&mut self, wait: &Wait, ticket: Ticket, age: Timestamp, is_patient: bool) {
         match wait {
             Wait::ToRead(key) => self.by_key.entry(key.clone()).or_default().readers.push(ticket),
             Wait::ToWrite(key) => {
@@ -129,7 +143,8 @@ impl Locks {
                 if self.turn.as_ref() == Some(key) {
                     self.released.pop_front();
                 }
-                self.by_key.entry(key.clone()).or_default().writers.insert((age, ticket));
+                let yields_to = if is_patient { age.after(LONE_WRITE_PATIENCE) } else { age };
+                self.by_key.entry(key.clone()).or_default().writers.insert((age, ticket), yields_to);
             }
             Wait::Until(_) | Wait::Backlog(_) => {}
         }
@@ -137,13 +152,13 @@ impl Locks {
 
     /// For a waiter that will not be run. Those that it was holding back may be able to join the holders.
     pub(crate) fn dequeue(&mut self, key: &LockKey, ticket: Ticket, age: Timestamp) {
-        if self.by_key.get_mut(key).is_some_and(|lock| lock.writers.remove(&(age, ticket))) {
+        if self.by_key.get_mut(key).is_some_and(|lock| lock.writers.remove(&(age, ticket)).is_some()) {
             self.released.push_back(key.clone());
         }
     }
 
     pub(crate) fn oldest_writer(&self, key: &LockKey) -> Option<Ticket> {
-        self.by_key.get(key)?.writers.first().map(|&(_, ticket)| ticket)
+        self.by_key.get(key)?.writers.first_key_value().map(|(&(_, ticket), _)| ticket)
     }
 
     /// The next waiter to run. Call it until there is none.
@@ -156,7 +171,7 @@ impl Locks {
             let key = self.released.front()?;
             if let Some(lock) = self.by_key.get_mut(key) {
                 let may_be_had = lock.holders.is_empty() || lock.mode == Mode::Increment;
-                if may_be_had && let Some((_, ticket)) = lock.writers.pop_first() {
+                if may_be_had && let Some(((_, ticket), _)) = lock.writers.pop_first() {
                     self.turn = Some(key.clone());
                     return Some(ticket);
                 } else if lock.holders.is_empty() && lock.readers.is_empty() {

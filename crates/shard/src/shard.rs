@@ -21,7 +21,7 @@ use crate::escrow::Escrow;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
 use crate::live_sessions::Retirement;
-use crate::locks::Locks;
+use crate::locks::{Locks, rank};
 use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
@@ -63,6 +63,8 @@ pub struct Shard {
     pub(crate) read_then_written: Contention,
     /// Documents that transactions shared, and then needed to themselves.
     pub(crate) shared_in_vain: Contention,
+    /// Documents on which increments have met.
+    pub(crate) often_shared: Contention,
     pub(crate) hotspots: crate::hot::Hotspots,
     pub(crate) waiting: Waiting,
     sightings: Sightings,
@@ -82,6 +84,8 @@ pub struct Shard {
     builds_due: Instant,
     /// When the lingering entry goes to the log regardless.
     linger_until: Option<Instant>,
+    /// The latest entry with the vote of a transaction that others are waiting for.
+    contended_vote: EntryNumber,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -179,6 +183,7 @@ impl Shard {
             escrow: Escrow::default(),
             read_then_written: Contention::default(),
             shared_in_vain: Contention::default(),
+            often_shared: Contention::default(),
             hotspots: Default::default(),
             waiting: Waiting::default(),
             sightings: Sightings::new(config.cache_bytes / 16),
@@ -194,6 +199,7 @@ impl Shard {
             upkeep_due: now.instant,
             builds_due: now.instant,
             linger_until: None,
+            contended_vote: EntryNumber::NONE,
             config,
         };
         shard.inherit(store)?;
@@ -217,7 +223,9 @@ impl Shard {
             RouterMessage::Request { id, .. } if self.waiting.contains(link, id) => {}
             RouterMessage::Request { id, request } => {
                 let age = match &request {
-                    Request::Write(Write { scope: WriteScope::Transaction { age, .. }, .. }) => *age,
+                    Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
+                        rank(*age, *contended)
+                    }
                     _ => self.timeline.clock().max(now.wall),
                 };
                 let task = Task { link, id, request, age, arrived: now.instant, progress: Progress::default() };
@@ -291,6 +299,11 @@ impl Shard {
         }
         self.linger_until = None;
         self.overlay.take_entry()
+    }
+
+    /// Whether a busy document stays locked for as long as the next entry waits.
+    pub fn holds_up_others(&self) -> bool {
+        self.overlay.next_to_take().is_some_and(|next| next <= self.contended_vote)
     }
 
     /// The entries up to this one are majority-committed in this term.
@@ -374,8 +387,10 @@ impl Shard {
                     // An entry that commits proves that we led. An answer without one is as fresh as a read.
                     (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
                 }
-                WriteScope::Transaction { ref participation, snapshot, age, may_advance, may_share, ref pins } => {
-                    let liberties = Liberties { may_advance, may_share, pins };
+                WriteScope::Transaction {
+                    ref participation, snapshot, age, may_advance, may_share, ref pins, ..
+                } => {
+                    let liberties = Liberties { may_advance, may_share, pins, rank: task.age };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(store, write, participation, snapshot, age, liberties)?;
                     (Reply::Written(written), self.gate_on_seen())
@@ -388,6 +403,9 @@ impl Shard {
             }
             Request::Seal(seal) => {
                 let vote = self.seal(store, seal)?;
+                if seal.contended {
+                    self.contended_vote = self.overlay.latest();
+                }
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
             }

@@ -54,6 +54,7 @@ impl Shard {
             self.history_due = now + (self.config.history / 4).min(Duration::from_secs(1));
             self.advance_horizon();
             self.read_then_written.forget_calm(now);
+            self.often_shared.forget_calm(self.now.instant);
             self.shared_in_vain.forget_calm(now);
             self.hotspots.cool();
         }

@@ -166,7 +166,8 @@ impl Shard {
                     })
             }
         };
-        self.locks.enqueue(&wait, ticket, task.age);
+        let is_busy = matches!(&wait, Wait::ToWrite(LockKey::Document(key)) if self.is_often_shared(key));
+        self.locks.enqueue(&wait, ticket, task.age, is_busy && writer(&task.request).is_none());
         self.waiting.by_request.insert((task.link, task.id), ticket);
         self.waiting.reviews.extend(Some((review_at, ticket)).filter(|_| review_at != NEVER));
         self.waiting.parked.insert(ticket, Parked { task, wait, review_at });

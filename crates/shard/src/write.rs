@@ -29,6 +29,8 @@ pub(crate) struct Liberties<'a> {
     pub(crate) may_advance: bool,
     pub(crate) may_share: bool,
     pub(crate) pins: &'a [Pin],
+    /// Its place in queues.
+    pub(crate) rank: Timestamp,
 }
 
 impl Shard {
@@ -227,9 +229,17 @@ impl Shard {
                 open.partial.push(done(false, false, None));
                 continue;
             }
-            let executed = self.execute_at_snapshot(context, &statement.change);
-            let Executed { result, edit, unchanged } =
-                executed.or_else(|obstacle| self.get_past(obstacle, context, attempt, &statement.change, liberties))?;
+            let Executed { result, edit, unchanged } = match self.execute_at_snapshot(context, &statement.change) {
+                Ok(Executed { edit: Some(edit), .. })
+                    if liberties.may_share
+                        && self.is_often_shared(&edit.key)
+                        && self.try_share(context, attempt, &statement.change, liberties.rank, false)? =>
+                {
+                    shared()
+                }
+                Ok(executed) => executed,
+                Err(obstacle) => self.get_past(obstacle, context, attempt, &statement.change, liberties)?,
+            };
             self.counters.statements += 1;
 
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
@@ -278,9 +288,12 @@ impl Shard {
     ) -> Result<Executed> {
         let conflict = matches!(&obstacle, Halt::Fail(Failure::Error(error)) if error.code == Code::WriteConflict);
         let blocked = conflict || matches!(obstacle, Halt::Wait(_));
-        if blocked && liberties.may_share && self.config.share_increments && self.try_share(context, attempt, change)? {
-            let result = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
-            return Ok(Executed { result, edit: None, unchanged: None });
+        if blocked
+            && liberties.may_share
+            && self.config.share_increments
+            && self.try_share(context, attempt, change, liberties.rank, true)?
+        {
+            return Ok(shared());
         }
         // A lock protects what an earlier statement found, but not its finding nothing.
         let matched = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
@@ -303,6 +316,10 @@ impl Shard {
         self.read_at(context.collection, context.snapshot)?;
         self.execute(context, change).or_else(as_result)
     }
+}
+
+fn shared() -> Executed {
+    Executed { result: done(true, true, None), edit: None, unchanged: None }
 }
 
 /// An error that is the statement's own becomes its result. A conflict is the whole transaction's.

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
 use waybill_document::{Code, Sort, Sorter, trusted};
@@ -119,8 +119,7 @@ impl Scan {
         let mut pages = scan.first_pages(operation).await?;
         if matches!(&pages[..], [page] if page.contended) && operation.transaction().is_some_and(|it| it.may_advance())
         {
-            Box::pin(operation.lock_before_reading(&scan.route, targets[0], &scan.plan.query)).await?;
-            pages = scan.first_pages(operation).await?;
+            Box::pin(scan.lock_and_read_again(operation, &mut pages)).await?;
         }
         let pin = match &mut pages[..] {
             [page] => page.pin.take(),
@@ -207,6 +206,26 @@ impl Scan {
         let at_once = if self.sort.is_some() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
         let places = (0..self.streams.len()).filter(|&place| self.streams[place].needs_page());
         self.fetch_for(operation, &places.take(at_once).collect::<Vec<_>>()).await
+    }
+
+    /// Others queue for the document from the moment that it is locked, so the read and the check of the
+    /// transaction's earlier reads share a round trip.
+    async fn lock_and_read_again(&mut self, operation: &mut Operation, pages: &mut Pages) -> Result<(), Fault> {
+        operation.lock_before_reading(&self.route, self.streams[0].group, &self.plan.query).await?;
+        let Some((to, group)) = operation.transaction_mut().and_then(|it| it.advance_due.take()) else { return Ok(()) };
+        match join(operation.check_advance(to, group), self.read(operation, 0, ReadTime::At(to))).await {
+            (Ok(()), page) => {
+                operation.move_snapshot(to);
+                (self.time, pages[0]) = (to, page?);
+            }
+            // The client has been shown nothing, so the transaction goes on where it was. But it now holds a lock on a
+            // document that has changed since its snapshot, which no pin would notice.
+            (Err(cause), _) if cause.code == Code::WriteConflict => {
+                operation.transaction_mut().into_iter().for_each(|transaction| transaction.note_uncheckable_read());
+            }
+            (Err(cause), _) => return Err(cause.into()),
+        }
+        Ok(())
     }
 
     async fn first_pages(&mut self, operation: &Operation) -> Result<Pages, Fault> {

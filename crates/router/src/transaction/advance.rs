@@ -19,31 +19,28 @@ use crate::runtime::Answer;
 const PAGES_MAX: usize = 8;
 
 impl Operation {
-    /// It is `optional` if the statement has shown the client nothing, and the transaction can go on where it was.
-    pub(crate) async fn advance(&mut self, to: Timestamp, advanced_by: GroupId, optional: bool) -> Result<(), Cause> {
-        let Some(transaction) = self.transaction() else { return Ok(()) };
-        if Rule::ValidateAdvance.holds() {
-            let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
-            let has_locks = |&group: &GroupId| group != advanced_by && transaction.writes_at(group).is_some();
-            let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
-                let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
-                self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
-            });
-            let reads = readings.iter().map(|reading| self.check(reading, transaction.snapshot, to));
-            match try_join(try_join_all(locks), try_join_all(reads)).await {
-                Err(cause) if optional && cause.code == Code::WriteConflict => {
-                    // It now holds a lock on a document that has changed since its snapshot, which no pin would notice.
-                    self.transaction_mut().into_iter().for_each(|transaction| transaction.note_uncheckable_read());
-                    return Ok(());
-                }
-                checked => checked?,
-            };
-        }
-        self.worker.process().advanced.increment();
-        if let Some(transaction) = self.transaction_mut() {
-            transaction.snapshot = to;
-        }
+    pub(crate) async fn advance(&mut self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
+        self.check_advance(to, advanced_by).await?;
+        self.move_snapshot(to);
         Ok(())
+    }
+
+    /// Nothing read at `to` may be shown before this has succeeded.
+    pub(crate) async fn check_advance(&self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
+        let Some(transaction) = self.transaction().filter(|_| Rule::ValidateAdvance.holds()) else { return Ok(()) };
+        let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
+        let has_locks = |&group: &GroupId| group != advanced_by && transaction.writes_at(group).is_some();
+        let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
+            let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
+            self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
+        });
+        let reads = readings.iter().map(|reading| self.check(reading, transaction.snapshot, to));
+        try_join(try_join_all(locks), try_join_all(reads)).await.map(drop)
+    }
+
+    pub(crate) fn move_snapshot(&mut self, to: Timestamp) {
+        self.worker.process().advanced.increment();
+        self.transaction_mut().into_iter().for_each(|transaction| transaction.snapshot = to);
     }
 
     async fn check(&self, reading: &Reading, since: Timestamp, to: Timestamp) -> Result<(), Cause> {

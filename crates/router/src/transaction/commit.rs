@@ -143,6 +143,7 @@ impl Commit {
             pins: pins.map(|(_, pin)| pin.clone()).collect(),
             participation: self.transaction.participation(group),
             groups: self.groups.to_vec(),
+            contended: self.transaction.is_contended(),
             snapshot: self.transaction.snapshot,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),
         })

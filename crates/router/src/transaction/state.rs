@@ -34,6 +34,10 @@ pub(crate) struct Transaction {
     pub(super) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
     pub(super) shared: bool,
+    /// It queued for a contended document before reading it.
+    pub(crate) locked_to_read: bool,
+    /// That lock was granted at a later time, by this group. The read that follows moves the snapshot there.
+    pub(crate) advance_due: Option<(Timestamp, GroupId)>,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
     pub(super) namespaces: Vec<String>,
@@ -74,6 +78,8 @@ impl Transaction {
             has_written: false,
             may_share: false,
             shared: false,
+            locked_to_read: false,
+            advance_due: None,
             cursors: Vec::new(),
             namespaces: Vec::new(),
         })
@@ -114,16 +120,21 @@ impl Transaction {
     }
 
     /// `movable` says that the results of the statements in flight could be carried to a later snapshot.
-    pub(crate) fn write_scope(&self, group: GroupId, movable: bool) -> WriteScope {
+    pub(crate) fn write_scope(&self, group: GroupId, movable: bool, one_of_several: bool) -> WriteScope {
         let may_advance = movable && self.may_advance();
         WriteScope::Transaction {
             participation: self.participation(group),
             snapshot: self.snapshot,
             age: self.age,
             may_advance,
+            contended: self.is_contended() || one_of_several,
             may_share: may_advance && self.may_share && self.is_all_pinned(),
             pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),
         }
+    }
+
+    pub(super) fn is_contended(&self) -> bool {
+        self.shared || self.locked_to_read
     }
 
     pub(crate) fn may_advance(&self) -> bool {

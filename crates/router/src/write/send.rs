@@ -102,9 +102,10 @@ impl Operation {
         let only_locks = changes().all(|change| matches!(change, Change::Lock(_)));
         // A lock protects the document that a statement found, but not its coming first.
         let (this, movable) = (&*self, round.statements == 1 || !changes().any(is_sorted));
+        let several = round.runs.len() > 1;
         let mut requests = round.runs.into_iter().map(|(group, statements)| async move {
             let scope = match (this.transaction(), id) {
-                (Some(transaction), _) => transaction.write_scope(group, movable),
+                (Some(transaction), _) => transaction.write_scope(group, movable, several),
                 (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
@@ -132,7 +133,10 @@ impl Operation {
                     "another transaction changed a document that this one writes",
                 ));
             }
-            Box::pin(self.advance(time, group, only_locks)).await?;
+            match self.transaction_mut().filter(|_| only_locks) {
+                Some(transaction) => transaction.advance_due = Some((time, group)),
+                None => Box::pin(self.advance(time, group)).await?,
+            }
         }
         let run = |(group, numbers, written): (_, _, Option<Written>)| RunResult {
             group,
@@ -148,6 +152,7 @@ impl Operation {
     }
 
     /// Queues for a document that the transaction will probably write, before the client has seen any version of it.
+    /// The caller must see to `Transaction::advance_due`.
     pub(crate) async fn lock_before_reading(
         &mut self,
         route: &Arc<Route>,
@@ -156,9 +161,10 @@ impl Operation {
     ) -> Result<(), Fault> {
         let change = Change::Lock(Target { query: query.clone(), only: None });
         match self.write_one(route, group, Statement { number: 0, change }).await? {
-            StatementResult::Failed(cause) => Err(cause.into()),
-            _ => Ok(()),
+            StatementResult::Failed(cause) => return Err(cause.into()),
+            _ => self.transaction_mut().into_iter().for_each(|transaction| transaction.locked_to_read = true),
         }
+        Ok(())
     }
 
     /// In the operation's transaction, or else under a lent id.

@@ -87,6 +87,62 @@ fn a_writer_that_needs_the_document_to_itself_is_not_overtaken_by_a_younger_one(
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
 }
 
+/// Three increments have met on document 1, and gone again.
+fn with_a_busy_document() -> Primary {
+    let (mut primary, transactions) = contenders::<3>();
+    for mut transaction in transactions {
+        share(&mut primary, &mut transaction, take(1));
+        primary.call(Request::Release { attempt: transaction.participation.attempt }).unwrap();
+    }
+    primary.pass(1);
+    primary
+}
+
+#[test]
+fn on_a_busy_document_the_first_increment_leaves_room_for_the_next() {
+    let mut primary = with_a_busy_document();
+    for _ in 0..2 {
+        let mut transaction = Transaction { may_share: true, ..primary.begin() };
+        share(&mut primary, &mut transaction, take(1));
+    }
+}
+
+#[test]
+fn a_lone_write_to_a_busy_document_is_overtaken_only_for_a_while() {
+    let mut primary = with_a_busy_document();
+    let mut first = Transaction { may_share: true, ..primary.begin() };
+    share(&mut primary, &mut first, take(1));
+    let recount = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 0 } }));
+    let recount = primary.send(recount);
+    primary.pass(1);
+    let mut soon = Transaction { may_share: true, ..primary.begin() };
+    share(&mut primary, &mut soon, take(1));
+    primary.pass(60);
+    let mut late = Transaction { may_share: true, ..primary.begin() };
+    let write = primary.send_in(&mut late, take(1), true);
+    for sharer in [first, soon] {
+        primary.send(Request::Release { attempt: sharer.participation.attempt });
+    }
+    primary.await_answer(recount).unwrap();
+    assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
+}
+
+#[test]
+fn a_transaction_that_holds_up_a_queue_elsewhere_goes_first_unless_it_is_far_younger() {
+    for (younger_by_ms, goes_first) in [(1, true), (600, false)] {
+        let (mut primary, []) = contenders();
+        let recount = |count: i32| update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": count } });
+        let (mut holder, mut older) = (primary.begin(), primary.begin());
+        primary.write_in(&mut holder, recount(1));
+        primary.pass(younger_by_ms);
+        let mut younger = Transaction { contended: true, ..primary.begin() };
+        let writes = [primary.send_in(&mut older, recount(2), true), primary.send_in(&mut younger, recount(3), true)];
+        primary.call(Request::Release { attempt: holder.participation.attempt }).unwrap();
+        primary.pass(1);
+        assert_eq!(writes.map(|write| primary.answer(write).is_some()), [!goes_first, goes_first]);
+    }
+}
+
 #[test]
 fn sharing_a_counter_does_not_let_write_skew_through() {
     let (mut primary, [mut reader, mut writer]) = contenders();
@@ -97,7 +153,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     primary.write_in(&mut writer, delete(rawdoc! { "_id": 2 }));
     prepare(&mut primary, &writer);
     let Transaction { participation, snapshot, .. } = reader;
-    let seal = Seal { participation, groups: TWO_GROUPS.to_vec(), snapshot, receipt: None, pins };
+    let seal = Seal { participation, groups: TWO_GROUPS.to_vec(), snapshot, receipt: None, contended: true, pins };
     assert!(matches!(vote(primary.call(Request::Seal(seal))), Vote::Refused { .. }));
 }
 

@@ -33,6 +33,7 @@ pub(crate) struct Transaction {
     pub(crate) participation: Participation,
     pub(crate) snapshot: Timestamp,
     pub(crate) may_share: bool,
+    pub(crate) contended: bool,
 }
 
 pub(crate) fn bytes(document: RawDocumentBuf) -> Document {
@@ -187,6 +188,7 @@ impl Primary {
             participation: Participation { id, attempt, sequence: 0, term: None },
             snapshot: self.now.wall.max(self.clock),
             may_share: false,
+            contended: false,
         }
     }
 
@@ -201,6 +203,7 @@ impl Primary {
                 age: snapshot,
                 may_advance,
                 may_share: transaction.may_share,
+                contended: transaction.contended,
                 pins: Vec::new(),
             },
             change,
@@ -215,6 +218,7 @@ impl Primary {
     pub(crate) fn seal(&mut self, transaction: &Transaction, groups: &[GroupId]) -> Vote {
         let Transaction { participation, snapshot, .. } = *transaction;
         vote(self.call(Request::Seal(Seal {
+            contended: false,
             participation,
             groups: groups.to_vec(),
             snapshot,

@@ -29,8 +29,15 @@ fn read(primary: &mut Primary, transaction: &Transaction) -> Page {
 fn send_having_read(primary: &mut Primary, transaction: &Transaction, change: Change) -> StatementResult {
     let Transaction { participation, snapshot, .. } = *transaction;
     let pins = vec![read(primary, transaction).pin.unwrap()];
-    let scope =
-        WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance: true, may_share: false, pins };
+    let scope = WriteScope::Transaction {
+        participation,
+        snapshot,
+        age: snapshot,
+        may_advance: true,
+        may_share: false,
+        pins,
+        contended: false,
+    };
     result(primary.call(primary.write_request(scope, change)))
 }
 
