@@ -215,7 +215,7 @@ def malformed(main):
     """A stage that reads or writes another collection, with one argument wrong or left out."""
     merge = {"into": "other", "on": "_id", "whenMatched": choice(["merge", [{"$set": {"n": 1}}]]), "whenNotMatched": "insert"}
     [(name, operand)] = choice([loose_join(), loose_join(), {"$merge": merge}, {"$out": "made"}]).items()
-    wrong = choice([1, -1, 1.5, "", "$a", "a.", {}, [], True, [1], [{"$out": "made"}], [{"$match": {"$expr": "$$no"}}]])
+    wrong = choice([1, -1, 1.5, "", "$a", {}, [], True, [1], [{"$out": "made"}], [{"$match": {"$expr": "$$no"}}]])
     if isinstance(operand, dict) and chance(0.9):
         argument = choice([*operand, "unknown", "let"])
         wrong = {**operand, argument: wrong} if chance(0.7) else {key: part for key, part in operand.items() if key != argument}

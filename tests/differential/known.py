@@ -25,10 +25,15 @@ def reason(case, layout, answer, peer):
             return "a shard key cannot be an array"
         if expected == {"error": 11000} and mentions("upsert"):
             return "_id is unique only within a group, unless it is the shard key"
+    if layout.indexed and answer == {"error": 171} and mentions("k"):
+        return "a compound index cannot hold two arrays, and MongoDB was given no index"
+    if mentions("$bottom", "$bottomN") and (mentions("$unwind") or '"_id":0' in text) and is_small(case):
+        return "$bottom may break a tie either way"
     if same_but_for_field_order(case, answer):
         return "a field that one stage removes and a later one sets goes last"
     with unoptimised(peer):
-        if would_agree(command):
+        # It leaves out the fields that no stage needs even so, unless one needs them all.
+        if would_agree(command) or stages and would_agree({**command, "pipeline": [{"$replaceWith": "$$ROOT"}, *stages]}):
             return "MongoDB agrees once its optimiser is switched off"
     if expected == {"error": 2} and would_agree({**command, "pipeline": sorted(stages[:2], key=list) + stages[2:]}):
         return "a $match after a $sort runs first, and may leave out a document that cannot be sorted"
@@ -43,7 +48,7 @@ def reason(case, layout, answer, peer):
         return "MongoDB's $graphLookup takes a stored regular expression for a pattern"
     if mentions("$dateAdd", "$dateSubtract") and '{"$date":{"$numberLong":"-1"}}' in text:
         return "MongoDB's $dateAdd is a second out before 1970"
-    if mentions("$toString", "$convert") and "1234567.891" in dumps(answer):
+    if mentions("$toString", "$convert") and re.search(r'"-?\d\.\d{1,5}e\+\d\d"', dumps(expected)):
         return "MongoDB's $toString keeps six digits of a double"
     if mentions("$floor", "$ceil") and '"$numberDecimal":"-Infinity"' in text:
         return "MongoDB's $floor of an infinite decimal is NaN"

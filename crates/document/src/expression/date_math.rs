@@ -57,7 +57,8 @@ const REFERENCE: Date = date(2000, 1, 1);
 
 impl Unit {
     fn parse(call: &Call, name: &ValueBuf) -> Result<Self> {
-        Ok(match call.str(name, 5439013)? {
+        let not_text = if matches!(call.name, "$dateAdd" | "$dateSubtract") { 5166404 } else { 5439013 };
+        Ok(match call.str(name, not_text)? {
             "millisecond" => Self::Millis(1),
             "second" => Self::Millis(1000),
             "minute" => Self::Millis(60_000),

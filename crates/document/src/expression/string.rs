@@ -116,7 +116,8 @@ fn index_of(call: &Call, by_characters: bool, codes: [i32; 2]) -> Result<ValueBu
     let found = offset(range.start).and_then(|start| {
         let end = offset(range.end).unwrap_or(text.len());
         if sought.is_empty() {
-            return (start <= end).then_some(range.start);
+            // Counting characters, MongoDB finds it only before one, unless there are none.
+            return (start < end || start == end && (!by_characters || text.is_empty())).then_some(range.start);
         }
         let start = text.ceil_char_boundary(start);
         let found = start + text.get(start..text.floor_char_boundary(end))?.find(sought)?;
