@@ -61,3 +61,11 @@ def test_a_pipeline_in_a_transaction_sees_its_writes(client, invoices):
 def test_an_unknown_stage_is_named(invoices):
     with fails(40324, mentioning="$frobnicate"):
         invoices.aggregate([{"$frobnicate": {}}])
+
+
+@pytest.mark.waybill_only
+def test_explain_shows_which_stages_run_in_the_groups(db, invoices):
+    near = [{"$match": {"customer": "c1"}}, {"$unwind": "$lines"}, {"$group": {"_id": "$lines.cents"}}]
+    far = [{"$sort": {"_id": 1}}]
+    explained = db.command("aggregate", invoices.name, pipeline=near + far, explain=True)
+    assert explained["splitPipeline"] == {"shardsPart": near, "mergerPart": far}

@@ -112,7 +112,9 @@ def test_a_walk_through_a_graph_with_a_cycle(collection):
 def test_out_replaces_the_documents_and_keeps_the_indexes(db, orders):
     db.report.create_index("n", unique=True)
     db.report.insert_one({"_id": "old"})
-    assert list(db.lines.aggregate([{"$match": {"_id": {"$lt": 5}}}, {"$set": {"n": "$_id"}}, {"$out": "report"}])) == []
+    assert (
+        list(db.lines.aggregate([{"$match": {"_id": {"$lt": 5}}}, {"$set": {"n": "$_id"}}, {"$out": "report"}])) == []
+    )
     assert ids(db.report.find(sort=[("_id", 1)])) == list(range(5))
     with fails(11000):
         db.lines.aggregate([{"$set": {"n": "$order"}}, {"$out": "report"}])
@@ -147,7 +149,9 @@ def test_a_reader_sees_all_of_an_out_or_none(db, orders):
 def test_merge_adds_up_in_its_target(db, orders):
     add = [{"$set": {"cents": {"$add": [{"$ifNull": ["$cents", 0]}, "$$new.cents"]}}}]
     orders.delete_many({"_id": {"$gte": 100}})
-    db.lines.aggregate([{"$project": {"_id": "$order", "cents": 1}}, {"$merge": {"into": orders.name, "whenMatched": add}}])
+    db.lines.aggregate(
+        [{"$project": {"_id": "$order", "cents": 1}}, {"$merge": {"into": orders.name, "whenMatched": add}}]
+    )
     assert list(orders.find(sort=[("_id", 1)])) == [{"_id": key, "cents": 3} for key in range(300)]
 
 

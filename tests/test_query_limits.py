@@ -11,9 +11,15 @@ pytestmark = pytest.mark.waybill_only
 
 COUNT, BYTES = 3000, 20_000
 # A thousand million documents from one.
-ENDLESS = [{"$limit": 1}, *({stage: operand} for _ in range(3) for stage, operand in (
-    ("$project", {"n": {"$range": [0, 1000]}}), ("$unwind", "$n")
-)), {"$count": "n"}]
+ENDLESS = [
+    {"$limit": 1},
+    *(
+        {stage: operand}
+        for _ in range(3)
+        for stage, operand in (("$project", {"n": {"$range": [0, 1000]}}), ("$unwind", "$n"))
+    ),
+    {"$count": "n"},
+]
 
 
 @pytest.fixture(scope="module")
@@ -68,9 +74,17 @@ HOGS = {
     "push": [{"$group": {"_id": None, "all": {"$push": "$text"}}}],
     "facet": [{"$facet": {"all": [{"$skip": 0}]}}],
     "lookup": [{"$lookup": {"from": "large", "pipeline": [], "as": "all"}}],
-    "graph": [{"$graphLookup": {
-        "from": "large", "startWith": 0, "connectFromField": "kind", "connectToField": "kind", "as": "all"
-    }}],
+    "graph": [
+        {
+            "$graphLookup": {
+                "from": "large",
+                "startWith": 0,
+                "connectFromField": "kind",
+                "connectToField": "kind",
+                "as": "all",
+            }
+        }
+    ],
     "range": [{"$project": {"all": {"$range": [0, 2_000_000_000]}}}],
 }
 

@@ -149,7 +149,10 @@ def test_keys_change_and_joins_hold_while_ranges_move(client, db):
         while not moving.done():
             change = {"$set": {"site": random.randrange(SITES)}}
             assert pallets.update_one({"_id": random.randrange(SITES)}, change).matched_count == 1
-            assert pallets.update_many({}, [{"$set": {"site": {"$mod": [{"$add": ["$site", 7]}, SITES]}}}]).modified_count == SITES
+            assert (
+                pallets.update_many({}, [{"$set": {"site": {"$mod": [{"$add": ["$site", 7]}, SITES]}}}]).modified_count
+                == SITES
+            )
             assert sorted(key for site in sites.aggregate(join) for key in ids(site["pallets"])) == list(range(SITES))
         moving.result()
     assert [key for key, _ in homes(pallets, range(SITES))] == list(range(SITES))

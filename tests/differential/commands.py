@@ -42,11 +42,24 @@ def comparison(operand):
 
 def filter():
     return pick(
-        6, queries.filter, 2, lambda: {**key_filter(), **queries.filter(1)}, 1, key_filter, 1, dict,
-        1, lambda: {"$or": [key_filter(), *some(lambda: queries.filter(0), 1, 2)]},
-        1, lambda: {"$expr": comparison(choice(["$$v", "$$v.a", {"$literal": value()}]))},
-        0.5, lambda: {"$expr": {"$in": [field(), {"$literal": some(scalar)}]}},
-        0.3, queries.bit_test, 0.3, lambda: {"$jsonSchema": {"properties": {choice(NAMES): queries.schema()}}},
+        6,
+        queries.filter,
+        2,
+        lambda: {**key_filter(), **queries.filter(1)},
+        1,
+        key_filter,
+        1,
+        dict,
+        1,
+        lambda: {"$or": [key_filter(), *some(lambda: queries.filter(0), 1, 2)]},
+        1,
+        lambda: {"$expr": comparison(choice(["$$v", "$$v.a", {"$literal": value()}]))},
+        0.5,
+        lambda: {"$expr": {"$in": [field(), {"$literal": some(scalar)}]}},
+        0.3,
+        queries.bit_test,
+        0.3,
+        lambda: {"$jsonSchema": {"properties": {choice(NAMES): queries.schema()}}},
     )
 
 
@@ -81,10 +94,14 @@ def distinct(main):
 def change(target):
     """The `u` and `arrayFilters` of a statement. Many change `k`."""
     return pick(
-        6, lambda: queries.update(target),
-        2, lambda: {"u": choice([{"$set": {"k": small()}}, {"$inc": {"k": 1}}, {"$unset": {"k": 1}}])},
-        1, lambda: {"u": {**fields(), "k": small()}},
-        1, lambda: {"u": [pipelines.reshape(), {"$set": {"k": choice([small(), "$_id"]), "d": computed()}}]},
+        6,
+        lambda: queries.update(target),
+        2,
+        lambda: {"u": choice([{"$set": {"k": small()}}, {"$inc": {"k": 1}}, {"$unset": {"k": 1}}])},
+        1,
+        lambda: {"u": {**fields(), "k": small()}},
+        1,
+        lambda: {"u": [pipelines.reshape(), {"$set": {"k": choice([small(), "$_id"]), "d": computed()}}]},
     )
 
 
@@ -98,9 +115,12 @@ def one(main):
 def update_statement(main):
     target, query = one(main)
     return pick(
-        4, lambda: {"q": query, **change(target)},
-        3, lambda: {"q": filter(), **change(target), "multi": True},
-        2, lambda: {"q": {**choice([{}, {"k": small()}, {path(): value()}]), "_id": 99}, **change(target), "upsert": True},
+        4,
+        lambda: {"q": query, **change(target)},
+        3,
+        lambda: {"q": filter(), **change(target), "multi": True},
+        2,
+        lambda: {"q": {**choice([{}, {"k": small()}, {path(): value()}]), "_id": 99}, **change(target), "upsert": True},
     )
 
 
@@ -141,16 +161,30 @@ def ordered_join(depth=1):
 def correlated_join(inner):
     local = lambda: choice([field(), "$k", "$_id"])
     test = pick(
-        5, lambda: {"$expr": comparison("$$x")},
-        1, lambda: {"$expr": comparison({"$ifNull": ["$$x", choice(["$$y", "$k"])]})},
-        2, lambda: {"$expr": {"$and": [comparison("$$x"), comparison(choice(["$$y", "$$v", 1]))]}},
-        1, lambda: {"$expr": {"$in": [local(), "$$list"]}},
-        1, lambda: {"$expr": comparison("$$x"), **queries.filter(0)},
-        1, queries.filter,
+        5,
+        lambda: {"$expr": comparison("$$x")},
+        1,
+        lambda: {"$expr": comparison({"$ifNull": ["$$x", choice(["$$y", "$k"])]})},
+        2,
+        lambda: {"$expr": {"$and": [comparison("$$x"), comparison(choice(["$$y", "$$v", 1]))]}},
+        1,
+        lambda: {"$expr": {"$in": [local(), "$$list"]}},
+        1,
+        lambda: {"$expr": comparison("$$x"), **queries.filter(0)},
+        1,
+        queries.filter,
     )
     on = {"localField": path(), "foreignField": path()} if chance(0.2) else {}
     let = {"x": local(), "y": local(), "list": [local(), local()]}
-    return {"$lookup": {"from": choice(["other", "main"]), **on, "let": let, "pipeline": [{"$match": test}, *inner], "as": "j"}}
+    return {
+        "$lookup": {
+            "from": choice(["other", "main"]),
+            **on,
+            "let": let,
+            "pipeline": [{"$match": test}, *inner],
+            "as": "j",
+        }
+    }
 
 
 def ordered_pipeline(main):
@@ -159,7 +193,13 @@ def ordered_pipeline(main):
     if chance(0.3):
         union = {"$unionWith": {"coll": "other", "pipeline": [BY_ID]}}
         unwind = some(lambda: {"$unwind": {"path": "$j", "preserveNullAndEmptyArrays": chance(0.5)}}, 0, 1)
-        return aggregate([BY_ID, *choice([[ordered_join(), *unwind]] * 4 + [[union]]), *(stages if start[-1:] == [BY_ID] else stages[1:])])
+        return aggregate(
+            [
+                BY_ID,
+                *choice([[ordered_join(), *unwind]] * 4 + [[union]]),
+                *(stages if start[-1:] == [BY_ID] else stages[1:]),
+            ]
+        )
     return aggregate(start + stages)
 
 
@@ -171,32 +211,49 @@ def top_k(main):
 def loose_join():
     joined = lambda: choice([path(), choice(NAMES), "k", "_id"])
     walk = named(
-        _from=lambda: choice(["other", "main"]), startWith=lambda: "$" + joined(), connectFromField=joined,
-        connectToField=joined, _as=lambda: "j", maxDepth_=lambda: randint(0, 2), depthField_=lambda: "depth",
+        _from=lambda: choice(["other", "main"]),
+        startWith=lambda: "$" + joined(),
+        connectFromField=joined,
+        connectToField=joined,
+        _as=lambda: "j",
+        maxDepth_=lambda: randint(0, 2),
+        depthField_=lambda: "depth",
         restrictSearchWithMatch_=lambda: queries.filter(0),
     )
     plain = {"from": choice(["other", "main", "absent"]), "localField": joined(), "foreignField": joined()}
     return pick(
-        4, lambda: {"$lookup": {**plain, "as": choice(["j", "j", "a.j"])}},
-        2, lambda: correlated_join([]),
-        3, lambda: {"$graphLookup": walk()},
-        1, lambda: {"$unionWith": choice(["other", {"coll": "other", "pipeline": [{"$match": filter()}]}])},
+        4,
+        lambda: {"$lookup": {**plain, "as": choice(["j", "j", "a.j"])}},
+        2,
+        lambda: correlated_join([]),
+        3,
+        lambda: {"$graphLookup": walk()},
+        1,
+        lambda: {"$unionWith": choice(["other", {"coll": "other", "pipeline": [{"$match": filter()}]}])},
     )
 
 
 def loose_pipeline(main):
-    accumulator = lambda: choice([
-        {choice(["$sum", "$avg", "$stdDevSamp"]): choice(["$k", "$_id"])}, {"$count": {}},
-        {choice(["$min", "$max", "$push", "$addToSet"]): field()},
-        {choice(["$minN", "$maxN"]): {"n": 2, "input": field()}},
-    ])
+    accumulator = lambda: choice(
+        [
+            {choice(["$sum", "$avg", "$stdDevSamp"]): choice(["$k", "$_id"])},
+            {"$count": {}},
+            {choice(["$min", "$max", "$push", "$addToSet"]): field()},
+            {choice(["$minN", "$maxN"]): {"n": 2, "input": field()}},
+        ]
+    )
     streaming = lambda: pick(2, pipelines.reshape, 2, lambda: {"$match": filter()}, 1, lambda: {"$unwind": field()})
     ending = lambda: pick(
-        4, lambda: {"$group": {"_id": choice([None, "$k", field()]), "x": accumulator(), "y": accumulator()}},
-        1, lambda: {"$count": "n"},
-        1, lambda: {"$sortByCount": field()},
-        1, lambda: {"$bucket": {"groupBy": field(), "boundaries": [0, 2, 5], "default": "other"}},
-        0.5, lambda: {"$sample": {"size": 10_000}},
+        4,
+        lambda: {"$group": {"_id": choice([None, "$k", field()]), "x": accumulator(), "y": accumulator()}},
+        1,
+        lambda: {"$count": "n"},
+        1,
+        lambda: {"$sortByCount": field()},
+        1,
+        lambda: {"$bucket": {"groupBy": field(), "boundaries": [0, 2, 5], "default": "other"}},
+        0.5,
+        lambda: {"$sample": {"size": 10_000}},
     )
     last = pick(4, ending, 5, loose_join, 1, lambda: {"$facet": {"x": [ending()], "y": [loose_join()]}})
     return aggregate([*some(streaming, 0, 2), last], loose=True)
@@ -213,16 +270,36 @@ def output(main):
 
 def malformed(main):
     """A stage that reads or writes another collection, with one argument wrong or left out."""
-    merge = {"into": "other", "on": "_id", "whenMatched": choice(["merge", [{"$set": {"n": 1}}]]), "whenNotMatched": "insert"}
+    merge = {
+        "into": "other",
+        "on": "_id",
+        "whenMatched": choice(["merge", [{"$set": {"n": 1}}]]),
+        "whenNotMatched": "insert",
+    }
     [(name, operand)] = choice([loose_join(), loose_join(), {"$merge": merge}, {"$out": "made"}]).items()
     wrong = choice([1, -1, 1.5, "", "$a", {}, [], True, [1], [{"$out": "made"}], [{"$match": {"$expr": "$$no"}}]])
     if isinstance(operand, dict) and chance(0.9):
         argument = choice([*operand, "unknown", "let"])
-        wrong = {**operand, argument: wrong} if chance(0.7) else {key: part for key, part in operand.items() if key != argument}
+        wrong = (
+            {**operand, argument: wrong}
+            if chance(0.7)
+            else {key: part for key, part in operand.items() if key != argument}
+        )
     return aggregate([{"$match": {"_id": 0}}, {name: wrong}], loose=True)
 
 
 WEIGHTS = {
-    find: 8, unsorted_find: 4, count: 1, distinct: 1, update: 5, delete: 1, find_and_modify: 2, expression: 6,
-    ordered_pipeline: 5, top_k: 1, loose_pipeline: 8, output: 1, malformed: 1,
+    find: 8,
+    unsorted_find: 4,
+    count: 1,
+    distinct: 1,
+    update: 5,
+    delete: 1,
+    find_and_modify: 2,
+    expression: 6,
+    ordered_pipeline: 5,
+    top_k: 1,
+    loose_pipeline: 8,
+    output: 1,
+    malformed: 1,
 }

@@ -17,7 +17,9 @@ def reason(case, layout, answer, peer):
     """`peer` is MongoDB, which is asked again wherever that can prove the reason."""
     command, expected, text = case["command"], case["expected"], dumps(case["command"])
     mentions = lambda *words: any(f'"{word}"' in text for word in words)
-    would_agree = lambda command: agrees({**case, "expected": peer.answer({**case, "command": command})}, layout, answer)
+    would_agree = lambda command: agrees(
+        {**case, "expected": peer.answer({**case, "command": command})}, layout, answer
+    )
     stages = command.get("pipeline", [])
 
     if layout.shard_key == {"k": "hashed"}:
@@ -33,7 +35,11 @@ def reason(case, layout, answer, peer):
         return "a field that one stage removes and a later one sets goes last"
     with unoptimised(peer):
         # It leaves out the fields that no stage needs even so, unless one needs them all.
-        if would_agree(command) or stages and would_agree({**command, "pipeline": [{"$replaceWith": "$$ROOT"}, *stages]}):
+        if (
+            would_agree(command)
+            or stages
+            and would_agree({**command, "pipeline": [{"$replaceWith": "$$ROOT"}, *stages]})
+        ):
             return "MongoDB agrees once its optimiser is switched off"
     if expected == {"error": 2} and would_agree({**command, "pipeline": sorted(stages[:2], key=list) + stages[2:]}):
         return "a $match after a $sort runs first, and may leave out a document that cannot be sorted"
@@ -100,7 +106,9 @@ def same_but_for_field_order(case, answer):
     stages = [statement["u"] for statement in case["command"].get("updates", [])]
     stages += [case["command"].get("pipeline"), case["command"].get("update")]
     has_two = any(isinstance(pipeline, list) and len(pipeline) > 1 for pipeline in stages)
-    return has_two and canonical(ordered(case["expected"]), case.get("loose")) == canonical(ordered(answer), case.get("loose"))
+    return has_two and canonical(ordered(case["expected"]), case.get("loose")) == canonical(
+        ordered(answer), case.get("loose")
+    )
 
 
 def parts_removed(command):

@@ -25,6 +25,8 @@ pub struct Source {
     /// Further stages that the groups must run, for `Partial::parse`. There is then no sort, skip, limit or projection.
     pub partial: Option<RawDocumentBuf>,
     pub(super) partial_stages: usize,
+    /// How many of the pipeline's stages the groups have a part in, for `explain`.
+    pub stages_in_groups: usize,
 }
 
 impl Source {
@@ -53,6 +55,7 @@ impl Source {
         if source.sort.is_none() && source.skip == 0 && source.limit.is_none() {
             source.delegate(&specs[taken..], stages);
         }
+        source.stages_in_groups = taken + source.partial_stages;
         if source.partial.is_none() {
             source.projection = source.needed_fields(stages);
         }

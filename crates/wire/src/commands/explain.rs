@@ -1,7 +1,7 @@
 //! `explain`, in the shape that a mongos gives: which groups a query goes to, and the index that serves it in each.
 //!
 //! The plans and the figures are the groups' own, from running the query. A write is explained by its query, and
-//! changes nothing. A pipeline is explained by the query that feeds it.
+//! changes nothing. A pipeline is explained by the query that feeds it, and by which stages the groups run.
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Source, Variables, trusted};
@@ -111,8 +111,10 @@ fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Opt
         "aggregate" => {
             let mut stages: Vec<Document> = arguments.required("pipeline")?;
             variables::bind_stages(variables, &mut stages)?;
-            let stages: RawArrayBuf = stages.iter().map(|stage| trusted(stage)).collect();
-            let source = Source::of(&namespace, &stages)?;
+            let list = |stages: &[Document]| stages.iter().map(|stage| trusted(stage)).collect::<RawArrayBuf>();
+            let source = Source::of(&namespace, &list(&stages))?;
+            let (near, far) = stages.split_at(source.stages_in_groups);
+            call.reply.fields(&rawdoc! { "splitPipeline": { "shardsPart": list(near), "mergerPart": list(far) } });
             let owned = |document: RawDocumentBuf| Document::from(document.into_bytes());
             let query = Query { filter: owned(source.filter), sort: source.sort.map(owned), hint: hint(arguments)? };
             return Ok((query, source.skip, source.limit));
