@@ -82,6 +82,10 @@ class Cluster:
     def start(self, process: "Process", environment: dict | None = None) -> None:
         self._command("start", process.name, environment=environment)
 
+    def operate(self, verb: str, *arguments) -> str:
+        """Runs `waybill cluster VERB` to its end, and returns what it printed."""
+        return self._command(verb, *arguments)
+
     def status(self) -> list["Process"]:
         return [Process.parse(entry) for entry in json.loads(self._command("status", "--json"))["processes"]]
 

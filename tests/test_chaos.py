@@ -1,4 +1,4 @@
-"""A short run of the chaos drill, on real processes."""
+"""Short runs of the chaos drill, on real processes."""
 
 import json
 import subprocess
@@ -15,10 +15,24 @@ FAULTS = [
     "lagging_backup_and_old_disk",
     "reboot_group",
 ]
+RESHAPING_FAULTS = [
+    "replace_live_member",
+    "restart_group_in_turn",
+    "replace_dead_member",
+    "kill_each_new_primary",
+    "pause_router_across_moves",
+]
 
 
 def test_the_promises_hold_under_faults():
-    arguments = ["--seed", "1", "--seconds", "25", "--port", "30690", "--faults", *FAULTS]
+    run_drill("--seed", "1", "--seconds", "25", "--port", "30690", "--faults", *FAULTS)
+
+
+def test_the_promises_hold_while_the_cluster_is_reshaped():
+    run_drill("--reshape", "--seed", "1", "--seconds", "10", "--port", "30680", "--faults", *RESHAPING_FAULTS)
+
+
+def run_drill(*arguments):
     run = subprocess.run(
         [sys.executable, "-m", "drills.chaos", *arguments], cwd=REPOSITORY, stdout=subprocess.PIPE, text=True
     )

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from drills.chaos import checks, faults, schedule, schema
-from drills.chaos.record import APPEND, FAILED, OK, READ, UNKNOWN, Fault, Operation, Probe, Record
+from drills.chaos.record import APPEND, FAILED, OK, READ, UNKNOWN, Change, Fault, Operation, Probe, Record
 
 X, Y = 0, 1
 
@@ -274,6 +274,72 @@ def test_a_bystander_waits():
     assert availability(scope="catalog", g0=(12, 16)) == {"others-serve"}
 
 
+def test_a_probe_is_owed_nothing_before_its_group_comes_or_after_it_goes():
+    def judged(span):
+        return rules(Record(probes=[Probe("g3", "router", list(range(20, 40)), span)], load=[0, 60]))
+
+    assert not judged([19, 40])
+    assert judged([5, 40]) == judged([19, 55]) == {"ten-seconds"}
+
+
+def test_a_document_that_always_exists_is_missed():
+    assert broken(plain(missed=[{"pallet": 3}])) == {"nothing-missed"}
+
+
+def test_an_application_notices_a_planned_change():
+    def judged(start, gentle, with_defaults=True):
+        failed = plain(outcome=UNKNOWN, start=start, end=start + 1, error="refused", with_defaults=with_defaults)
+        return rules(Record([failed], faults=[Fault("fault", ["g0"], 10, 20, gentle=gentle)]))
+
+    assert judged(15, gentle=True) == judged(5, gentle=False) == judged(24, gentle=False) == {"unnoticed"}
+    assert not judged(15, gentle=False)
+    assert not judged(15, gentle=True, with_defaults=False)
+
+
+def test_orphans_are_left():
+    assert not rules(Record(stored={"lists": [7, 7]}))
+    assert rules(Record(stored={"lists": [8, 7]})) == {"no-orphans"}
+
+
+@pytest.mark.parametrize(
+    ("outcome", "statuses", "letters", "expected"),
+    [
+        (OK, ["committed"], [1], set()),
+        (UNKNOWN, ["aborted"], [], set()),
+        (OK, [], [], {"durable"}),
+        (UNKNOWN, ["committed"], [], {"durable"}),
+        (OK, [], [1, 1], {"exactly-once"}),
+        (UNKNOWN, ["aborted"], [1], {"status-true"}),
+    ],
+)
+def test_a_letter_through_renames(outcome, statuses, letters, expected):
+    post = plain(outcome=outcome, posted=[schema.INBOX, 1], answers=called(*statuses))
+    assert broken(post, plain(letters={schema.INBOX: letters})) == expected
+
+
+def test_a_late_copy_outlives_a_drop():
+    def judged(*before, error=None):
+        look = plain(start=9, end=10, letters={schema.BIN: [1]})
+        return rules(Record([*before, look], changes=[Change("drop", schema.BIN, 5, 6, error)]))
+
+    assert judged(plain(posted=[schema.BIN, 1], end=4)) == {"stays-dropped"}
+    assert judged(plain(start=3, end=4, letters={schema.BIN: [1]})) == {"stays-dropped"}
+    assert not judged(plain(posted=[schema.BIN, 1], end=5.5))
+    assert not judged(plain(posted=[schema.BIN, 1], end=4, outcome=UNKNOWN))
+    assert not judged(plain(posted=[schema.BIN, 1], end=4), error="timed out")
+
+
+def test_a_status_changes_when_a_group_is_removed():
+    answers = [[1, "status, under load", "committed"], [9, "status, after the load", "aborted"]]
+    moved = Operation("move", in_transaction=True, wrote=True, answers=answers)
+    assert rules(Record([moved], removals=[[5, "g0"]])) == {"status-permanent"}
+
+
+def test_a_run_that_was_to_reshape_and_did_not_fails():
+    violations, _ = checks.judge(Record(reshaped=True))
+    assert {"groups_removed", "changes_move"} < {violation.what.split()[0] for violation in violations}
+
+
 def test_a_crash():
     assert rules(Record(incidents=[[1, "g0-a exited unasked"]])) == {"recovers"}
 
@@ -285,6 +351,7 @@ def test_an_idle_run_fails():
 
 def test_a_record_survives_saving(tmp_path):
     record = Record([transaction(append(X, 1))], [Probe("g0", "router", [1.5])], [Fault("fault", ["g0"], 1)])
+    record.changes.append(Change("move", "lists", 1))
     record.save(tmp_path / "record.json.gz")
     assert Record.read(tmp_path / "record.json.gz") == record
 

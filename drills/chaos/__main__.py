@@ -12,16 +12,20 @@ from pathlib import Path
 from . import checks, faults
 from .drill import Drill
 from .record import Record, fields_of
+from .reshaping.faults import KINDS as RESHAPING_KINDS
 
 SHOWN_PER_RULE = 3
 
 
 def main() -> int:
+    known = {**faults.KINDS, **RESHAPING_KINDS}
     parser = argparse.ArgumentParser(prog="python -m drills.chaos", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--seconds", type=float, default=240, help="no round of faults starts later than this")
     parser.add_argument("--port", type=int, default=30600, help="the first of three routers' ports")
-    parser.add_argument("--faults", nargs="+", choices=faults.KINDS, default=list(faults.KINDS), metavar="FAULT")
+    parser.add_argument("--faults", nargs="+", choices=known, metavar="FAULT")
+    parser.add_argument("--reshape", action="store_true", help="also move data, and change groups and members")
+    parser.add_argument("--groups", type=int, default=3, help="from 8, reads without the shard key use sightings")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record instead of running")
     arguments = parser.parse_args()
     if arguments.recheck:
@@ -29,8 +33,9 @@ def main() -> int:
 
     evidence = Path(tempfile.mkdtemp(prefix=f"waybill-chaos-{arguments.seed}-"))
     print(f"seed {arguments.seed}; if it fails, the record and the servers' logs stay in {evidence}", file=sys.stderr)
-    kinds = [faults.KINDS[name] for name in arguments.faults]
-    drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, logs=evidence / "logs")
+    kinds = [known[name] for name in arguments.faults or (known if arguments.reshape else faults.KINDS)]
+    drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, evidence / "logs", arguments.groups)
+    drill.record.reshaped = arguments.reshape
     drill.run()
     drill.record.save(evidence / "record.json.gz")
     if failed := report(drill.record, {"seed": arguments.seed, "skipped": drill.skipped}):

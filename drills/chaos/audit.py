@@ -1,10 +1,12 @@
 """What is asked once the load has stopped and the cluster is whole: the status of IDs, and all of the data."""
 
+import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymongo
+from pymongo.database import Database
 from pymongo.errors import PyMongoError
 
 from drills.cluster import ClusterError, wait_for
@@ -47,14 +49,19 @@ def read_everything(connections: Connections, record: Record, when: str) -> None
     """Reads every list, by index and then by key, and counts the pallets and the stock. The last such read is the final state."""
     database = connections.any_router[schema.DATABASE]
     keys = dict.fromkeys(sorted({key for operation in record.operations for _, key, _ in operation.steps}))
+    roaming = schema.ROAMING_KEYS if record.reshaped else []
+    keys.update(dict.fromkeys(roaming))
     for query, hint in [({"bay": {"$gte": 0}}, schema.BAY_INDEX), ({}, None)]:
         operation = Operation("audit", time.monotonic(), options=when)
         while operation.outcome != OK:
             try:
                 with pymongo.timeout(PATIENCE_S):
                     documents = list(database.lists.find(query, hint=hint))
-                    for key in filter(lambda key: key < 0, keys):
+                    for key in filter(lambda key: key < 0 and key not in roaming, keys):
                         documents += schema.home_of(key, database.lists).find()
+                    if record.reshaped:
+                        documents += database.roaming.find({}, hint=hint)
+                        operation.letters = _read_boxes(database)
                     operation.pallets = [document["pallet"] for document in database.pallets.find()]
                     operation.stock = schema.count_stock(database)
                     operation.rota = schema.read_rota(database)
@@ -66,3 +73,37 @@ def read_everything(connections: Connections, record: Record, when: str) -> None
                     raise ClusterError(f"could not read the data {when}: {error}") from error
                 time.sleep(0.2)
         record.operations.append(operation)
+
+
+def count_stored(connections: Connections, record: Record) -> None:
+    """Gives the groups time to sweep up after moves, and notes how many documents they still hold."""
+    driver = connections.any_router
+
+    def swept(name: str) -> bool:
+        with contextlib.suppress(PyMongoError), pymongo.timeout(PATIENCE_S):
+            groups = driver.admin.command("balancerCollectionStatus", f"{schema.DATABASE}.{name}")["groups"]
+            stored, visible = sum(group["documents"] for group in groups), driver[schema.DATABASE][name].find({}, [])
+            record.stored[name] = [stored, len(list(visible))]
+            return all(group["settled"] for group in groups) and len(set(record.stored[name])) == 1
+        return False
+
+    for name in ["lists", "roaming", "pallets", "stock", "rota", "berths"]:
+        try:
+            wait_for(lambda name=name: swept(name), f"the orphans of {name} to be deleted", PATIENCE_S, every_s=0.5)
+        except ClusterError as error:
+            # Otherwise the counts speak for themselves.
+            if len(set(record.stored.get(name, [0]))) == 1:
+                record.incidents.append([time.monotonic(), str(error)])
+
+
+def _read_boxes(database: Database) -> dict[str, list[int]]:
+    """A rename whose operator hung up may end at any time, so the names must be the same before and after."""
+
+    def inboxes() -> list[str]:
+        return sorted(name for name in database.list_collection_names() if name.startswith(schema.INBOX))
+
+    while True:
+        names = inboxes()
+        letters = [letter for name in names for letter in schema.read_letters(database[name])]
+        if names == inboxes():
+            return {schema.INBOX: letters, schema.BIN: schema.read_letters(database[schema.BIN])}

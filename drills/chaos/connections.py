@@ -24,7 +24,7 @@ class Connections:
     """
 
     def __init__(self, uri: str, ports: list[int]):
-        self.tap = Tap()
+        self.uri, self.tap = uri, Tap()
         options = {
             "event_listeners": [self.tap],
             "socketTimeoutMS": 15_000,
@@ -36,13 +36,14 @@ class Connections:
         self.without_retries = pymongo.MongoClient(uri, retryWrites=False, retryReads=False, **options)
         self.by_port = {port: pymongo.MongoClient("127.0.0.1", port, **options) for port in ports}
         self.all = [self.any_router, self.without_retries, *self.by_port.values()]
+        self.to_close = list(self.all)
 
     def __enter__(self) -> "Connections":
         return self
 
     def __exit__(self, *_) -> None:
         with pymongo.timeout(2):
-            for client in self.all:
+            for client in self.to_close:
                 client.close()
 
     def ask_status(self, operation: Operation, port: int, timeout_s: float, when: str) -> str | None:

@@ -45,9 +45,7 @@ class Disks:
             run("mount", "-t", "tmpfs", "waybill-drill", self.images)
             self._mounts.append(self.images)
             for node in nodes:
-                with open(self._image(node), "wb") as image:
-                    image.truncate(DISK_BYTES)
-                run("mkfs.ext4", "-q", "-m", "0", "-J", "size=16", "-E", "lazy_itable_init=1", self._image(node))
+                self._format(node)
             (trial := self.images / "trial").mkdir()
             run("mount", "-o", "loop", self._image(nodes[0]), trial)
             run("umount", trial)
@@ -56,14 +54,28 @@ class Disks:
             return
         self.cluster.down()
         for node in nodes:
-            self.copy_aside(node)
-            self.empty(node)
-            self._mount(node)
-            self._mounts.append(Path(node.data_dir))
-            self.put_back(node)
+            self.adopt(node)
         self.cluster.up()
 
     # For a node that is stopped (or, to copy it, paused).
+
+    def adopt(self, node: Process) -> None:
+        """Moves its files to a disk of its own."""
+        if not self._image(node).exists():
+            self._format(node)
+        self.copy_aside(node)
+        self.empty(node)
+        self._mount(node)
+        self._mounts.append(Path(node.data_dir))
+        self.put_back(node)
+
+    def discard(self, node: Process) -> None:
+        """Destroys the disk of a node that has left the cluster."""
+        if (directory := Path(node.data_dir)) in self._mounts:
+            run("umount", "--lazy", directory)
+            self._mounts.remove(directory)
+            self._image(node).unlink()
+        shutil.rmtree(directory)
 
     def copy_aside(self, node: Process) -> None:
         shutil.rmtree(self._copy(node), ignore_errors=True)
@@ -149,6 +161,11 @@ class Disks:
                 except OSError:
                     step //= 2
             yield
+
+    def _format(self, node: Process) -> None:
+        with open(self._image(node), "wb") as image:
+            image.truncate(DISK_BYTES)
+        run("mkfs.ext4", "-q", "-m", "0", "-J", "size=16", "-E", "lazy_itable_init=1", self._image(node))
 
     def _mount(self, node: Process) -> None:
         run("mount", "-o", "loop,discard,noinit_itable", self._image(node), node.data_dir)

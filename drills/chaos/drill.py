@@ -1,5 +1,6 @@
 """One run: start a cluster, load it, strike it, audit it, and return the record."""
 
+import contextlib
 import itertools
 import random
 import sys
@@ -13,6 +14,7 @@ from . import audit, delay, faults, load, probes, schedule, schema
 from .connections import Connections
 from .disks import Disks
 from .record import Record
+from .reshaping.course import Course
 from .scene import LIBFAKETIME
 
 
@@ -23,6 +25,7 @@ class Drill:
     port: int
     kinds: list[faults.Kind]
     logs: Path
+    groups: int = 3
     record: Record = field(default_factory=Record)
     # Why each fault that this machine cannot stage was left out.
     skipped: dict[str, str] = field(default_factory=dict)
@@ -31,7 +34,7 @@ class Drill:
         # A short log makes a member that was away resync rather than catch up, and a small cache fills store files.
         draw = random.Random(self.seed)
         settings = {"log_retention_mib": draw.choice([1, 4, 256]), "cache_mib": draw.choice([8, 8, 256])}
-        with Cluster(self.port, groups=3, routers=3, settings=settings) as cluster, Disks(cluster) as disks:
+        with Cluster(self.port, groups=self.groups, routers=3, settings=settings) as cluster, Disks(cluster) as disks:
             try:
                 disks.mount_all()
                 cluster.wait_until_healthy()
@@ -51,16 +54,29 @@ class Drill:
     def _strike_under_load(self, cluster: Cluster, disks: Disks, connections: Connections, ports: dict) -> None:
         database = connections.any_router[schema.DATABASE]
         schema.create(database, sharded=bool(ports))
-        probe_keys = probes.choose_keys(database, list(ports)) if ports else {}
-        groups = sorted({process.group for process in cluster.status() if process.group})
-        rounds = schedule.rounds(self.seed, self._possible_kinds(cluster, disks), groups, list(ports))
-        with load.applied(self.record, self.seed, cluster.uri, ports, probe_keys):
+        kinds = self._possible_kinds(cluster, disks)
+        if self.record.reshaped:
+            schema.create_roaming(database)
+            course = Course(self.seed, cluster, disks, connections, self.record)
+            probe_keys, rounds = {}, course.rounds(kinds)
+        else:
+            groups = sorted({process.group for process in cluster.status() if process.group})
+            course, rounds = None, schedule.rounds(self.seed, kinds, groups, list(ports))
+            probe_keys = probes.choose_keys(database, list(ports)) if ports else {}
+        with (
+            load.applied(self.record, self.seed, cluster.uri, ports, probe_keys),
+            course.running() if course else contextlib.nullcontext(),
+        ):
             try:
                 for number in itertools.count(1):
-                    if (elapsed_s := time.monotonic() - self.record.load[0]) > self.seconds:
+                    elapsed_s = time.monotonic() - self.record.load[0]
+                    # However slow the machine, a run that reshapes goes on until it has removed a group.
+                    if elapsed_s > self.seconds and (not course or self.record.removals):
                         break
                     print(f"round {number}, at {elapsed_s:.0f} s", file=sys.stderr)
-                    schedule.play(next(rounds), f"{self.seed}/{number}", cluster, disks, self.record)
+                    schedule.play(blows := next(rounds), f"{self.seed}/{number}", cluster, disks, self.record)
+                    if course:
+                        course.after(blows)
                     time.sleep(1)
                 self._wait_out_the_bound(cluster)
             except ClusterError as error:
@@ -86,6 +102,8 @@ class Drill:
         asked = audit.worth_asking_about(self.record, self.seed)
         audit.ask_statuses(connections, asked, "after the load")
         audit.read_everything(connections, self.record, "after the load")
+        if self.record.reshaped:
+            audit.count_stored(connections, self.record)
 
         restart = [(faults.KINDS["reboot_everything"], None, None)]
         schedule.play(restart, f"{self.seed}/audit", cluster, disks, self.record)

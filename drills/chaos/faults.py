@@ -25,6 +25,7 @@ class Kind:
     strike: Callable[[Scene], None]
     target: str
     needs: str | None
+    gentle: bool = False
 
 
 KINDS: dict[str, Kind] = {}

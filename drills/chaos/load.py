@@ -10,10 +10,12 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from . import probes, schema
 from .connections import Connections
 from .record import Operation, Probe, Record
+from .reshaping.clients import Application, ReshapingClient
 from .workload import Client
 
 PROCESSES = max(1, min(4, len(os.sched_getaffinity(0)) // 2))
 CLIENTS_PER_PROCESS = 10
+APPLICATIONS_PER_PROCESS = 2
 
 _running: Callable[[], bool]
 
@@ -25,7 +27,10 @@ def applied(record: Record, seed: int, uri: str, ports: dict[str, int], probe_ke
     stop, began = context.Event(), time.monotonic()
     with ProcessPoolExecutor(PROCESSES + 1, context, initializer=_watch, initargs=(stop,)) as pool:
         try:
-            clients = [pool.submit(_run_clients, n, seed, uri, list(ports.values()), began) for n in range(PROCESSES)]
+            kinds = [ReshapingClient if record.reshaped else Client] * CLIENTS_PER_PROCESS
+            kinds += [Application] * (APPLICATIONS_PER_PROCESS if record.reshaped else 0)
+            arguments = kinds, seed, uri, list(ports.values()), began
+            clients = [pool.submit(_run_clients, process, *arguments) for process in range(PROCESSES)]
             probing = pool.submit(_run_probes, uri, ports, probe_keys)
             time.sleep(3)
             record.load[0] = time.monotonic()
@@ -43,20 +48,20 @@ def _watch(stop) -> None:
     _running = lambda: not stop.is_set() and os.getppid() == parent  # noqa: E731
 
 
-def _run_clients(process: int, seed: int, uri: str, ports: list[int], began: float) -> list[Operation]:
-    def run(number: int) -> list[Operation]:
-        client = Client(number, seed, connections, helpers, began)
+def _run_clients(process: int, kinds: list, seed: int, uri: str, ports: list[int], began: float) -> list[Operation]:
+    def run(number: int, kind: type) -> list[Operation]:
+        client = kind(number, seed, connections, helpers, began)
         while _running():
             client.step()
         return client.operations
 
-    numbers = range(process * CLIENTS_PER_PROCESS + 1, (process + 1) * CLIENTS_PER_PROCESS + 1)
+    numbers = range(process * len(kinds) + 1, (process + 1) * len(kinds) + 1)
     with (
         Connections(uri, ports) as connections,
         ThreadPoolExecutor(32) as helpers,
-        ThreadPoolExecutor(CLIENTS_PER_PROCESS) as threads,
+        ThreadPoolExecutor(len(kinds)) as threads,
     ):
-        return [operation for operations in threads.map(run, numbers) for operation in operations]
+        return [operation for operations in threads.map(run, numbers, kinds) for operation in operations]
 
 
 def _run_probes(uri: str, ports: dict[str, int], keys: dict[tuple[str, str], int]) -> list[Probe]:

@@ -55,6 +55,15 @@ class Operation:
     berths: list | None = None
     # Ways in which a reply was wrong on its face, such as a document returned twice.
     defects: list = field(default_factory=list)
+    # Queries that matched nothing, though their documents always exist.
+    missed: list = field(default_factory=list)
+    # `[box, letter]`, if it posted one; and the letters that it found in each box, once for each copy.
+    posted: list | None = None
+    letters: dict | None = None
+    # When a late copy of it was last answered.
+    repeated_at: float | None = None
+    # Whether it used a driver's defaults, so that its `error` is one that an application would get.
+    with_defaults: bool = False
     # For diagnosis only.
     options: str = ""
     ports: list = field(default_factory=list)
@@ -79,6 +88,19 @@ class Fault:
     excuses: list = field(default_factory=list)
     # `[time, what was done]`.
     notes: list = field(default_factory=list)
+    # Whether it is a planned change, which no application may notice.
+    gentle: bool = False
+
+
+@dataclass
+class Change:
+    """One command of an operator's, such as a move or a drop. One with an error may yet have taken effect."""
+
+    kind: str
+    collection: str
+    start: float
+    end: float = 0.0
+    error: str | None = None
 
 
 @dataclass
@@ -88,6 +110,8 @@ class Probe:
     group: str
     router: str
     acknowledged: list[float]
+    # When it began and ended, if its group was not there for the whole load.
+    span: list[float] | None = None
 
 
 @dataclass
@@ -103,6 +127,13 @@ class Record:
     repairs: dict = field(default_factory=dict)
     # `[key, group]` for every key.
     placement: list = field(default_factory=list)
+    # Whether the cluster was reshaped. If not, the rest is empty.
+    reshaped: bool = False
+    changes: list[Change] = field(default_factory=list)
+    # `[time, group]`: its nodes have been stopped and its disks destroyed.
+    removals: list = field(default_factory=list)
+    # For each sharded collection, at the end: `[documents that the groups say they hold, documents that a read finds]`.
+    stored: dict = field(default_factory=dict)
 
     def save(self, path: Path) -> None:
         with gzip.open(path, "wt", compresslevel=1) as file:
@@ -115,6 +146,7 @@ class Record:
         record.operations = [Operation(**operation) for operation in record.operations]
         record.probes = [Probe(**probe) for probe in record.probes]
         record.faults = [Fault(**fault) for fault in record.faults]
+        record.changes = [Change(**change) for change in record.changes]
         return record
 
 

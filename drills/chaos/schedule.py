@@ -23,9 +23,9 @@ Blow = tuple[Kind, str | None, str | None]
 def rounds(seed: int, kinds: list[Kind], groups: list[str], routers: list[str]) -> Iterator[list[Blow]]:
     """Every kind is dealt before any is dealt again. One group and all routers but one sit out each round."""
     draw = random.Random(f"{seed}/rounds")
-    data_groups = [group for group in groups if group != "catalog"]
     deck: list[Kind] = []
     while True:
+        data_groups = [group for group in groups if group != "catalog"]
         deck = deck or draw.sample(kinds, len(kinds))
         if deck[0].target == CLUSTER:
             yield [(deck.pop(0), None, None)]
@@ -47,12 +47,14 @@ def rounds(seed: int, kinds: list[Kind], groups: list[str], routers: list[str]) 
 
 def play(blows: list[Blow], seed: str, cluster: Cluster, disks: Disks, record: Record) -> None:
     """Plays one round, and returns when the cluster is healthy again."""
-    everything = sorted({process.group or process.name for process in cluster.status()})
+    processes = cluster.status()
+    everything = sorted({process.group or process.name for process in processes})
+    routers = [process.name for process in processes if not process.group]
     scenes = []
     for kind, group, router in blows:
         scopes = everything if kind.target == CLUSTER else [scope for scope in (group, router) if scope]
         print(f"  {kind.name}: {', '.join(scopes)}", file=sys.stderr)
-        record.faults.append(fault := Fault(kind.name, scopes, time.monotonic()))
+        record.faults.append(fault := Fault(kind.name, list(scopes), time.monotonic(), gentle=kind.gentle))
         scenes.append(Scene(cluster, disks, record, fault, random.Random(f"{seed}/{kind.name}/{group}"), group, router))
 
     def strike(kind: Kind, scene: Scene) -> None:
@@ -60,12 +62,13 @@ def play(blows: list[Blow], seed: str, cluster: Cluster, disks: Disks, record: R
         kind.strike(scene)
         scene.note("undone")
 
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor(len(blows)) as pool:
         strikes = [pool.submit(strike, kind, scene) for (kind, _, _), scene in zip(blows, scenes, strict=True)]
     for scene in scenes:
         # A struck router owes nothing until all of the round is undone: it may need a catalog that is down too.
         fault = scene.fault
-        fault.excuses += [[scope, fault.start, time.monotonic()] for scope in fault.scopes if scope != scene.group]
+        excused = [scope for scope in fault.scopes if (scope in routers if fault.gentle else scope != scene.group)]
+        fault.excuses += [[scope, fault.start, time.monotonic()] for scope in excused]
     try:
         for each in strikes:
             each.result()

@@ -7,6 +7,10 @@ A list with a negative key has a collection to itself, which its first write cre
 `rota` holds pairs of drivers, one of whom must stay on duty. Every change increments its counter, to force a conflict.
 `berths` holds bookings that come and go, under a unique index that allows one for each berth.
 `probes` holds one document per group and router, which nothing else touches.
+
+A run that reshapes the cluster has three more.
+`roaming` holds lists that always exist, and whose shard key changes with every append.
+`inbox` and `bin` take letters. The one is renamed over and over, and the other dropped.
 """
 
 import hashlib
@@ -27,6 +31,9 @@ FIRST_COUNT = 10
 DRIVERS = 6
 ROTA_COUNTER = -1
 BERTHS = 8
+ROAMING_KEYS = range(-1_000_200, -1_000_000)
+LATE_INDEX = [("key", 1), ("length", 1)]
+INBOX, BIN = "inbox", "bin"
 
 
 def create(database: Database, sharded: bool) -> None:
@@ -41,6 +48,16 @@ def create(database: Database, sharded: bool) -> None:
     database.stock.insert_many([{**by_shard_key(key), "count": FIRST_COUNT} for key in range(STOCKS)])
     database.rota.insert_many([{**by_shard_key(key), "on_duty": True} for key in range(DRIVERS)])
     database.rota.insert_one({**by_shard_key(ROTA_COUNTER), "changes": 0})
+
+
+def create_roaming(database: Database) -> None:
+    """It is sharded once it holds data, and by ranges."""
+    database.roaming.insert_many({**holding(key, []), "site": key % SITES} for key in ROAMING_KEYS)
+    database.roaming.create_index("key")
+    database.roaming.create_index(BAY_INDEX)
+    database.client.admin.command("shardCollection", f"{DATABASE}.roaming", key={"site": 1})
+    for site in range(2, SITES, 2):
+        database.client.admin.command("split", f"{DATABASE}.roaming", middle={"site": site})
 
 
 def locate(database: Database, collection: str, keys: range) -> list[str]:
@@ -65,6 +82,10 @@ def read_rota(database: Database) -> list[bool]:
 def read_berths(database: Database) -> list[int]:
     # By `_id`, since the unique index might hide the very booking that it failed to refuse.
     return [booking["key"] for booking in database.berths.find(hint=[("_id", 1)])]
+
+
+def read_letters(box: Collection) -> list[int]:
+    return [letter["_id"] for letter in box.find() for _ in range(letter["copies"])]
 
 
 def pallet_at(pallet: int, site: int) -> dict:
@@ -92,6 +113,8 @@ def note_read(operation: Operation, keys, documents: list[dict], complete: bool 
     found = {}
     for document in documents:
         key, elements = document.get("_id"), document.get("list", [])
+        if key in ROAMING_KEYS:
+            document.pop("site", None)
         if key not in keys or document != holding(key, elements):
             operation.defects.append(f"a document that was not asked for, or never written: {document}")
         elif key in found:

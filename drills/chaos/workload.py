@@ -5,7 +5,7 @@ import itertools
 import os
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 
 import pymongo
@@ -31,6 +31,8 @@ UNSATISFIABLE_WRITE_CONCERN = 100
 
 
 class Client:
+    timeouts_s = TIMEOUTS_S
+
     def __init__(self, number: int, seed: int, connections: Connections, helpers: Executor, began: float):
         self.operations: list[Operation] = []
         self.random = random.Random(f"{seed}/client/{number}")
@@ -46,7 +48,11 @@ class Client:
         self.to_deliver_later: list[tuple[Operation, dict]] = []
 
     def step(self) -> None:
-        weights = {
+        weights = self.weights()
+        self.random.choices(list(weights), list(weights.values()))[0]()
+
+    def weights(self) -> dict[Callable[[], None], int]:
+        return {
             self.transaction: 28,
             self.write: 22,
             self.read_one: 16,
@@ -63,7 +69,6 @@ class Client:
             self.hop: 9,
             self.deliver_late: 1,
         }
-        self.random.choices(list(weights), list(weights.values()))[0]()
 
     def hop(self) -> None:
         """Carries the causal session on through another driver, or now and then starts a new one."""
@@ -305,11 +310,11 @@ class Client:
         concerns = {**collection.write_concern.document, **collection.read_concern.document}
         operation.options = f"{concerns} {collection.read_preference.mongos_mode}"
         try:
-            with pymongo.timeout(self.random.choice(TIMEOUTS_S)):
+            with pymongo.timeout(self.random.choice(self.timeouts_s)):
                 yield operation
             operation.outcome = OK
         except PyMongoError as error:
-            operation.error = _describe(error)
+            operation.error = describe(error)
         operation.end = time.monotonic()
 
     @contextlib.contextmanager
@@ -319,10 +324,10 @@ class Client:
         read_concern = ReadConcern(self.random.choice([None, "local", "majority", "snapshot"]))
         self.session.start_transaction(read_concern, self.random.choice(WRITE_CONCERNS))
         try:
-            with pymongo.timeout(self.random.choice(TIMEOUTS_S)):
+            with pymongo.timeout(self.random.choice(self.timeouts_s)):
                 yield operation
         except PyMongoError as error:
-            operation.error = _describe(error)
+            operation.error = describe(error)
         if operation.error or self._chance(0.04):
             operation.outcome = FAILED
             with contextlib.suppress(PyMongoError), pymongo.timeout(0.5):
@@ -340,12 +345,13 @@ class Client:
             try:
                 # Hanging up in the middle of a commit leaves far more outcomes in doubt than faults alone do.
                 hasty = self._chance(0.05)
-                with pymongo.timeout(self.random.uniform(0.001, 0.01) if hasty else self.random.choice(TIMEOUTS_S)):
+                timeout_s = self.random.uniform(0.001, 0.01) if hasty else self.random.choice(self.timeouts_s)
+                with pymongo.timeout(timeout_s):
                     self.session.commit_transaction()
                 operation.outcome = OK
                 return
             except PyMongoError as error:
-                operation.error = _describe(error)
+                operation.error = describe(error)
                 # An application takes any refusal without this label for a failure.
                 if isinstance(error, OperationFailure) and not error.has_error_label("UnknownTransactionCommitResult"):
                     operation.outcome = FAILED
@@ -413,5 +419,5 @@ def _deliver_and_note(operation: Operation, command: dict, port: int) -> None:
         operation.answers.append([time.monotonic(), f"commit at {port}", "committed" if reply["ok"] else "aborted"])
 
 
-def _describe(error: PyMongoError) -> str:
+def describe(error: PyMongoError) -> str:
     return f"{type(error).__name__} {getattr(error, 'code', '')}: {str(error)[:300]}"

@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Iterator
 
-from ..record import Record
+from ..record import Probe, Record
 from .history import History, Violation
 
 ELECTION_LIMIT_S = 10
@@ -39,7 +39,7 @@ def unexcused_gaps(record: Record) -> Iterator[tuple[str, str, Span]]:
             for scope, start, end in fault.excuses
             if scope in (probe.group, probe.router)
         )
-        for start, end in _gaps(record, probe.acknowledged):
+        for start, end in _gaps(record, [probe]):
             for excused_from, excused_to in excuses:
                 if excused_to >= start and excused_from <= end:
                     yield probe.group, probe.router, (start, max(start, excused_from))
@@ -63,12 +63,14 @@ def outages_with_bystanders(record: Record) -> Iterator[tuple[str, str, Span]]:
 
 def _group_gaps(record: Record, group: str) -> list[Span]:
     """When the group acknowledged nothing through any router."""
-    times = [time for probe in record.probes if probe.group == group for time in probe.acknowledged]
-    return [(start, end) for start, end in _gaps(record, times) if end - start >= SHARED_SILENCE_S]
+    probes = [probe for probe in record.probes if probe.group == group]
+    return [(start, end) for start, end in _gaps(record, probes) if end - start >= SHARED_SILENCE_S]
 
 
-def _gaps(record: Record, times: list[float]) -> Iterator[Span]:
-    began, ended = record.load
+def _gaps(record: Record, probes: list[Probe]) -> Iterator[Span]:
+    spans = [probe.span or record.load for probe in probes]
+    began, ended = min(start for start, _ in spans), max(end for _, end in spans)
+    times = [time for probe in probes for time in probe.acknowledged]
     return itertools.pairwise([began, *sorted(time for time in times if began < time < ended), ended])
 
 

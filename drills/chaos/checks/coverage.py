@@ -1,10 +1,11 @@
 """A run that exercised too little proves nothing, and fails."""
 
+import bisect
 from collections import Counter
 from collections.abc import Iterator
 
 from ..record import FAILED, OK, UNKNOWN
-from . import availability
+from . import availability, reshaping
 from .history import History, Violation
 
 # Low enough for a minute on two cores.
@@ -32,10 +33,23 @@ LEAST = {
     "ok_batch": 10,
     "ok_audit": 6,
 }
+LEAST_IF_RESHAPED = {
+    "changes_move": 10,
+    "changes_drop": 1,
+    "changes_rename": 1,
+    "changes_build_index": 1,
+    "groups_removed": 1,
+    "statuses_outliving_a_group": 10,
+    "repeats_across_a_move": 10,
+    "calm_with_defaults": 50,
+    "ok_roam": 10,
+    "ok_lookup": 20,
+    "ok_last write": 20,
+}
 
 
-def check(exercised: dict) -> Iterator[Violation]:
-    for name, least in LEAST.items():
+def check(exercised: dict, reshaped: bool) -> Iterator[Violation]:
+    for name, least in (LEAST | LEAST_IF_RESHAPED if reshaped else LEAST).items():
         if exercised.get(name, 0) < least:
             yield Violation("enough-exercised", f"{name} is {exercised.get(name, 0)}, short of {least}")
 
@@ -65,6 +79,7 @@ def count(history: History) -> dict:
     gaps_s = [end - start for _, _, (start, end) in availability.unexcused_gaps(record)]
     return {
         **dict(sorted(counts.items())),
+        **(_count_reshaping(history) if record.reshaped else {}),
         "faults_under_load": len(faults),
         "kinds_of_fault": len({fault.name for fault in faults}),
         "resyncs": sum(resyncs for resyncs, _ in record.repairs.values()),
@@ -73,3 +88,22 @@ def count(history: History) -> dict:
         "outages_with_bystanders": len(list(availability.outages_with_bystanders(record))),
         "longest_unexcused_gap_s": round(max(gaps_s, default=0), 2),
     }
+
+
+def _count_reshaping(history: History) -> dict:
+    record = history.record
+    counts = Counter(f"changes_{change.kind}" for change in record.changes if not change.error)
+    counts["changes_that_failed"] = sum(bool(change.error) for change in record.changes)
+    counts["groups_removed"] = len(record.removals)
+    drains = [fault.start for fault in record.faults if fault.name == "drain_group"]
+    moves = sorted(change.end for change in record.changes if change.kind == "move" and not change.error)
+    for operation in history.operations:
+        asked = [time for time, _, answer in operation.answers if answer != "pending"]
+        counts["statuses_outliving_a_group"] += bool(asked) and any(
+            min(asked) < drain and removal < max(asked)
+            for drain, (removal, _) in zip(drains, record.removals, strict=False)
+        )
+        if repeated_at := operation.repeated_at:
+            counts["repeats_across_a_move"] += bisect.bisect(moves, operation.end) < bisect.bisect(moves, repeated_at)
+        counts["calm_with_defaults"] += operation.with_defaults and reshaping.is_calm(record, operation)
+    return dict(sorted(counts.items()))
