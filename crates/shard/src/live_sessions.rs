@@ -71,6 +71,10 @@ impl Shard {
     pub(crate) fn retire_idle_sessions(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         if self.now.instant >= self.retirement.mark_due && self.retirement.sweep.is_none() {
             self.retirement.mark_due = self.now.instant + self.config.session_timeout;
+            if !self.retirement.marks.is_empty() {
+                // An idle group's clock falls behind the times that retries carry.
+                self.tick();
+            }
             self.retirement.marks.push_back(self.cluster_time());
             if let [idle_since, retried_by, _] = *self.retirement.marks.make_contiguous() {
                 self.retirement.marks.pop_front();

@@ -186,3 +186,21 @@ fn a_late_copy_does_not_repeat_an_update_of_many_that_changed_a_shard_key() {
     }
     assert_eq!(cluster.counts(), [1; 3]);
 }
+
+#[test]
+fn a_copy_sent_after_its_group_fell_idle_is_stopped_by_its_age() {
+    let mut cluster = Cluster::with_stock();
+    Sent::new(&cluster, id(1), add(1, 1)).deliver(&mut cluster).unwrap();
+    cluster.lose_primary(G1);
+    cluster.pass(5000);
+    cluster.elect(G1);
+    cluster.run(0, async |client| client.write(add(0, 0)).await).unwrap();
+    let retry = Sent::new(&cluster, id(1), add(1, 1));
+    timeouts(&mut cluster, 4);
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+    cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g2").await).unwrap();
+    // That router now knows the new owner, so the old one is not asked.
+    assert_eq!(cluster.counts(), [0, 1, 0]);
+    assert!(retry.deliver_to(&mut cluster, 2).is_err());
+    assert_eq!(cluster.counts(), [0, 1, 0]);
+}
