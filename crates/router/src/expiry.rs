@@ -35,7 +35,7 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// groups are busy.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
-/// A pass reads one snapshot, which keeps old versions, and goes by the lifetime that the index had at its start.
+/// A pass reads one snapshot, which keeps old versions.
 const PASS_MAX: Duration = Duration::from_secs(30);
 
 impl Worker {
@@ -113,6 +113,8 @@ impl Worker {
     ) -> Result<bool, Fault> {
         let change = Change::Delete { target: Target { query: query.clone(), only: Some(id) }, image: false };
         let mut operation = self.operation(Scope::Plain);
+        // The index may have been dropped, or given a longer lifetime.
+        operation.needs_same_definition = true;
         let delete = pin!(operation.write_one(route, group, Statement { number: 0, change }));
         match self.until(self.now().instant + LOCK_PATIENCE, delete).await.transpose()? {
             Some(StatementResult::Done { matched, .. }) => Ok(matched),

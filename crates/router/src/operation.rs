@@ -25,6 +25,8 @@ pub struct Operation {
     pub(crate) read_only: bool,
     /// For a write that may be repeated: a time from before any copy of it ran.
     pub(crate) sent_after: Option<Timestamp>,
+    /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
+    pub(crate) needs_same_definition: bool,
     /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
     pub unvalidated: bool,
     /// `allowDiskUse`.
@@ -121,6 +123,7 @@ impl Worker {
             statements: 0,
             read_only: true,
             sent_after: None,
+            needs_same_definition: false,
             unvalidated: false,
             may_spill: true,
         }

@@ -55,7 +55,8 @@ impl Operation {
                                 && later.entry().id == route.entry().id
                                 && later.entry().placed_at <= read_time(&request)
                     };
-                    route = self.worker.route_after(&route).await?.filter(fits).ok_or(Fault::Moved)?;
+                    let later = self.worker.route_after(&route).await?;
+                    route = later.filter(|later| fits(later) && !self.needs_same_definition).ok_or(Fault::Moved)?;
                     if let Request::Read(Read { collection, .. }) | Request::Write(Write { collection, .. }) =
                         &mut request
                     {

@@ -274,3 +274,22 @@ fn expiry_spares_what_a_transaction_renews_and_is_not_hurried_by_a_fast_clock() 
     cluster.pass(45_000);
     assert!(cluster.counts().is_empty());
 }
+
+#[test]
+fn expiry_stops_when_its_index_is_dropped() {
+    let mut cluster = Cluster::with_sites();
+    let document = |n: i32| insert(rawdoc! { "_id": n, "site": 0, "at": bson::DateTime::from_millis(0) });
+    cluster.run(0, async move |client| client.write_all((0..3000).map(document).collect(), false).await).unwrap();
+    let spec = bytes(rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 10 });
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    let count = |cluster: &mut Cluster| {
+        cluster.run(1, async |client| client.begin().await?.count(STOCK, query(rawdoc! {}), 0, None).await).unwrap()
+    };
+    cluster.requests.clear();
+    cluster.pass_until(|cluster| cluster.requests.iter().any(|it| matches!(it.1, waybill_protocol::Request::Write(_))));
+    cluster.run(0, async |client| client.begin().await?.drop_indexes(STOCK, IndexChoice::All).await).unwrap();
+    let left = count(&mut cluster);
+    assert!(left > 2000);
+    cluster.pass(10_000);
+    assert_eq!(count(&mut cluster), left);
+}
