@@ -106,6 +106,8 @@ impl Shard {
         after: Option<Document>,
     ) -> Result<Edit> {
         let (mut entries, mut entry_bytes) = (Vec::new(), 0);
+        // An index that was built while it was an orphan has passed it by.
+        let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
         for index in collection.maintained_indexes() {
             let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
             let new = keys_of(&after).transpose()?;
@@ -118,7 +120,8 @@ impl Shard {
                     .change_index(&mut self.overlay, key.collection(), index.id, |state| state.multikey = true);
             }
             let (old, new) = (sorted_keys(&old), sorted_keys(&new));
-            for (these, others, gained) in [(old, new, false), (new, old, true)] {
+            let present = if may_lack_entries { &[] } else { old };
+            for (these, others, gained) in [(old, new, false), (new, present, true)] {
                 entries.extend(these.iter().filter(|this| others.binary_search(this).is_err()).map(|this| {
                     EntryChange { entry: EntryKey::new(index.id, this, &key), gained, unique: index.spec.is_unique() }
                 }));

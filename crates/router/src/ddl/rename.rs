@@ -36,6 +36,11 @@ impl Worker {
             if !drop_target && (target.stage != Stage::Dropped || target.view().is_some()) {
                 return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
             }
+            // The target's entry is about to be replaced, and with it the only record of who is being sent a range.
+            if target.moves.current.is_some() {
+                self.end_move(target, None).await?;
+                continue;
+            }
             // Whoever is building an index knows the collection by its name.
             if let Some(&index) = source.building().first() {
                 match self.build_indexes(source, &[index]).await {

@@ -105,18 +105,39 @@ impl Operation {
         home: Option<Home<'_>>,
         known: Option<(GroupId, Document)>,
     ) -> Result<StatementResult, Fault> {
-        let age = self.worker.tick();
+        let (age, mut version) = (self.worker.tick(), route.entry().version);
+        loop {
+            if let Some(result) = self.persist_alone(route, write, home, known.as_ref(), age).await? {
+                return Ok(result);
+            }
+            // A new shard key cannot take a document to the group that a move has copied it to, until the move ends.
+            match self.worker.load_route(&route.entry().namespace).await?.as_deref().map(Route::entry) {
+                Some(now) if now.moves.current.is_some() || now.version != version => version = now.version,
+                _ => return Err(besieged().into()),
+            }
+        }
+    }
+
+    /// `None` if every try met a conflict.
+    async fn persist_alone(
+        &mut self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        home: Option<Home<'_>>,
+        known: Option<&(GroupId, Document)>,
+        age: Timestamp,
+    ) -> Result<Option<StatementResult>, Fault> {
         for tries in 0..TRIES_MAX {
-            let result = self.try_alone(route, write, home, known.as_ref(), age).await;
+            let result = self.try_alone(route, write, home, known, age).await;
             if let Ok(Some(done @ StatementResult::Done { .. })) = result {
-                return Ok(done);
+                return Ok(Some(done));
             }
             // Whatever went wrong may have done so because the original of this retry was applied.
             let unreachable = matches!(&result, Err(Fault::Failed(cause)) if is_outage(cause.code));
             if let Some(home) = home.filter(|_| !unreachable)
                 && let Some(original) = self.recall(home).await?
             {
-                return Ok(original);
+                return Ok(Some(original));
             }
             match result {
                 Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
@@ -131,7 +152,7 @@ impl Operation {
                 _ => self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await,
             }
         }
-        Err(besieged().into())
+        Ok(None)
     }
 
     /// `None` if it took no effect and should be tried again.

@@ -58,6 +58,10 @@ impl<T> Pending<T> {
 impl Cluster {
     /// With three routers.
     pub(crate) fn new(groups: u32) -> Self {
+        Self::with_balancer(groups, None)
+    }
+
+    pub(crate) fn with_balancer(groups: u32, balancer_period: Option<Duration>) -> Self {
         let mut cluster = Self {
             now: Now { instant: Instant::default(), wall: Timestamp::new(1_000_000, 0) },
             groups: BTreeMap::new(),
@@ -73,6 +77,7 @@ impl Cluster {
                 sightings_from_groups: 3,
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
                 sessions_ample: 100,
+                balancer_period,
                 retry_window: SESSION_TIMEOUT,
                 ..Config::new(vec!["catalog".into()])
             };

@@ -4,6 +4,7 @@ mod bounds;
 mod catalog;
 mod client;
 mod cluster;
+mod crossings;
 mod lookups;
 mod outages;
 mod reads;

@@ -1,0 +1,83 @@
+//! Range moves, as they meet index builds, renames and changes of shard key.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Pending};
+
+fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await)
+}
+
+fn park_move(cluster: &mut Cluster, point: HoldPoint, site: i32, to: &'static str) -> Pending<Result<()>> {
+    cluster.worker(0).router().hold(point, None).unwrap();
+    let moving = start_move(cluster, site, to);
+    cluster.pass_until(|cluster| cluster.worker(0).router().parked(point) == 1);
+    moving
+}
+
+fn fill(cluster: &mut Cluster, site: i32, ids: std::ops::Range<i32>) {
+    let documents = ids.map(|n| insert(rawdoc! { "_id": n, "site": site, "count": n })).collect();
+    cluster.run(0, async |client| client.write_all(documents, false).await).unwrap();
+}
+
+fn send_to_site(id: i32, from: i32, to: i32) -> WriteOp {
+    update(rawdoc! { "_id": id, "site": from }, rawdoc! { "$set": { "site": to } }, false, false)
+}
+
+#[test]
+fn a_document_written_over_an_orphan_is_in_an_index_that_skipped_the_orphan() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| client.begin().await?.split(STOCK, bytes(rawdoc! { "site": 3 })).await).unwrap();
+    fill(&mut cluster, 3, 10..1000);
+    // Beside live traffic, a build overtakes a sweep.
+    cluster.start(1, async |client| while client.write(add(2, 0)).await.is_ok() {});
+    let moving = start_move(&mut cluster, 3, "g0");
+    cluster.finish(moving).unwrap();
+    let found = cluster.run(0, async |client| {
+        client.begin().await?.create_indexes(STOCK, vec![bytes(rawdoc! { "key": { "count": 1 } })]).await?;
+        assert!(client.begin().await?.shares().await?.iter().any(|share| !share.settled), "the sweep is over");
+        client.write(send_to_site(999, 3, 2)).await?;
+        client.find(find(rawdoc! { "count": 999 })).await
+    });
+    assert_eq!(numbers(&found.unwrap(), "site"), [2]);
+}
+
+#[test]
+fn a_change_of_shard_key_waits_for_a_move_that_has_copied_its_document_to_the_new_owner() {
+    let mut cluster = Cluster::with_stock();
+    let moving = park_move(&mut cluster, HoldPoint::MovePaused, 1, "g2");
+    let one = cluster.start(1, async |client| client.retryable(id(1)).write(send_to_site(1, 1, 2)).await);
+    cluster.pass(10_000);
+    cluster.worker(0).router().lift(HoldPoint::MovePaused);
+    assert_eq!(cluster.finish(one).unwrap().modified, 1);
+    cluster.finish(moving).unwrap();
+    let found = cluster.run(2, async |client| client.find(find(rawdoc! { "_id": 1 })).await);
+    assert_eq!(numbers(&found.unwrap(), "site"), [2]);
+}
+
+#[test]
+fn a_rename_over_a_collection_that_is_being_moved_leaves_nothing_to_keep_the_recipient_from_being_removed() {
+    const OTHER: &str = "freight.other";
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    cluster.run(0, async |client| client.begin().await?.create_collection(OTHER).await).unwrap();
+    fill(&mut cluster, 0, 0..10);
+    cluster.add_group(1);
+    cluster.worker(0).router().hold(HoldPoint::MoveHandedOver, None).unwrap();
+    let moving =
+        cluster.start(0, async |client| client.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+    cluster.pass_until(|cluster| cluster.worker(0).router().parked(HoldPoint::MoveHandedOver) == 1);
+    cluster.run(1, async |client| client.begin().await?.rename_collection(OTHER, STOCK, true).await).unwrap();
+    cluster.worker(0).router().lift(HoldPoint::MoveHandedOver);
+    cluster.finish(moving).ok();
+    let mut state = RemovalState::Started;
+    for _ in 0..30 {
+        cluster.pass(1000);
+        state = cluster.run(1, async |client| client.begin().await?.remove_group("g1").await).unwrap().state;
+    }
+    assert_eq!(state, RemovalState::Completed);
+}
