@@ -27,8 +27,8 @@ struct Carrier<'a> {
 }
 
 impl Worker {
-    /// After an error, only the donor knows whether it handed the range over.
-    pub(super) async fn carry(&self, entry: &CollectionEntry, current: &Move) -> Result<Placement, Cause> {
+    /// Gives the donor's word, and when writes were paused. After an error, only the donor knows whether it handed over.
+    pub(super) async fn carry(&self, entry: &CollectionEntry, current: &Move) -> Result<(Placement, Instant), Cause> {
         let (collection, keys) = (entry.definition().reference(), entry.layout.keys_of(current)?);
         self.call(current.donor, Request::Install(entry.install()), None).await.reply()?;
         let term = loop {
@@ -48,7 +48,7 @@ impl Worker {
 }
 
 impl Carrier<'_> {
-    async fn run(mut self) -> Result<Placement, Cause> {
+    async fn run(mut self) -> Result<(Placement, Instant), Cause> {
         while self.carry_parcel().await? == Backlog::FirstPass {
             self.park(HoldPoint::MoveCopying).await;
         }
@@ -59,8 +59,9 @@ impl Carrier<'_> {
                     break;
                 }
             }
-            if let Some(placement) = self.try_handover(lease, self.now() - copied_at > PATIENCE).await? {
-                return Ok(placement);
+            let paused_at = self.now();
+            if let Some(placement) = self.try_handover(lease, paused_at - copied_at > PATIENCE).await? {
+                return Ok((placement, paused_at));
             }
             self.worker.sleep((2 * lease).min(LEASE_MAX)).await;
             lease = (lease * 5 / 4).min(LEASE_MAX);

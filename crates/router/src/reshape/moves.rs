@@ -130,8 +130,9 @@ impl Worker {
         if carried.is_ok() {
             self.park(HoldPoint::MoveHandedOver, std::slice::from_ref(namespace)).await;
         }
-        if self.end_move(entry, carried.as_ref().ok().cloned()).await? {
-            tracing::info!(namespace, from, to, "a move has finished");
+        if self.end_move(entry, carried.as_ref().ok().map(|(placement, _)| placement.clone())).await? {
+            let paused_ms = carried.ok().map(|(_, paused_at)| (self.now().instant - paused_at).as_millis() as u64);
+            tracing::info!(namespace, from, to, paused_ms, "a move has finished");
             return Ok(());
         }
         let cause = carried.err().unwrap_or_else(unexpected_reply);
