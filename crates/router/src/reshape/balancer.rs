@@ -114,6 +114,8 @@ impl Balancer {
         for entry in &census.entries {
             let (subject, owned) = (Subject::Collection(entry.id), || entry.clone());
             let holders = entry.layout.receipt_holders();
+            // No range moves during a build, so one whose router has died must not be left unfinished.
+            worker.resume_index_builds(entry);
             if entry.stage != Stage::Ready {
                 let namespace = entry.namespace.clone();
                 self.start(subject, Vec::new(), async move |this| {

@@ -272,7 +272,15 @@ impl Reply {
 
     /// An operator's command may meet a group that has just been drained, or a move that has just been called off.
     fn was_overtaken(&self, command: &Document) -> bool {
-        let names = ["moveChunk", "moveRange", "moveCollection", "removeShard", "stopShardDraining", "shardCollection"];
+        let names = [
+            "addShard",
+            "moveChunk",
+            "moveRange",
+            "moveCollection",
+            "removeShard",
+            "stopShardDraining",
+            "shardCollection",
+        ];
         let codes = [Code::IllegalOperation, Code::ShardNotFound, Code::Interrupted, Code::NamespaceNotSharded];
         names.iter().any(|name| command.contains_key(name)) && self.error().is_some_and(|code| codes.contains(&code))
     }
