@@ -35,6 +35,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 **Routers and drivers**
 - [The router is async code on an executor of its own](router-core.md)
 - [The catalog is ordinary documents](catalog.md)
+- [Moving ranges, balancing them, and removing groups](moving-ranges.md)
 - [Speaking to drivers](wire-protocol.md)
 - [Renames, expiry and views, with nobody in charge](renames-and-expiry.md)
 - [An `$or` over several indexes, and figures that cost little](planner.md)

@@ -9,7 +9,7 @@ fixed, and routers read and write them by the paths that clients' requests take.
 
 A collection is one document, changed by compare-and-set on its `revision`. All its ranges are in it, so a change is
 atomic, and a router loads a route with one read. The price is a limit of 16 MiB of ranges, and rewriting all of them
-for each split. That suits one range for each group; a balancer with many small ranges would need them apart.
+for each split. At 64 MiB a range and about 60 bytes for each, that is some 8 TB of one ranged collection; larger ranges take it further.
 
 ## Changes that take several steps
 
@@ -19,7 +19,7 @@ finds either the new version or the intent, and finishes the change itself. Ther
 | Change | Steps |
 |---|---|
 | `drop` | mark the entry; install "dropped" in every group; mark it done |
-| `shardCollection`, `moveRange` | record the new layout; let the donor choose, once, between it and the old; store its choice |
+| `shardCollection`, while empty | record the new layout; let the donor choose, once, between it and the old; store its choice |
 | `createIndexes` | add it as building; install; await every group; mark it built, or remove it |
 
 Tests kill the router after each round trip of these, and check the result from other routers with stale caches.
@@ -33,5 +33,4 @@ Tests kill the router after each round trip of these, and check the result from 
 - **A group is listed only after its primary has answered.** Status queries need every listed group for ever after, so
   a mistyped address would otherwise leave them pending.
 
-**Not done:** copying documents between groups. A range leaves a group only while that group holds none of the
-collection's documents, so a collection must be sharded and spread before it is loaded.
+Ranges that hold data are the subject of [a page of their own](moving-ranges.md).

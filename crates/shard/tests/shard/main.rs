@@ -3,6 +3,7 @@
 mod bounds;
 mod effort;
 mod escrow;
+mod moves;
 mod primary;
 mod queries;
 mod read_locks;
