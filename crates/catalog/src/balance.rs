@@ -24,6 +24,8 @@ pub struct Shift {
     pub bytes: Option<u64>,
     /// The donor is being drained, so any move is better than none.
     pub draining: bool,
+    /// Otherwise, a move of this much or more would hardly bring the two groups closer.
+    pub bytes_max: u64,
 }
 
 impl Shift {
@@ -42,16 +44,25 @@ impl Shift {
         let &(recipient, least) = takers.min_by_key(|(_, bytes)| bytes)?;
         let room = mean - least;
         if !leaving.is_empty() {
+            // A group with real room may only be busy.
+            if room <= slack / 2 && sizes.iter().any(|&(_, bytes)| bytes < least) {
+                return None;
+            }
             let &(donor, bytes) = leaving.iter().find(|(group, _)| may_give(*group))?;
             let fits = bytes <= room + (slack / 2).max(bytes_min);
-            let worthwhile = fits || room > slack / 2 || sizes.iter().all(|&(_, bytes)| bytes >= least);
-            return worthwhile.then_some(Self { donor, recipient, bytes: (!fits).then_some(room), draining: true });
+            return Some(Self { donor, recipient, bytes: (!fits).then_some(room), draining: true, bytes_max: 0 });
         }
         let &(donor, most) = sizes.iter().filter(|(group, _)| may_give(*group)).max_by_key(|(_, bytes)| bytes)?;
         let excess = most.checked_sub(mean)?;
         let bytes = excess.min(room);
         let worthwhile = excess.max(room) > slack && bytes >= bytes_min.max(mean / 1000).max(1);
-        worthwhile.then_some(Self { donor, recipient, bytes: Some(bytes), draining: false })
+        worthwhile.then_some(Self {
+            donor,
+            recipient,
+            bytes: Some(bytes),
+            draining: false,
+            bytes_max: (most - least) * 7 / 8,
+        })
     }
 }
 
@@ -93,7 +104,7 @@ impl Layout {
             }
         }
         let wanted = shift.bytes.unwrap_or(0);
-        match best.filter(|(bytes, ..)| shift.draining || (wanted / 16..wanted * 7 / 4).contains(bytes)) {
+        match best.filter(|(bytes, ..)| shift.draining || (wanted / 16..shift.bytes_max).contains(bytes)) {
             Some((_, min, max)) => Ok(Some(RangeChoice::Bounds { min, max: Some(max) })),
             None if shift.draining && shift.bytes.is_some() => self.choose(Shift { bytes: None, ..shift }, samples),
             None => Ok(None),

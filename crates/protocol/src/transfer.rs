@@ -74,6 +74,7 @@ pub enum Transferred {
     },
     Samples {
         samples: Vec<Sample>,
+        busy: bool,
         resume: Option<Bytes>,
     },
     Usage(Usage),

@@ -17,7 +17,11 @@ use crate::Worker;
 use crate::error::Cause;
 
 /// Less than this is not worth a pause in writes.
-const MOVE_BYTES_MIN: u64 = 16 << 10;
+const MOVE_BYTES_MIN: u64 = 1 << 10;
+/// A smaller collection's sizes say little about its future.
+const COLLECTION_BYTES_MIN: u64 = 32 << 10;
+/// And a hashed one that is spread as it was made is left so until it has this much for each group.
+const AS_MADE_BYTES_MIN: u64 = 64 << 10;
 /// How long a range that an operator has placed is left there, at least.
 const BY_HAND_SECONDS: u32 = 30;
 /// Rounds come this much faster while there is work.
@@ -292,23 +296,25 @@ impl Census {
         let bytes = |group| self.holdings.bytes(group, entry.id);
         if entry.layout.shard_key.is_none() {
             let (donor, recipient) = (leaving.first().copied().filter(|&it| may_give(it)), staying.first().copied());
-            let whole = |(donor, recipient)| (Shift { donor, recipient, bytes: None, draining: true }, None);
+            let whole =
+                |(donor, recipient)| (Shift { donor, recipient, bytes: None, draining: true, bytes_max: 0 }, None);
             return Ok(donor.zip(recipient.filter(|&it| may_take(it))).map(whole));
         }
-        let is_small = staying.iter().chain(&leaving).map(|&it| bytes(it)).sum::<u64>()
-            < 4 * MOVE_BYTES_MIN * staying.len() as u64;
-        let lacks_a_group = staying.iter().any(|group| !entry.layout.groups().contains(group));
-        let may_spread =
-            !leaving.is_empty() || entry.moves.by_hand_at == 0 && (lacks_a_group || entry.moves.ever_begun);
-        if is_small && !entry.layout.is_ranged() {
+        let is_as_made = !entry.moves.ever_begun && entry.layout.groups().len() == staying.len() && leaving.is_empty();
+        let least = if is_as_made { AS_MADE_BYTES_MIN * staying.len() as u64 } else { COLLECTION_BYTES_MIN };
+        let is_small = staying.iter().chain(&leaving).map(|&group| bytes(group)).sum::<u64>() < least;
+        if is_small && leaving.is_empty() && (is_as_made || entry.moves.by_hand_at != 0 || entry.layout.is_ranged()) {
+            return Ok(None);
+        } else if is_small && !entry.layout.is_ranged() {
             // There is too little to go by, but a hash says where data will go.
-            let expected = if may_spread { entry.layout.expected_samples()? } else { Vec::new() };
+            let expected = entry.layout.expected_samples()?;
             let of = |group| expected.iter().filter(move |(owner, _)| *owner == group).map(|(_, sample)| sample);
             let share = |group| of(group).count() as u64;
             let shift = Shift::plan(&weigh(&staying, &share), &weigh(&leaving, &share), 1, may_give, may_take);
             return Ok(shift.map(|shift| (shift, Some(of(shift.donor).cloned().collect()))));
         }
-        let shift = Shift::plan(&weigh(&staying, &bytes), &weigh(&leaving, &bytes), MOVE_BYTES_MIN, may_give, may_take);
+        let bytes_min = if is_small { COLLECTION_BYTES_MIN } else { MOVE_BYTES_MIN };
+        let shift = Shift::plan(&weigh(&staying, &bytes), &weigh(&leaving, &bytes), bytes_min, may_give, may_take);
         Ok(shift.map(|shift| (shift, None)))
     }
 

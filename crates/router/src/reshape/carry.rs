@@ -88,7 +88,6 @@ impl Carrier<'_> {
         }
     }
 
-    /// Beside live traffic, the first pass then rests for as long as the parcel took. So it slows as the groups do.
     async fn carry_parcel(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
         let export = Transfer::Export { step: self.step, gentle: self.recipient_is_busy };
@@ -104,7 +103,7 @@ impl Carrier<'_> {
         }
         self.step.sequence += 1;
         if left == Backlog::FirstPass && (busy || self.recipient_is_busy) {
-            worker.sleep((self.now() - began).min(LEASE_MAX)).await;
+            worker.rest_after(began).await;
         }
         Ok(left)
     }

@@ -11,8 +11,10 @@ mod removal;
 mod settings;
 mod usage;
 
+use std::time::Duration;
+
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Reply, Request, Transfer, Transferred};
+use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Transferred};
 
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};
@@ -21,7 +23,15 @@ pub use self::usage::Share;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 
+const REST_FACTOR: u32 = 2;
+const REST_MAX: Duration = Duration::from_millis(50);
+
 impl Worker {
+    /// For long work beside live traffic. The rest grows with the step's time, so the work slows as the groups do.
+    async fn rest_after(&self, began: Instant) {
+        self.sleep((REST_FACTOR * (self.now().instant - began)).min(REST_MAX)).await;
+    }
+
     async fn transfer_reply(&self, group: GroupId, transfer: Transfer) -> Result<Reply, Cause> {
         self.call(group, Request::Transfer(Box::new(transfer)), None).await.result.map_err(|failure| match failure {
             Failure::Error(cause) => cause,

@@ -98,13 +98,16 @@ impl Worker {
     ) -> Result<Vec<Sample>, Cause> {
         let (mut all, mut next) = (Vec::new(), None);
         loop {
+            let began = self.now().instant;
             let survey = Transfer::Survey { collection, key: key.clone(), bytes_per_sample, resume: next };
-            let Transferred::Samples { samples, resume } = self.transfer(group, survey).await? else {
+            let Transferred::Samples { samples, resume, busy } = self.transfer(group, survey).await? else {
                 return Err(unexpected_reply());
             };
             all.extend(samples);
             if resume.is_none() {
                 return Ok(all);
+            } else if busy {
+                self.rest_after(began).await;
             }
             next = resume;
         }

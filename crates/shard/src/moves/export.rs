@@ -136,10 +136,10 @@ impl Shard {
         let collection = self.collections.routed(&self.overlay, step.collection)?;
         // Taken out, so that an error loses the whole export and never a part of it.
         let mut outbound = self.moves.outbound.remove(&collection.id()).expect("it was just found");
-        let (busy, full_turn) = (self.is_busy(), self.config.rows_per_turn as usize);
-        let rows = if (busy || gentle) && outbound.left() == Backlog::FirstPass { full_turn / 8 } else { full_turn };
+        let is_first_pass = outbound.left() == Backlog::FirstPass;
+        let rows = if is_first_pass { self.rows_per_step(gentle) } else { self.config.rows_per_turn as usize };
         let mut parcel = Parcel::default();
-        if outbound.left() != Backlog::FirstPass || outbound.parcels % CHANGES_EVERY == CHANGES_EVERY - 1 {
+        if !is_first_pass || outbound.parcels % CHANGES_EVERY == CHANGES_EVERY - 1 {
             self.pack_changes(store, &collection, &mut outbound, rows.max(1), &mut parcel)?;
         } else if let Some(start) = outbound.next_document.take() {
             self.pack_documents(store, &collection, &mut outbound, &start, rows.max(1), &mut parcel)?;
@@ -153,7 +153,7 @@ impl Shard {
         outbound.bytes_sent +=
             parcel.documents.iter().flat_map(|(_, body)| body).map(|it| it.len() as u64).sum::<u64>();
         outbound.parcels += 1;
-        let answer = Transferred::Parcel { parcel, left: outbound.left(), busy };
+        let answer = Transferred::Parcel { parcel, left: outbound.left(), busy: self.is_busy() };
         outbound.last = Some(answer.clone());
         self.moves.outbound.insert(collection.id(), outbound);
         Ok(answer)

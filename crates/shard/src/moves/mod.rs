@@ -28,6 +28,9 @@ use crate::keys::{self, DocumentKey, collection_prefix, prefix_end};
 use crate::outbox::Gate;
 use crate::shard::Shard;
 
+/// Beside live traffic, whatever request arrives during a step has to wait for it.
+const GENTLE_STEPS_IN_ONE: usize = 32;
+
 pub(crate) struct Moves {
     outbound: BTreeMap<CollectionId, Outbound>,
     sweeps: BTreeSet<CollectionId>,
@@ -113,6 +116,11 @@ impl Shard {
 
     fn is_busy(&self) -> bool {
         self.turns.rows(self.now.instant) < self.config.rows_per_turn
+    }
+
+    fn rows_per_step(&self, gentle: bool) -> usize {
+        let rows = self.config.rows_per_turn as usize;
+        if gentle || self.is_busy() { rows.div_ceil(GENTLE_STEPS_IN_ONE) } else { rows }
     }
 
     /// From the key `start`, or from the beginning if that is empty.

@@ -23,12 +23,10 @@ impl Shard {
         resume: Option<&[u8]>,
     ) -> Result<Transferred> {
         let Some(collection) = self.collections.live(collection).cloned() else {
-            return Ok(Transferred::Samples { samples: Vec::new(), resume: None });
+            return Ok(Transferred::Samples { samples: Vec::new(), resume: None, busy: false });
         };
-        self.turns.check_rested(self.now.instant, usize::MAX)?;
-        let (key, rows) = (KeyPattern::parse(trusted(key))?, self.turns.rows(self.now.instant) as usize);
+        let (key, rows) = (KeyPattern::parse(trusted(key))?, self.rows_per_step(false));
         let stretch = self.stretch(store, collection.id(), resume.unwrap_or_default(), rows, PAGE_BYTES_MAX)?;
-        self.turns.note_long(self.now.instant, rows);
         let mut samples = Vec::new();
         for (id, body) in stretch.documents.iter().filter(|(_, body)| collection.shows(body, Timestamp::MAX)) {
             key.shard_key(trusted(body))?;
@@ -39,7 +37,7 @@ impl Shard {
                 samples.push(Sample { bound, bytes: bytes.max(bytes_per_sample) });
             }
         }
-        Ok(Transferred::Samples { samples, resume: stretch.next.map(|key| key.bytes().clone()) })
+        Ok(Transferred::Samples { samples, resume: stretch.next.map(|key| key.bytes().clone()), busy: self.is_busy() })
     }
 }
 
