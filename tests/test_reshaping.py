@@ -48,6 +48,7 @@ def test_a_cluster_grows_and_shrinks():
         db.dropped.insert_one({})
         db.dropped.drop()
         eventually(lambda: is_even(db.ranged, ["g0", "g1"]), "the ranged collection is spread")
+        assert client.config.chunks.count_documents({"ns": db.hashed.full_name}) == 2
         answers = transactions(client, db.hashed)
 
         admin.command("balancerStop")

@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn growing_and_shrinking_end_even_in_few_moves() {
         let entry = CollectionEntry::new("a.b", CollectionId(16), GroupId(0), None);
-        let mut entry = entry.shard_in_place(&rawdoc! { "k": 1 }, 1).unwrap();
+        let mut entry = entry.shard_in_place(&rawdoc! { "k": 1 }, &[GroupId(0)]).unwrap();
         for groups in [3, 6, 4, 11, 1] {
             let (moves, sizes) = settle(&mut entry, groups);
             let mean = sizes.iter().sum::<u64>() / u64::from(groups);

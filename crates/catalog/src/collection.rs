@@ -142,16 +142,15 @@ impl CollectionEntry {
         let donor = self.layout.ranges[0].group;
         let index = self.index_for_shard_key(&pattern, unique)?;
         let layout = Layout::sharded(&pattern, donor, groups)?;
-        Ok(Some(Self { stage: Stage::Relocating(Relocation { donor, layout, index }), ..self.revised() }))
+        Ok(Some(Self { stage: Stage::Relocating(Relocation { donor, layout, index }), ..self.evened_over(groups) }))
     }
 
     /// For a collection that holds data, and has the index that the key needs. Every range starts where the data is.
-    pub fn shard_in_place(&self, key: &RawDocument, groups: usize) -> Result<Self> {
-        let home = self.layout.ranges[0].group;
-        Ok(Self {
-            layout: Layout::sharded(&Layout::parse_shard_key(key)?, home, &vec![home; groups])?,
-            ..self.redefined()
-        })
+    pub fn shard_in_place(&self, key: &RawDocument, groups: &[GroupId]) -> Result<Self> {
+        let (home, key) = (self.layout.ranges[0].group, Layout::parse_shard_key(key)?);
+        let mut next = if Layout::begins_with_hash(&key) { self.evened_over(&[]) } else { self.evened_over(groups) };
+        (next.layout, next.version) = (Layout::sharded(&key, home, &vec![home; groups.len()])?, self.version + 1);
+        Ok(next)
     }
 
     /// A split changes no key's owner, so groups need not hear of it.

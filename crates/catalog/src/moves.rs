@@ -24,6 +24,8 @@ pub struct Moves {
     pub cancelled: u64,
     /// When an operator last moved a range, in seconds since 1970, or zero. The balancer does not undo that at once.
     pub by_hand_at: u32,
+    /// Stands for the groups over which the collection was last made even. Zero while the balancer is at it.
+    pub even_over: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,8 +48,17 @@ impl CollectionEntry {
         let mut next = Self { layout, ..self.revised() };
         next.moves.current = Some(Move { donor, recipient: to, min, max, version, by_hand: by_hand.is_some() });
         next.moves.ever_begun = true;
+        next.moves.even_over = by_hand.map_or(0, |_| self.moves.even_over);
         next.moves.by_hand_at = by_hand.map_or(self.moves.by_hand_at, Timestamp::seconds);
         Ok((donor != to).then_some(next))
+    }
+
+    pub fn was_evened_over(&self, groups: &[GroupId]) -> bool {
+        self.moves.even_over == fingerprint(groups)
+    }
+
+    pub fn evened_over(&self, groups: &[GroupId]) -> Self {
+        Self { moves: Moves { even_over: fingerprint(groups), ..self.moves.clone() }, ..self.revised() }
     }
 
     /// A move that this entry, which is about to be stored, would pull the ground from under.
@@ -100,6 +111,11 @@ impl CollectionEntry {
     }
 }
 
+/// Of groups in order. Never zero.
+fn fingerprint(groups: &[GroupId]) -> u32 {
+    groups.iter().fold(0x811C_9DC5_u32, |hash, group| (hash ^ group.0).wrapping_mul(0x0100_0193)).max(1)
+}
+
 impl Layout {
     pub fn keys_of(&self, current: &Move) -> Result<KeySpan> {
         let places = self.places_between(&current.min, &current.max)?;
@@ -140,6 +156,7 @@ impl Moves {
             "everBegun": self.ever_begun,
             "cancelled": self.cancelled as i64,
             "byHandAt": i64::from(self.by_hand_at),
+            "evenOver": i64::from(self.even_over),
         };
         if let Some(current) = &self.current {
             let current = rawdoc! {
@@ -182,6 +199,7 @@ impl Moves {
             ever_begun: document.get_bool("everBegun")?,
             cancelled: number(document, "cancelled")?,
             by_hand_at: number(document, "byHandAt")?,
+            even_over: number(document, "evenOver")?,
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use waybill_catalog::{CollectionEntry, GroupEntry, Layout, RangeChoice};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Request};
+use waybill_protocol::{Document, GroupId, Request};
 
 use crate::error::Cause;
 use crate::operation::perform;
@@ -60,7 +60,7 @@ impl Worker {
             match entry.begin_sharding(trusted(key), unique, &groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
                 Some(_) if in_use || entry.moves.ever_begun => {
-                    if let Some(sharded) = self.shard_in_place(entry, key, unique, groups.len()).await? {
+                    if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
                         return self.spread(&sharded, &groups).await;
                     }
                 }
@@ -80,7 +80,7 @@ impl Worker {
         entry: &CollectionEntry,
         key: &Document,
         unique: bool,
-        groups: usize,
+        groups: &[GroupId],
     ) -> Result<Option<CollectionEntry>, Cause> {
         // Fails if any document has an array where its key would be.
         self.sample(entry.layout.ranges[0].group, entry.id, key, u64::MAX).await?;
@@ -101,7 +101,7 @@ impl Worker {
     }
 
     /// Gives each group one of the ranges that a hashed key starts with. If this stops, the balancer finishes it.
-    async fn spread(&self, entry: &CollectionEntry, groups: &[waybill_protocol::GroupId]) -> Result<(), Cause> {
+    async fn spread(&self, entry: &CollectionEntry, groups: &[GroupId]) -> Result<(), Cause> {
         self.install_everywhere(entry).await?;
         let others = groups.iter().filter(|&&group| group != entry.layout.ranges[0].group);
         for (place, &group) in (1..entry.layout.ranges.len()).zip(others) {

@@ -12,16 +12,10 @@ use std::time::Duration;
 use waybill_catalog::{CollectionEntry, GroupEntry, Shift, Stage, Standing};
 use waybill_protocol::{CollectionId, GroupId, Instant, Request, Sample};
 
-use super::usage::Holdings;
+use super::census::Census;
 use crate::Worker;
 use crate::error::Cause;
 
-/// Less than this is not worth a pause in writes.
-const MOVE_BYTES_MIN: u64 = 1 << 10;
-/// A smaller collection's sizes say little about its future.
-const COLLECTION_BYTES_MIN: u64 = 32 << 10;
-/// And a hashed one that is spread as it was made is left so until it has this much for each group.
-const AS_MADE_BYTES_MIN: u64 = 64 << 10;
 /// How long a range that an operator has placed is left there, at least.
 const BY_HAND_SECONDS: u32 = 30;
 /// Rounds come this much faster while there is work.
@@ -29,17 +23,6 @@ const HURRY: u32 = 5;
 /// In rounds at their idle pace: how long a collection must stay uneven, since a bulk load often is for a moment.
 const UNEVEN_FOR: u32 = 3;
 const REST_AFTER_FAILURE: u32 = 3;
-
-/// What one round of the balancer knows.
-pub(super) struct Census {
-    pub(super) groups: Vec<GroupEntry>,
-    pub(super) holdings: Holdings,
-    pub(super) entries: Vec<CollectionEntry>,
-    pub(super) date: bson::DateTime,
-}
-
-/// With the donor's samples, if they need not be asked for.
-type Plan = (Shift, Option<Vec<Sample>>);
 
 #[derive(Default)]
 struct Memory {
@@ -82,13 +65,6 @@ impl Worker {
             let pause = if is_idle { period } else { period / HURRY };
             balancer.worker.sleep(pause.max((4 * (now - began)).min(4 * period))).await;
         }
-    }
-
-    /// Groups are asked first, so that any collection they speak of is among the entries unless it has been dropped.
-    pub(super) async fn census(&self) -> Result<Census, Cause> {
-        let groups = self.load_groups().await?;
-        let holdings = self.holdings(&groups).await;
-        Ok(Census { groups, holdings, entries: self.list_entries(None).await?, date: self.date() })
     }
 }
 
@@ -155,7 +131,7 @@ impl Balancer {
         }
     }
 
-    /// Whether a move was started.
+    /// Whether there was anything to do.
     fn consider_move(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
         let (memory, wall) = (self.memory.borrow(), self.worker.now().wall);
         let is_free = |group| !memory.jobs.values().flatten().any(|&busy| busy == group);
@@ -163,10 +139,20 @@ impl Balancer {
             let (tried, now) = (memory.uncuttable.get(&(entry.id, group)), census.holdings.bytes(group, entry.id));
             tried.is_none_or(|&then| now.abs_diff(then) > then / 16)
         };
+        let staying = census.staying();
+        let may_give = |group| is_cuttable(group) || !staying.contains(&group);
+        let is_done = census.plan(entry, may_give, |_| true)?.is_none();
         let planned =
-            census.plan(entry, |group| is_free(group) && (is_cuttable(group) || !census.is_staying(group)), is_free)?;
+            if is_done { None } else { census.plan(entry, |group| is_free(group) && may_give(group), is_free)? };
         let uneven_for = memory.uneven_since.get(&entry.id).map(|&since| self.worker.now().instant - since);
         drop(memory);
+        if is_done && entry.layout.shard_key.is_some() && !entry.was_evened_over(&staying) {
+            let next = entry.evened_over(&staying);
+            self.start(Subject::Collection(entry.id), Vec::new(), async move |this| {
+                this.worker.store_entry(&next).await.map(drop)
+            });
+            return Ok(true);
+        }
         let is_held = wall.seconds().abs_diff(entry.moves.by_hand_at) < BY_HAND_SECONDS
             || uneven_for.is_none_or(|time| time < UNEVEN_FOR * self.period);
         let Some((shift, samples)) = planned.filter(|(shift, _)| shift.draining || !is_held) else { return Ok(false) };
@@ -260,71 +246,5 @@ impl Balancer {
             memory.jobs.remove(&subject);
             memory.resting_until.insert(subject, now + rest);
         });
-    }
-}
-
-impl Census {
-    fn is_staying(&self, group: GroupId) -> bool {
-        self.groups.iter().any(|listed| listed.id == group && listed.takes_data())
-    }
-
-    /// Whether every group's count is known, is of the entry's ranges, and has no spare copies in it.
-    fn is_settled(&self, entry: &CollectionEntry) -> bool {
-        let owners = entry.layout.groups();
-        let is_current = |group: &GroupEntry| match self.holdings.get(group.id, entry.id) {
-            Some(held) => !held.receiving && !held.sweeping && held.owns_keys == owners.contains(&group.id),
-            None => self.holdings.0.contains_key(&group.id),
-        };
-        entry.building().is_empty() && self.groups.iter().filter(|group| !group.joining).all(is_current)
-    }
-
-    /// The next move for a collection.
-    fn plan(
-        &self,
-        entry: &CollectionEntry,
-        may_give: impl Fn(GroupId) -> bool,
-        may_take: impl Fn(GroupId) -> bool,
-    ) -> Result<Option<Plan>, Cause> {
-        let total =
-            |group| self.holdings.0.get(&group).map_or(0, |all| all.values().map(|held| held.bytes).sum::<u64>());
-        let mut staying: Vec<_> = self.groups.iter().filter(|group| group.takes_data()).map(|group| group.id).collect();
-        staying.sort_by_cached_key(|&group| total(group));
-        let leaving: Vec<_> = entry.layout.groups().into_iter().filter(|group| !staying.contains(group)).collect();
-        let weigh = |groups: &[GroupId], weight: &dyn Fn(GroupId) -> u64| -> Vec<_> {
-            groups.iter().map(|&group| (group, weight(group))).collect()
-        };
-        let bytes = |group| self.holdings.bytes(group, entry.id);
-        if entry.layout.shard_key.is_none() {
-            let (donor, recipient) = (leaving.first().copied().filter(|&it| may_give(it)), staying.first().copied());
-            let whole =
-                |(donor, recipient)| (Shift { donor, recipient, bytes: None, draining: true, bytes_max: 0 }, None);
-            return Ok(donor.zip(recipient.filter(|&it| may_take(it))).map(whole));
-        }
-        let is_as_made = !entry.moves.ever_begun && entry.layout.groups().len() == staying.len() && leaving.is_empty();
-        let least = if is_as_made { AS_MADE_BYTES_MIN * staying.len() as u64 } else { COLLECTION_BYTES_MIN };
-        let is_small = staying.iter().chain(&leaving).map(|&group| bytes(group)).sum::<u64>() < least;
-        if is_small && leaving.is_empty() && (is_as_made || entry.moves.by_hand_at != 0 || entry.layout.is_ranged()) {
-            return Ok(None);
-        } else if is_small && !entry.layout.is_ranged() {
-            // There is too little to go by, but a hash says where data will go.
-            let expected = entry.layout.expected_samples()?;
-            let of = |group| expected.iter().filter(move |(owner, _)| *owner == group).map(|(_, sample)| sample);
-            let share = |group| of(group).count() as u64;
-            let shift = Shift::plan(&weigh(&staying, &share), &weigh(&leaving, &share), 1, may_give, may_take);
-            return Ok(shift.map(|shift| (shift, Some(of(shift.donor).cloned().collect()))));
-        }
-        let bytes_min = if is_small { COLLECTION_BYTES_MIN } else { MOVE_BYTES_MIN };
-        let shift = Shift::plan(&weigh(&staying, &bytes), &weigh(&leaving, &bytes), bytes_min, may_give, may_take);
-        Ok(shift.map(|shift| (shift, None)))
-    }
-
-    /// About how many bytes must move, if the collection is not as the balancer wants it.
-    pub(super) fn astray(&self, entry: &CollectionEntry) -> Option<u64> {
-        let is_even = entry.moves.current.is_none() && matches!(self.plan(entry, |_| true, |_| true), Ok(None));
-        let bytes = |group: &GroupEntry| self.holdings.bytes(group.id, entry.id);
-        let staying = self.groups.iter().filter(|group| group.takes_data()).count().max(1) as u64;
-        let mean = self.groups.iter().map(bytes).sum::<u64>() / staying;
-        let excess = |group: &GroupEntry| bytes(group).saturating_sub(if group.takes_data() { mean } else { 0 });
-        (!is_even || !self.is_settled(entry)).then(|| self.groups.iter().map(excess).sum())
     }
 }

@@ -5,6 +5,7 @@
 
 mod balancer;
 mod carry;
+mod census;
 mod moves;
 mod progress;
 mod removal;
@@ -24,7 +25,7 @@ use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 
 const REST_FACTOR: u32 = 2;
-const REST_MAX: Duration = Duration::from_millis(50);
+const REST_MAX: Duration = Duration::from_millis(10);
 
 impl Worker {
     /// For long work beside live traffic. The rest grows with the step's time, so the work slows as the groups do.

@@ -6,7 +6,7 @@ use waybill_catalog::{CollectionEntry, GroupEntry};
 use waybill_protocol::{Backlog, Document};
 
 use super::BalancerSettings;
-use super::balancer::Census;
+use super::census::Census;
 use super::usage::Holdings;
 use crate::operation::perform;
 use crate::{Operation, Result};
