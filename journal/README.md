@@ -38,7 +38,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Moving ranges, balancing them, and removing groups](moving-ranges.md)
 - [Speaking to drivers](wire-protocol.md)
 - [Renames, expiry and views, with nobody in charge](renames-and-expiry.md)
-- [An `$or` over several indexes, and figures that cost little](planner.md)
+- [Choosing indexes, and figures that cost little](planner.md)
 - [Documents stay as bytes](raw-documents.md)
 - [Pipelines: joins, partial groups and one memory budget](pipelines.md)
 

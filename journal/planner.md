@@ -1,4 +1,4 @@
-# An `$or` over several indexes, and figures that cost little
+# Choosing indexes, and figures that cost little
 
 **Problem.** `{$or: [{b: 1}, {c: 2}]}` scanned the collection although both fields had indexes. MongoDB scans each and
 remembers which documents it has given. A group keeps no cursor, so it has nowhere to remember them: the next page may be
@@ -8,6 +8,12 @@ served by another primary.
 skips the document if one holds. The bookmark gains only the number of the branch. The price is that a document which
 matches two branches is read twice. On 150,000 documents that query now examines 344, where it examined 150,000. A test
 compares random `$or`s with scans, inside a transaction that keeps changing the indexed fields.
+
+**Two indexes that both fit.** With equalities on `status` and on `customer`, the older index won, however many documents had
+that status. Statistics would need upkeep on every write, and MongoDB's trial runs need a cache to pay for them. A group now
+counts each index's entries in rounds of 16, 64, 256 and 1,024, reading no document, and the bookmark names the winner for
+later pages. A query that only one index fits pays nothing. In the test, a query examines 250 documents, of the 3,000
+that the older index holds for it.
 
 **`explain`** used to run every query to its end and guess the stages in the router. Groups now describe the plan that they
 ran, and stop at the limit.

@@ -42,6 +42,21 @@ def test_a_sort_with_a_limit_reads_only_the_head_of_its_index(parcels):
     assert ({"SORT", "COLLSCAN"} <= stages, indexes, examined) == (True, set(), 3000)
 
 
+def test_the_more_selective_index_wins_whichever_is_older(client, parcels):
+    parcels.update_many({}, {"$set": {"status": "open"}})
+    parcels.create_index("status")
+    parcels.create_index([("status", 1), ("fragile", 1)])
+    assert plan(parcels, {"status": "open", "fragile": None, "day": {"$lt": 2}})[1:] == ({"day_1"}, 100)
+    assert plan(parcels, {"depot": {"$gte": 0}, "day": {"$gte": 55}})[1:] == ({"day_1"}, 250)
+    assert plan(parcels, {"depot": {"$gte": 49}, "day": {"$gte": 0}})[1:] == ({"depot_1"}, 60)
+    query = {"status": "open", "tags": {"$lt": 300}}
+    assert sorted(ids(parcels.find(query, batch_size=7))) == list(range(300))
+    assert ids(parcels.find(query, sort=[("status", 1), ("_id", -1)], limit=2)) == [299, 298]
+    with client.start_session() as session, session.start_transaction():
+        parcels.insert_one({"_id": -1, "status": "open", "day": -1}, session=session)
+        assert parcels.update_one({"status": "open", "day": {"$lt": 0}}, {"$set": {"seen": 1}}, session=session).matched_count
+
+
 def test_explain_counts_keys_and_need_not_run_the_query(parcels):
     figures = explain(parcels, {"depot": {"$in": [1, 2]}, "fragile": None}, hint="depot_1")["executionStats"]
     assert (figures["nReturned"], figures["totalDocsExamined"]) == (120, 120)

@@ -27,7 +27,7 @@ impl Shard {
         if let (Some(bookmark), None) = (&bookmark, read.transaction) {
             self.turns.check_rested(self.now.instant, bookmark.rows)?;
         }
-        let (time, search) = match (read.time, progress.read_time) {
+        let (time, mut search) = match (read.time, progress.read_time) {
             (ReadTime::At(time), _) | (_, Some(time)) => {
                 (time, Search::new(collection, &read.query, time, bookmark.as_ref())?)
             }
@@ -55,6 +55,7 @@ impl Shard {
             self.held_for(&participation).map_err(aborted)?;
         }
         if bookmark.is_none() {
+            self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
             self.index_uses.note(&search);
         }
         self.page(store, read, &search, bookmark, time)

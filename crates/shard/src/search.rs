@@ -37,7 +37,7 @@ pub(crate) struct Search {
     pub(crate) sort: Option<Sort>,
     access: Access,
     /// The indexes that the plan was chosen among, and whether each was multikey.
-    considered: Considered,
+    pub(crate) considered: Considered,
 }
 
 type Considered = SmallVec<[(IndexId, bool); 4]>;
@@ -159,6 +159,14 @@ impl Search {
             return Err(fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped"));
         }
         Ok(search)
+    }
+
+    /// Takes one of the plan's rivals in its place. Later pages are given no other index to consider.
+    pub(crate) fn adopt(&mut self, rival: Plan) {
+        let Some(chosen @ (index, _)) = rival.index.map(|place| self.considered[place]) else { return };
+        let leg = Leg { plan: Plan { index: Some(0), ..rival }, index: self.collection.index(index).cloned() };
+        self.access = Access::Ranges { legs: smallvec![leg], union: None, hints_id: false };
+        self.considered = smallvec![chosen];
     }
 
     /// Tests one document against the filter.

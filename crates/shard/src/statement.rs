@@ -185,13 +185,14 @@ impl Shard {
     }
 
     fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located)> {
-        let search = self.search_for(context, target)?;
+        let mut search = self.search_for(context, target)?;
         if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, context.prepared_by) {
             // In the writers' queue, a transaction that shares the document would be waiting for itself.
             let queues = search.point().is_some()
                 && context.attempt.is_none_or(|attempt| self.locks.mode_held_by(&lock, attempt).is_none());
             return Err(if queues { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
         }
+        self.effort += search.race(self.overlay.view(context.store), context.snapshot, true)?;
         let source = Source {
             view: self.overlay.view(context.store),
             documents: &mut self.documents,

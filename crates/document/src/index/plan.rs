@@ -2,9 +2,12 @@
 //! page of a scan chooses alike on whichever node is primary.
 
 use bson::{RawBsonRef, RawDocument};
+use smallvec::SmallVec;
 
 use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan};
 use crate::{Filter, Result, Sort, filter::Condition, key, value::Value};
+
+const RIVALS_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<'a> {
@@ -29,6 +32,8 @@ pub struct Plan {
     pub listed: bool,
     /// Whether it is likely to read less than the whole collection.
     pub narrowed: bool,
+    /// Plans by other fields, one of which may read far less. Each is what `plan` would give if its index were the only one.
+    pub rivals: Vec<Plan>,
 }
 
 impl Plan {
@@ -63,6 +68,7 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
             point: Some(point),
             listed: true,
             narrowed: true,
+            rivals: Vec::new(),
         });
     }
     let filter = &filter.root;
@@ -84,7 +90,16 @@ pub(super) fn best(filter: &Condition, sort: Option<&Sort>, candidates: &[Candid
     let by_id = consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
     let usable = candidates.iter().enumerate().filter(|(_, c)| c.spec.holds_all(filter, c.multikey));
     let options = usable.map(|(index, candidate)| consider(filter, sort, Some(index), *candidate));
-    options.fold(by_id, |best, option| if option.0 > best.0 { option } else { best }).1
+    let mut options: SmallVec<[_; 2]> = options.filter(|option| option.0 > by_id.0).collect();
+    options.sort_by(|a, b| b.0.cmp(&a.0));
+    let mut options = options.into_iter();
+    let Some((merit, mut best)) = options.next() else { return by_id.1 };
+    if !merit.is_empty && !merit.is_unique {
+        let leading = |plan: &Plan| plan.index.and_then(|index| candidates[index].spec.pattern().paths().next());
+        let rivals = options.map(|(_, plan)| plan).filter(|plan| plan.narrowed && leading(plan) != leading(&best));
+        best.rivals = rivals.take(RIVALS_MAX).collect();
+    }
+    best
 }
 
 /// Greater is better. Ties go to `_id`, which needs no second read, and then to the earlier index.
@@ -120,6 +135,7 @@ fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candi
             point: None,
             listed: listed == fields.len(),
             narrowed,
+            rivals: Vec::new(),
         },
     )
 }

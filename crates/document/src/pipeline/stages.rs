@@ -87,8 +87,12 @@ pub(super) fn documents(operand: Value) -> Result<Vec<RawDocumentBuf>> {
 }
 
 fn unknown(name: &str) -> Error {
-    const UNSUPPORTED: &str = "$bucketAuto $changeStream $collStats $currentOp $densify $fill $geoNear $indexStats \
-        $listLocalSessions $listSessions $planCacheStats $redact $search $searchMeta $setWindowFields $vectorSearch";
+    const UNSUPPORTED: &str = "$bucketAuto $changeStream $densify $fill $geoNear $listSearchIndexes $listSessions \
+        $planCacheStats $redact $search $searchMeta $setWindowFields $vectorSearch";
+    // A router makes these stages' documents itself, if they begin a command's own pipeline.
+    if matches!(name, "$collStats" | "$currentOp" | "$indexStats" | "$listLocalSessions" | "$shardedDataDistribution") {
+        return error!(40602, "{name} is only valid as the first stage of the outermost pipeline");
+    }
     if UNSUPPORTED.split(' ').any(|known| known == name) {
         return Error::unsupported(format_args!("the {name} stage"));
     }

@@ -86,6 +86,11 @@ fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), E
     if fields.flag("unique")? || fields.flag("prepareUnique")? {
         return Err(Error::unsupported("making an index unique with collMod; create a unique index in its place"));
     }
+    if let Some(seconds) = fields.peek("expireAfterSeconds")
+        && fields.convert::<i64>("expireAfterSeconds", seconds)? < 0
+    {
+        return Err(Error::new(Code::InvalidOptions, "expireAfterSeconds cannot be less than 0"));
+    }
     let changes = take_all(&mut fields, &["expireAfterSeconds", "hidden"])?;
     fields.finish()?;
     if trusted(&changes).is_empty() {
