@@ -269,6 +269,9 @@ impl Shard {
         let (mut rows, doubt_at) = (stored_rows(store)?, self.now.instant);
         while rows.advance()? {
             let Record { ballot, prepared_at, stage } = decode_row(rows.value())?;
+            if self.sealed.get(ballot.attempt).is_some() {
+                return Err(crate::halt::damaged("two prepare records of one attempt"));
+            }
             match stage {
                 Stage::Committed(time) => {
                     let (locks, receipt) = (Vec::new(), None);
