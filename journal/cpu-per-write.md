@@ -60,5 +60,4 @@ was not: that is memtables and caches growing.
 ## What is left
 
 A primary's one thread limits a group. Its time was 31% kernel, 25% RocksDB (mostly finding a row's place in a
-memtable), 9% allocator, 8% `shard` and 7% `document`. Applying entries on another thread would take the RocksDB share
-off it, and is what we would try next.
+memtable), 9% allocator, 8% `shard` and 7% `document`. Entries have since been [applied on another thread](stalls.md).

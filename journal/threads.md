@@ -7,7 +7,8 @@
 **Options.** The plan named tokio. A core is one state machine, so with a task for each socket every message would
 cross a channel to reach it, and often a thread. We wrote plain event loops on mio instead, and measured the other later.
 
-- **A node** has one thread for its sockets and its core, and one that writes and syncs the log. A turn of the loop
+- **A node** has one thread for its sockets and its core, one that writes and syncs the log, and one that
+  [writes the store](stalls.md). A turn of the loop
   reads each ready socket once, runs the core once, and writes each socket once. Batches grow with the load, and
   nothing waits for one to fill. A sync costs two wake-ups, one each way.
 - **A router** has a few workers, each with its own clients and its own link to every node, so a request never

@@ -10,6 +10,7 @@
 //! Call `flush` once after `open`, too.
 
 mod departure;
+mod pace;
 mod primary;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -151,6 +151,8 @@ pub enum Failure {
     UnknownCollection,
     /// Too much is queued: ask again after a pause.
     Overloaded,
+    /// Seconds of work are waiting for the primary's thread. If that lasts, the client must be told to back off.
+    Congested,
     /// For the client. Inside a transaction it ends the transaction; `WriteConflict`, `NoSuchTransaction`,
     /// `SnapshotTooOld` and `SnapshotUnavailable` mean that running it again may succeed.
     Error(Error),

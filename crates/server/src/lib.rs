@@ -5,6 +5,7 @@
 
 mod config;
 mod http;
+mod interrupts;
 mod log_file;
 mod mailbox;
 mod metrics;
@@ -17,6 +18,7 @@ mod settings;
 
 pub use config::{GroupName, HTTP_PORT, MARK_DIR, NODE_PORT, NodeArgs, RouterArgs, mark_file};
 pub use http::CLUSTER_HEADER;
+pub use interrupts::avoid_disk_interrupts;
 pub use net::tls::client_config;
 pub use node::{NodeState, NodeStatus};
 pub use router::RouterStatus;

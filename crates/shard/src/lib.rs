@@ -40,6 +40,7 @@ mod sealed;
 mod search;
 mod sessions;
 mod shard;
+mod shedding;
 mod sightings;
 mod statement;
 mod timeline;

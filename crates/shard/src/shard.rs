@@ -39,9 +39,6 @@ use crate::write::Liberties;
 /// How long an entry that no client is waiting for may wait for one to share its sync.
 const LINGER: Duration = Duration::from_millis(10);
 
-/// Reads and writes are turned away while this many requests are parked or have replies held.
-const BACKLOG_MAX: usize = 100_000;
-
 /// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation` and `poll_message`.
 pub struct Shard {
     pub(crate) config: ShardConfig,
@@ -229,9 +226,9 @@ impl Shard {
                     _ => self.timeline.clock().max(now.wall),
                 };
                 let task = Task { link, id, request, age, arrived: now.instant, progress: Progress::default() };
-                if self.must_shed(&task.request) {
+                if let Some(failure) = self.reason_to_shed(&task.request) {
                     self.counters.overloaded += 1;
-                    self.finish(task, Err(Failure::Overloaded.into()))?;
+                    self.finish(task, Err(failure.into()))?;
                 } else {
                     self.run_or_defer(store, task)?;
                 }
@@ -354,16 +351,6 @@ impl Shard {
         self.timeline.tick(&mut self.overlay, self.now)
     }
 
-    /// Only new work is shed. All that ends a transaction frees memory, and is always let in.
-    fn must_shed(&self, request: &Request) -> bool {
-        let backlogged = self.waiting.len() + self.outbox.held() >= BACKLOG_MAX;
-        match request {
-            Request::Read(_) => backlogged,
-            Request::Write(_) => backlogged || self.overlay.bytes() >= self.config.overlay_bytes_max,
-            _ => false,
-        }
-    }
-
     pub(crate) fn run(&mut self, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
         self.overlay.take_seen();
         let outcome = self.serve(store, &mut task);
@@ -444,7 +431,7 @@ impl Shard {
     pub(crate) fn finish(&mut self, task: Task, outcome: Result<(Reply, Gate)>) -> Result<(), StoreError> {
         let (result, gate) = match outcome {
             Ok((reply, gate)) => (Ok(reply), gate),
-            Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::UnknownCollection))) => {
+            Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::Congested | Failure::UnknownCollection))) => {
                 (Err(failure), Gate::default())
             }
             Err(Halt::Fail(failure)) => (Err(failure), self.gate_on_all()),

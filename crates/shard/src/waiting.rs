@@ -80,6 +80,11 @@ impl Waiting {
         !self.backlog.is_empty()
     }
 
+    /// The rank of the first in the backlog, which is when it should have run.
+    pub(crate) fn backlog_due(&self) -> Option<Instant> {
+        self.backlog.first().map(|&(rank, _)| rank)
+    }
+
     pub(crate) fn take_backlogged(&mut self, locks: &mut Locks) -> Option<Task> {
         let &(_, ticket) = self.backlog.first()?;
         self.take(locks, ticket)

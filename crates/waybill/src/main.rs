@@ -58,6 +58,8 @@ fn main() -> ExitCode {
 
 fn bench(args: waybill_bench::Args) -> anyhow::Result<ExitCode> {
     let json = args.json;
+    // A generator that stalls there would charge the wait to the server.
+    waybill_server::avoid_disk_interrupts();
     let report = waybill_bench::run(args)?;
     report.print(json);
     Ok(report.exit_code())

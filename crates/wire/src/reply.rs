@@ -7,6 +7,9 @@ use waybill_router::{Advice, Batch, Signature};
 
 use crate::writer::Writer;
 
+/// Drivers pause before any retry.
+const OVERLOADED: &str = "SystemOverloadedError";
+const RETRYABLE: &str = "RetryableError";
 pub(crate) const TRANSIENT: &str = "TransientTransactionError";
 pub(crate) const RETRYABLE_WRITE: &str = "RetryableWriteError";
 const UNKNOWN_COMMIT: &str = "UnknownTransactionCommitResult";
@@ -16,14 +19,18 @@ const MESSAGE_BYTES_MAX: usize = 16 << 10;
 
 /// Drivers act on labels, not codes, so each is a promise that only the router's core can make.
 pub(crate) fn labels(error: &waybill_router::Error) -> &'static [&'static str] {
+    let is_overloaded = error.cause.code == Code::IngressRequestRateLimitExceeded;
     match error.advice {
+        Advice::None if is_overloaded => &[OVERLOADED],
+        Advice::RerunTransaction if is_overloaded => &[TRANSIENT, OVERLOADED],
+        Advice::RepeatWrite if is_overloaded => &[RETRYABLE_WRITE, OVERLOADED, RETRYABLE],
         Advice::None => &[],
         Advice::RerunTransaction => &[TRANSIENT],
         Advice::RepeatCommit if error.cause.code == Code::MaxTimeMSExpired => &[UNKNOWN_COMMIT],
         // Drivers differ in which of the two they look for.
         Advice::RepeatCommit => &[RETRYABLE_WRITE, UNKNOWN_COMMIT],
         Advice::RepeatWrite => &[RETRYABLE_WRITE],
-        Advice::BackOff => &["SystemOverloadedError", "RetryableError"],
+        Advice::BackOff => &[OVERLOADED, RETRYABLE],
     }
 }
 

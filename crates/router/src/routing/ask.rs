@@ -38,7 +38,7 @@ impl Operation {
             match result {
                 Ok(reply) => return Ok(reply),
                 Err(Failure::Error(cause)) => return Err(cause.into()),
-                Err(Failure::Overloaded) => return Err(unexpected_reply().into()),
+                Err(Failure::Overloaded | Failure::Congested) => return Err(unexpected_reply().into()),
                 Err(Failure::UnknownCollection) => {
                     self.call(group, Request::Install(route.entry().install())).await.reply()?;
                 }

@@ -27,6 +27,8 @@ const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
 const BACKLOG_AT_ONCE: u32 = 64;
 const BACKLOG_SPACING: Duration = Duration::from_micros(600);
 const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
+/// Outlasts the backlog of a primary that was only paused.
+const CONGESTION_WAIT: Duration = Duration::from_secs(2);
 const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
@@ -313,13 +315,14 @@ impl Links {
             group.handle_reply(from.member);
         }
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.group == from.group) else { return };
+        let patience = if let Err(Failure::Congested) = result { CONGESTION_WAIT } else { self.election_wait };
         match result {
-            Err(Failure::Overloaded) if now - flight.started < self.election_wait => {
+            Err(Failure::Overloaded | Failure::Congested) if now - flight.started < patience => {
                 flight.resend_due = now + (now - flight.started).clamp(SWEEP_GAP, OVERLOAD_PAUSE_MAX);
                 let due = flight.resend_due;
                 self.sweep_by(due);
             }
-            Err(Failure::Overloaded) => {
+            Err(Failure::Overloaded | Failure::Congested) => {
                 let message = format!("group {} is overloaded", GroupEntry::name_of(from.group));
                 self.answer(id, Err(Cause::new(Code::IngressRequestRateLimitExceeded, message).into()));
             }

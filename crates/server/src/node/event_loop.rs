@@ -34,6 +34,7 @@ pub(super) struct EventLoop {
 impl EventLoop {
     /// Runs until the node has retired.
     pub(super) fn run(&mut self) -> Result<(), Fatal> {
+        crate::avoid_disk_interrupts();
         let mut events = Events::with_capacity(1024);
         let mut scratch = vec![0; SCRATCH_BYTES];
         let mut measure_space_at = Instant::now();

@@ -42,6 +42,7 @@ impl EventLoop {
     }
 
     pub(super) fn run(mut self, mut meter: Meter) -> ! {
+        crate::avoid_disk_interrupts();
         let mut events = Events::with_capacity(1024);
         let mut scratch = vec![0; SCRATCH_BYTES];
         loop {

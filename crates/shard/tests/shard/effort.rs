@@ -140,3 +140,19 @@ fn deletions_count_towards_a_transactions_size() {
     let failure = (0..5).find_map(|id| code(primary.write_in(&mut transaction, delete(rawdoc! { "_id": id }))));
     assert_eq!(failure, Some(Code::TransactionTooLarge));
 }
+
+#[test]
+fn new_work_is_shed_while_the_backlog_is_seconds_behind_and_work_that_has_begun_is_not() {
+    let mut primary = with_documents(2000, 1);
+    let count = read_all(&primary, rawdoc! {}, Yield::Count);
+    let first = page(primary.call(Request::Read(count.clone())));
+    let crowd: Vec<_> = (0..20).map(|_| primary.send(Request::Read(count.clone()))).collect();
+    primary.now.instant = primary.now.instant + std::time::Duration::from_secs(2);
+
+    let new = primary.send(Request::Read(count.clone()));
+    assert!(matches!(primary.answer(new), Some(Err(Failure::Congested))));
+    let rest = Read { resume: first.resume, time: ReadTime::At(first.time), ..count.clone() };
+    assert!(primary.call(Request::Read(rest)).is_ok());
+    assert!(crowd.into_iter().all(|id| primary.await_answer(id).is_ok()));
+    assert!(primary.call(Request::Read(count)).is_ok());
+}

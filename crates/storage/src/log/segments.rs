@@ -34,7 +34,8 @@ pub(super) struct Segment {
 
 const SPARES_MAX: usize = 8;
 const GROWTH_BYTES_MIN: u64 = 64 << 10;
-const GROWTH_BYTES_MAX: u64 = 1 << 20;
+/// The sync that lays a stretch down takes as much longer, and so do others on the same disk.
+const GROWTH_BYTES_MAX: u64 = 128 << 10;
 
 impl Segments {
     /// Nothing is appended to a recovered segment, so no frame ever follows a torn one in its file.

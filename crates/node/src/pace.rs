@@ -1,0 +1,90 @@
+//! When a primary proposes its next entry.
+//!
+//! An entry costs two syncs and a dozen wake-ups whatever its size, so a busy group does best with few large ones. A
+//! quiet group never waits.
+
+use std::time::Duration;
+
+use waybill_protocol::Instant;
+
+/// Each member syncs one batch at a time, so a second entry in flight would commit little sooner, and waiting for the
+/// first lets entries grow with the load. But a slow network is filled, by not waiting longer than this.
+const GAP_MAX: Duration = Duration::from_millis(4);
+/// For a vote that a queue is waiting on. A busy document can pass only as many transactions as fit end to end.
+const HURRIED_GAP: Duration = Duration::from_millis(1);
+const HURRIED_IN_FLIGHT_MAX: usize = 3;
+/// An entry with this many operations shows that more are on their way.
+const CROWDED_OPERATIONS: u32 = 4;
+/// Disks and networks that commit faster than this have room for every entry, and a timer is too coarse to help.
+const UNHURRIED_COMMIT: Duration = Duration::from_micros(700);
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    next_entry: Option<Instant>,
+    /// The last entry took longer than `GAP_MAX` to commit.
+    is_sluggish: bool,
+}
+
+impl Pace {
+    pub(crate) fn note_proposed(&mut self, now: Instant) {
+        self.next_entry = Some(now + GAP_MAX);
+    }
+
+    /// After a crowded entry it rests for half as long as that took, so the slower a disk is, the less it is asked.
+    pub(crate) fn note_committed(&mut self, now: Instant, proposed: Instant, operations: u32, is_last: bool) {
+        let took = now - proposed;
+        self.is_sluggish = took >= GAP_MAX;
+        if is_last {
+            let rests = operations >= CROWDED_OPERATIONS && took >= UNHURRIED_COMMIT;
+            self.next_entry = rests.then(|| proposed + (took + took / 2).min(GAP_MAX));
+        }
+    }
+
+    /// Others are queued behind a transaction whose vote is in the next entry.
+    pub(crate) fn hurry(&mut self, in_flight: usize, last_proposed: Option<Instant>) {
+        if in_flight < HURRIED_IN_FLIGHT_MAX {
+            self.next_entry = last_proposed.map(|proposed| proposed + HURRIED_GAP);
+        }
+    }
+
+    pub(crate) fn may_propose(&mut self, now: Instant) -> bool {
+        self.next_entry.take_if(|next| *next <= now);
+        self.next_entry.is_none()
+    }
+
+    /// Whether an entry would confirm the lead about as soon as a check of its own.
+    pub(crate) fn is_brisk(&self) -> bool {
+        !self.is_sluggish
+    }
+
+    /// When the wait for the next entry ends, if there is one.
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.next_entry
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(microseconds: u64) -> Instant {
+        Instant(Duration::from_micros(microseconds))
+    }
+
+    fn next_entry_after(took: u64, operations: u32) -> u64 {
+        let mut pace = Pace::default();
+        pace.note_proposed(at(0));
+        assert!(!pace.may_propose(at(100)));
+        pace.note_committed(at(took), at(0), operations, true);
+        (took..).find(|&time| pace.may_propose(at(time))).unwrap()
+    }
+
+    #[test]
+    fn only_a_crowded_entry_that_was_slow_to_commit_is_followed_by_a_rest() {
+        assert_eq!(next_entry_after(1000, 1), 1000);
+        assert_eq!(next_entry_after(400, 50), 400);
+        assert_eq!(next_entry_after(1000, 50), 1500);
+        assert_eq!(next_entry_after(3500, 50), 4000);
+        assert_eq!(next_entry_after(9000, 50), 9000);
+    }
+}

@@ -1,0 +1,35 @@
+//! Turning requests away, so that neither memory nor waiting grows without bound.
+//!
+//! Only reads and writes are shed. All that ends a transaction frees memory, and is always let in.
+
+use std::time::Duration;
+
+use waybill_protocol::{Failure, Request, WriteScope};
+
+use crate::shard::Shard;
+
+/// Requests that are parked, or have their replies held.
+const REQUESTS_MAX: usize = 100_000;
+/// How far the backlog may be behind. A burst stays well within this, and is only queued.
+const LATENESS_MAX: Duration = Duration::from_secs(1);
+
+impl Shard {
+    pub(crate) fn reason_to_shed(&self, request: &Request) -> Option<Failure> {
+        let (is_new, is_write) = match request {
+            Request::Read(read) => (read.resume.is_none() && read.transaction.is_none_or(|it| it.sequence == 0), false),
+            Request::Write(write) => match write.scope {
+                WriteScope::Alone { .. } => (true, true),
+                WriteScope::Transaction { participation, .. } => (participation.sequence == 0, true),
+            },
+            _ => return None,
+        };
+        if self.waiting.len() + self.outbox.held() >= REQUESTS_MAX
+            || is_write && self.overlay.bytes() >= self.config.overlay_bytes_max
+        {
+            return Some(Failure::Overloaded);
+        }
+        // Work that has begun here is let in, or what it has cost so far would be wasted.
+        let is_late = self.waiting.backlog_due().is_some_and(|due| due + LATENESS_MAX <= self.now.instant);
+        (is_new && is_late).then_some(Failure::Congested)
+    }
+}
