@@ -1,0 +1,73 @@
+# Fuzzing
+
+`make fuzz` runs each target below for an hour under libFuzzer; `make fuzz ARGS="60 query query"` runs one for a minute on
+two cores. It needs only the stable toolchain. Overflow checks are on. There is no address sanitizer, so a memory error in a
+C library (zstd, decNumber) shows only if it crashes. `make test` replays every finding and a small corpus, in about a second.
+
+| Target | Input | Runs on |
+|---|---|---|
+| `wire` | A client's bytes, and a login's two messages | A router with no groups |
+| `commands` | Up to 12 commands, after which a primary is killed | A simulated cluster of real cores |
+| `bson` | Bytes | Validation, keys and order, checked against the `bson` crate |
+| `query` | A filter, update, projection, pipeline or index, and documents | The query language, with spilling |
+| `messages` | Edits to real messages: router to node, node to router, member to member | That cluster, during work, an election and a resync |
+| `log` | Edits to a log's files, mostly with the checksums mended | Recovery, reading, applying and appending |
+| `restart` | The same edits, to one member's log or to all three | That cluster, as the group restarts |
+
+Random bytes seldom decode, and a message that names the wrong run of a member is ignored. So the last three edit what the
+real cores wrote. That also keeps them up with the code: a new message is attacked as soon as the simulator's workload sends
+it. Likewise the mutator's words are all that the source quotes, and its seeds are the golden cases, `listCommands`, and
+whatever `tests/record_commands.py` has seen the driver tests send.
+
+The price is that **a saved edit drifts**. When the protocol changes, it lands on another byte, and may stop reaching its bug.
+It is then only one more input. One finding had drifted within ten minutes.
+
+## The runs
+
+On two 8-core virtual machines. The first 4.9 hours of CPU ran while commands and messages were still being added. The last
+campaign ran for 20 minutes on the code as it stood once range moves and views were in, and then for a minute and a half more
+on that code with every fix, which found nothing. Edges are those of the 20 minutes, and count libraries' too.
+
+| Subject | Target | Earlier executions | Last campaign: CPU minutes | Executions | Edges | Findings |
+|---|---|---|---|---|---|---|
+| Wire protocol | `wire` | 18,300,000 | 21 | 8,400,000 | 10,187 | 0 |
+| | `commands` | 668,000 | 62 | 499,000 | 45,872 | 0 |
+| BSON | `bson` | 3,700,000 | 64 | 4,690,000 | 21,439 | 0 |
+| Query language | `query` | 4,200,000 | 64 | 1,960,000 | 19,980 | 0 |
+| Internal messages | `messages` | 795,000 | 62 | 396,000 | 48,628 | 7, all fixed |
+| Log recovery | `log` | 2,500,000 | 21 | 3,210,000 | 1,649 | 0 |
+| | `restart` | 151,000 | 41 | 166,000 | 29,776 | 0 |
+
+`messages` was still finding something every few minutes when it stopped, so a longer run will probably find more. Each of
+the seven was run again on the code that it was found on, plus its fix.
+
+## What it found
+
+Nothing that a client can send made a process panic. The earlier property tests had been over that ground. Everything below
+took a forged message or an edited log, which the cores had trusted since the links and the log have checksums.
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `messages` | Malformed BSON in a request, a reply or an entry panicked in four places. As a stored row it would have crashed each primary in turn. | Documents are checked as messages and records are decoded, and as rows are read. So are keys. |
+| `messages` | A heartbeat that claimed a commit beyond the log panicked inside raft-rs. | It is not believed. Nor is an append whose terms are impossible. |
+| `messages` | One attempt, prepared under two transactions' names, overwrote the first. Two stored records did the same. | The second is refused; the records count as damage. |
+| `messages` | A catalog entry with a bad shard key panicked the router that read it. | Ranges are checked as the entry is read. |
+| `messages` | A term at the very limit of what decodes left the group unable to elect. The limit was itself an earlier fix. | A leap of more than 2^36 terms is ignored. |
+| `messages` | Times, counts and sizes near 2^64 overflowed in eight places. A release build would have wrapped. | Bounded as they are decoded, or saturating. |
+| `log`, `restart` | Entry 0 panicked recovery, and a sync numbered 0 or 2^64 - 1 overflowed in three places. | They count as damage. |
+
+The first fix had a bug of its own, which the replay of the seeds caught: pipelines' partial results travelled as documents
+with one byte added, and so no longer decoded. The mark is now a field.
+
+A first version of the cluster targets ended a run as soon as two members applied different entries. That kept a forged entry
+from being read by a primary, which was the point of forging it.
+
+## What is left
+
+- A lie from a process that holds a member's key is still believed if it is well formed. It can give wrong answers, and it
+  can tell a member that it has been replaced, which then exits. The targets excuse that exit, and a node that refuses an
+  edited log with an error. See [the threat model](../docs/security.md#the-threat-model).
+- A malformed row that is on all three members crashes none of them. But each that reads it declares its store damaged, so
+  the group can stop serving. No request was found that could write one.
+- Sockets, TLS, HTTP and RocksDB are outside the cores, and are not fuzzed. Nor is `commands` run with a login required.
+- Inputs are at most 4 KiB. `tests/test_limits.py` covers size.
