@@ -19,8 +19,9 @@ pub enum Transfer {
     Offer { collection: CollectionRef, keys: KeySpan, mover: RouterId },
     /// The recipient gets ready to hold these keys unseen. Answered with `Ready`.
     Receive { collection: CollectionRef, keys: KeySpan },
-    /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic.
-    Export { step: Step, gentle: bool },
+    /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
+    /// everything is slow, so this and `Survey` say how long the last one took.
+    Export { step: Step, gentle: bool, last_took: Duration },
     /// Parcels are applied once each, in order. Answered with `Imported`.
     Import { collection: CollectionRef, sequence: u64, parcel: Parcel },
     /// Holds the collection's new writes back for at most `lease`, and waits for transactions to let go of the keys.
@@ -35,6 +36,7 @@ pub enum Transfer {
         #[serde(deserialize_with = "crate::well_formed")]
         key: Document,
         bytes_per_sample: u64,
+        last_took: Duration,
         resume: Option<Bytes>,
     },
     /// Answered with `Usage`.

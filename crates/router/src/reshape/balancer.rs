@@ -30,8 +30,9 @@ struct Memory {
     jobs: BTreeMap<Subject, Vec<GroupId>>,
     resting_until: BTreeMap<Subject, Instant>,
     uneven_since: BTreeMap<CollectionId, Instant>,
-    /// What a group held when no cut could be found in it. It is not searched again until that changes.
-    uncuttable: BTreeMap<(CollectionId, GroupId), u64>,
+    /// What a group held when no cut could be found in it, and the most that was then allowed. It is not searched
+    /// again until one of those changes.
+    uncuttable: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
     /// What a group held when its ranges were last measured for splitting, and the limit then.
     measured: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
 }
@@ -135,11 +136,14 @@ impl Balancer {
     fn consider_move(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
         let (memory, wall) = (self.memory.borrow(), self.worker.now().wall);
         let is_free = |group| !memory.jobs.values().flatten().any(|&busy| busy == group);
+        let staying = census.staying();
+        let least = staying.iter().map(|&group| census.holdings.bytes(group, entry.id)).min().unwrap_or(0);
         let is_cuttable = |group| {
             let (tried, now) = (memory.uncuttable.get(&(entry.id, group)), census.holdings.bytes(group, entry.id));
-            tried.is_none_or(|&then| now.abs_diff(then) > then / 16)
+            tried.is_none_or(|&(then, allowed)| {
+                now.abs_diff(then) > then / 16 || now.saturating_sub(least) * 3 / 4 > allowed
+            })
         };
-        let staying = census.staying();
         let may_give = |group| is_cuttable(group) || !staying.contains(&group);
         let is_done = census.plan(entry, may_give, |_| true)?.is_none();
         let planned =
@@ -159,7 +163,7 @@ impl Balancer {
         let (entry, bytes) = (entry.clone(), census.holdings.bytes(shift.donor, entry.id));
         self.start(Subject::Collection(entry.id), vec![shift.donor, shift.recipient], async move |this| {
             if !this.shift(&entry, shift, samples).await? {
-                this.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), bytes);
+                this.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), (bytes, shift.bytes_max));
             }
             Ok(())
         });

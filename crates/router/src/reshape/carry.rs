@@ -24,6 +24,7 @@ struct Carrier<'a> {
     step: Step,
     imported: u64,
     recipient_is_busy: bool,
+    last_took: Duration,
 }
 
 impl Worker {
@@ -43,7 +44,9 @@ impl Worker {
             self.sleep(RECIPIENT_PAUSE).await;
         };
         let step = Step { collection, term, sequence: 0 };
-        Carrier { worker: self, entry, current, step, imported: 0, recipient_is_busy: true }.run().await
+        Carrier { worker: self, entry, current, step, imported: 0, recipient_is_busy: true, last_took: Duration::ZERO }
+            .run()
+            .await
     }
 }
 
@@ -90,7 +93,7 @@ impl Carrier<'_> {
 
     async fn carry_parcel(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
-        let export = Transfer::Export { step: self.step, gentle: self.recipient_is_busy };
+        let export = Transfer::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
         let Transferred::Parcel { parcel, left, busy } = worker.transfer(self.current.donor, export).await? else {
             return Err(unexpected_reply());
         };
@@ -101,7 +104,7 @@ impl Carrier<'_> {
             };
             (self.imported, self.recipient_is_busy) = (self.imported + 1, busy);
         }
-        self.step.sequence += 1;
+        (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
         if left == Backlog::FirstPass && (busy || self.recipient_is_busy) {
             worker.rest_after(began).await;
         }

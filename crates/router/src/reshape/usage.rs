@@ -96,14 +96,15 @@ impl Worker {
         key: &Document,
         bytes_per_sample: u64,
     ) -> Result<Vec<Sample>, Cause> {
-        let (mut all, mut next) = (Vec::new(), None);
+        let (mut all, mut next, mut last_took) = (Vec::new(), None, Duration::ZERO);
         loop {
             let began = self.now().instant;
-            let survey = Transfer::Survey { collection, key: key.clone(), bytes_per_sample, resume: next };
+            let survey = Transfer::Survey { collection, key: key.clone(), bytes_per_sample, last_took, resume: next };
             let Transferred::Samples { samples, resume, busy } = self.transfer(group, survey).await? else {
                 return Err(unexpected_reply());
             };
             all.extend(samples);
+            last_took = self.now().instant - began;
             if resume.is_none() {
                 return Ok(all);
             } else if busy {

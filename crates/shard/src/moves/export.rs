@@ -127,7 +127,7 @@ impl Shard {
         Ok(outbound)
     }
 
-    pub(super) fn export(&mut self, store: &dyn Store, step: Step, gentle: bool) -> Result<Transferred> {
+    pub(super) fn export(&mut self, store: &dyn Store, step: Step, first_pass_rows: usize) -> Result<Transferred> {
         let outbound = self.outbound(step)?;
         if step.sequence < outbound.parcels {
             let repeat = outbound.last.clone().filter(|_| step.sequence + 1 == outbound.parcels);
@@ -137,7 +137,7 @@ impl Shard {
         // Taken out, so that an error loses the whole export and never a part of it.
         let mut outbound = self.moves.outbound.remove(&collection.id()).expect("it was just found");
         let is_first_pass = outbound.left() == Backlog::FirstPass;
-        let rows = if is_first_pass { self.rows_per_step(gentle) } else { self.config.rows_per_turn as usize };
+        let rows = if is_first_pass { first_pass_rows } else { self.config.rows_per_turn as usize };
         let mut parcel = Parcel::default();
         if !is_first_pass || outbound.parcels % CHANGES_EVERY == CHANGES_EVERY - 1 {
             self.pack_changes(store, &collection, &mut outbound, rows.max(1), &mut parcel)?;

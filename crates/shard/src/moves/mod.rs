@@ -13,6 +13,7 @@ mod survey;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use waybill_protocol::{CollectionId, Holding, Instant, Reply, Transfer, Transferred, Usage};
 use waybill_storage::{Store, StoreError, Table};
@@ -30,6 +31,9 @@ use crate::shard::Shard;
 
 /// Beside live traffic, whatever request arrives during a step has to wait for it.
 const GENTLE_STEPS_IN_ONE: usize = 32;
+/// Where a round trip takes long for everyone, a step may be larger, or a move would all but stop. This is several
+/// times what a row costs, so that a step's own cost cannot make the next one grow without end.
+const MICROS_PER_ROW: u128 = 150;
 
 pub(crate) struct Moves {
     outbound: BTreeMap<CollectionId, Outbound>,
@@ -70,7 +74,9 @@ impl Shard {
         let answer = match transfer {
             Transfer::Offer { collection, keys, mover } => self.offer_range(*collection, keys, *mover)?,
             Transfer::Receive { collection, keys } => Transferred::Ready(self.receive(*collection, keys)?),
-            Transfer::Export { step, gentle } => self.export(store, *step, *gentle)?,
+            Transfer::Export { step, gentle, last_took } => {
+                self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
+            }
             Transfer::Import { collection, sequence, parcel } => self.import(store, *collection, *sequence, parcel)?,
             Transfer::Pause { step, lease, evict } => {
                 let drained = self.pause(store, *step, *lease, *evict)?;
@@ -80,8 +86,9 @@ impl Shard {
                 Some(placement) => return Ok((Reply::Placement(placement), self.gate_on_all())),
                 None => Transferred::Ready(false),
             },
-            Transfer::Survey { collection, key, bytes_per_sample, resume } => {
-                let samples = self.survey(store, *collection, key, *bytes_per_sample, resume.as_deref())?;
+            Transfer::Survey { collection, key, bytes_per_sample, last_took, resume } => {
+                let rows = self.rows_per_step(false, *last_took);
+                let samples = self.survey(store, *collection, key, *bytes_per_sample, rows, resume.as_deref())?;
                 return Ok((Reply::Transferred(samples), Gate::default()));
             }
             Transfer::Usage => return Ok((Reply::Transferred(Transferred::Usage(self.usage())), Gate::default())),
@@ -118,9 +125,14 @@ impl Shard {
         self.turns.rows(self.now.instant) < self.config.rows_per_turn
     }
 
-    fn rows_per_step(&self, gentle: bool) -> usize {
+    fn rows_per_step(&self, gentle: bool, last_took: Duration) -> usize {
         let rows = self.config.rows_per_turn as usize;
-        if gentle || self.is_busy() { rows.div_ceil(GENTLE_STEPS_IN_ONE) } else { rows }
+        let in_proportion = usize::try_from(last_took.as_micros() / MICROS_PER_ROW).unwrap_or(usize::MAX);
+        if gentle || self.is_busy() {
+            in_proportion.min(rows / 2).max(rows.div_ceil(GENTLE_STEPS_IN_ONE))
+        } else {
+            rows
+        }
     }
 
     /// From the key `start`, or from the beginning if that is empty.

@@ -20,12 +20,13 @@ impl Shard {
         collection: CollectionId,
         key: &Document,
         bytes_per_sample: u64,
+        rows: usize,
         resume: Option<&[u8]>,
     ) -> Result<Transferred> {
         let Some(collection) = self.collections.live(collection).cloned() else {
             return Ok(Transferred::Samples { samples: Vec::new(), resume: None, busy: false });
         };
-        let (key, rows) = (KeyPattern::parse(trusted(key))?, self.rows_per_step(false));
+        let key = KeyPattern::parse(trusted(key))?;
         let stretch = self.stretch(store, collection.id(), resume.unwrap_or_default(), rows, PAGE_BYTES_MAX)?;
         let mut samples = Vec::new();
         for (id, body) in stretch.documents.iter().filter(|(_, body)| collection.shows(body, Timestamp::MAX)) {

@@ -46,7 +46,7 @@ impl Shard {
         collection: &CollectionState,
         start: &[u8],
     ) -> Result<Option<Bytes>, StoreError> {
-        let rows = self.rows_per_step(false).min(self.config.rows_per_turn as usize / 4);
+        let rows = self.rows_per_step(false, Duration::ZERO).min(self.config.rows_per_turn as usize / 4);
         let stretch = self.stretch(store, collection.id(), start, rows, STEP_BYTES_MAX)?;
         for (key, body) in stretch.documents {
             if collection.shows(&body, Timestamp::MAX) {
