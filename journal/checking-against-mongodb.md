@@ -39,3 +39,25 @@ started where it ended.
 To see whether the plan test could fail, we removed five of the planner's safety rules in turn. It caught only two: with
 values of every type, different items of one array too seldom passed different tests. A second generator, with arrays
 of documents over three values, and indexes and filters on those arrays, catches the other three.
+
+## Whole commands, on a cluster
+
+Those checks never left one crate. `make differential` puts whole commands to MongoDB and to a cluster, which answers in
+five layouts: plain, indexed, hashed on `_id`, indexed and sharded on a field that updates change, and in a transaction.
+
+A list of excuses would hide bugs, so most of `known.py`'s rules ask MongoDB again to prove their reason: with its
+optimiser off, or with one of two faults taken out. That confirmed the guess above about `$match` and `$set`.
+
+Some 65,000 commands found these, now fixed. Most are kept in `cases/found.jsonl`. None depended on the layout.
+
+- `$graphLookup` took a missing `startWith` for null, and let null match a missing field.
+- A sort by `_id` alone must compare an array whole, as after a `$group` on one.
+- `$merge` inserts its fields in order of name, in the modes where MongoDB sets them one by one.
+- `$indexOfCP` of an empty string in an empty range, the type of a NaN from `$log`, and a dozen error codes.
+
+The last long run had 28,800 commands, of which 28,633 agreed in every layout and 161 differed for a listed reason. Of
+the other six, one was an error code, now fixed, and five were MongoDB's oddities, now listed. Every long run has turned
+up a few new ones of that sort, so expect the next to.
+
+Where order is undefined, arrays are compared as bags and numbers by value. Outside the plain layout, any error counts
+as agreeing with an error, since two documents can fail in two ways. The peer is 6.0.5 and is not sharded.

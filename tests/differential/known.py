@@ -52,18 +52,21 @@ def reason(case, layout, answer, peer):
         return "MongoDB keeps holes where $project dropped an array's items, which the next stage can see"
     if mentions("$graphLookup") and "$regularExpression" in dumps(case["collections"]) and is_small(case):
         return "MongoDB's $graphLookup takes a stored regular expression for a pattern"
+    if mentions("$graphLookup") and agrees({**case, "expected": one_at_a_time(case, stages, peer)}, layout, answer):
+        return "MongoDB's $graphLookup answers otherwise from its cache than for the first document"
     if mentions("$dateAdd", "$dateSubtract") and '{"$date":{"$numberLong":"-1"}}' in text:
         return "MongoDB's $dateAdd is a second out before 1970"
     if mentions("$toString", "$convert") and re.search(r'"-?\d\.\d{1,5}e\+\d\d"', dumps(expected)):
         return "MongoDB's $toString keeps six digits of a double"
-    if mentions("$floor", "$ceil") and '"$numberDecimal":"-Infinity"' in text:
-        return "MongoDB's $floor of an infinite decimal is NaN"
+    if mentions("$floor", "$ceil") and ('"$numberDecimal":"-Infinity"' in text or "1E+400" in text):
+        return "MongoDB's $floor of a huge or infinite decimal is NaN"
     if mentions("$round", "$trunc") and "1E+400" in text and canonical(expected, True) == canonical(answer, True):
         return "MongoDB pads a huge decimal with zeros when it rounds it"
     if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
         return "a date that overflows is an error"
-    if '"_id":0}}' in text and "nModified" in answer and {**expected, "nModified": answer["nModified"]} == answer:
-        return "MongoDB counts a document as modified if a pipeline drops the _id that it then puts back"
+    unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])
+    if unchanged and answer.get("nModified") == 0 and dumps({**expected, "nModified": 0}) == dumps(answer):
+        return "MongoDB counts some updates that change nothing as modifications"
     if expected == {"error": 2} and "error" not in answer and re.search(r'sort":\{[^}]*\.[01][."]', text):
         return "a sort may name two positions in one array, though both hold arrays"
     if (expected.get("error"), answer.get("error")) in OTHER_CODES:
@@ -90,6 +93,12 @@ def sees_holes(case, stages, layout, answer, peer):
         if agrees({**case, "expected": ask(aggregate=1, pipeline=[given, *stages[place + 1 :]])}, layout, answer):
             return True
     return False
+
+
+def one_at_a_time(case, stages, peer):
+    alone = lambda document: {**case["command"], "pipeline": [{"$match": {"_id": document["_id"]}}, *stages]}
+    answers = [peer.answer({**case, "command": alone(document)}) for document in case["collections"]["main"]]
+    return {"documents": [result for answer in answers for result in answer.get("documents", [])]}
 
 
 def is_small(case):

@@ -57,8 +57,8 @@ const REFERENCE: Date = date(2000, 1, 1);
 
 impl Unit {
     fn parse(call: &Call, name: &ValueBuf) -> Result<Self> {
-        let not_text = if matches!(call.name, "$dateAdd" | "$dateSubtract") { 5166404 } else { 5439013 };
-        Ok(match call.str(name, not_text)? {
+        let is_addition = matches!(call.name, "$dateAdd" | "$dateSubtract");
+        Ok(match call.str(name, if is_addition { 5166404 } else { 5439013 })? {
             "millisecond" => Self::Millis(1),
             "second" => Self::Millis(1000),
             "minute" => Self::Millis(60_000),
@@ -69,7 +69,7 @@ impl Unit {
             "quarter" => Self::Months(3),
             "year" => Self::Months(12),
             other => bail!(
-                FailedToParse,
+                if is_addition { crate::Code::FailedToParse.0 } else { 5439014 },
                 "{} parameter 'unit' value cannot be recognized as a time unit: {other}",
                 call.name
             ),
