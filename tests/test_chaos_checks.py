@@ -299,6 +299,9 @@ def test_an_application_notices_a_planned_change():
 def test_orphans_are_left():
     assert not rules(Record(stored={"lists": [7, 7]}))
     assert rules(Record(stored={"lists": [8, 7]})) == {"no-orphans"}
+    election = [Fault("fault", ["g0"], 1)]
+    assert not rules(Record(stored={"lists": [5005, 5000]}, faults=election))
+    assert rules(Record(stored={"lists": [5006, 5000]}, faults=election)) == {"no-orphans"}
 
 
 @pytest.mark.parametrize(

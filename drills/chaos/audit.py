@@ -79,21 +79,19 @@ def count_stored(connections: Connections, record: Record) -> None:
     """Gives the groups time to sweep up after moves, and notes how many documents they still hold."""
     driver = connections.any_router
 
-    def swept(name: str) -> bool:
+    def swept(namespace: str) -> bool:
+        name = namespace.partition(".")[2]
         with contextlib.suppress(PyMongoError), pymongo.timeout(PATIENCE_S):
-            groups = driver.admin.command("balancerCollectionStatus", f"{schema.DATABASE}.{name}")["groups"]
-            stored, visible = sum(group["documents"] for group in groups), driver[schema.DATABASE][name].find({}, [])
-            record.stored[name] = [stored, len(list(visible))]
-            return all(group["settled"] for group in groups) and len(set(record.stored[name])) == 1
+            groups = driver.admin.command("balancerCollectionStatus", namespace)["groups"]
+            visible = len(list(driver[schema.DATABASE][name].find({}, [])))
+            if all(group["settled"] for group in groups):
+                record.stored[name] = [sum(group["documents"] for group in groups), visible]
+                return True
         return False
 
-    for name in ["lists", "roaming", "pallets", "stock", "rota", "berths"]:
-        try:
-            wait_for(lambda name=name: swept(name), f"the orphans of {name} to be deleted", PATIENCE_S, every_s=0.5)
-        except ClusterError as error:
-            # Otherwise the counts speak for themselves.
-            if len(set(record.stored.get(name, [0]))) == 1:
-                record.incidents.append([time.monotonic(), str(error)])
+    for namespace in [entry["_id"] for entry in driver.config.collections.find()]:
+        if namespace.startswith(f"{schema.DATABASE}."):
+            wait_for(lambda each=namespace: swept(each), f"the orphans of {namespace} to be deleted", PATIENCE_S)
 
 
 def _read_boxes(database: Database) -> dict[str, list[int]]:

@@ -71,12 +71,12 @@ class Drill:
                 for number in itertools.count(1):
                     elapsed_s = time.monotonic() - self.record.load[0]
                     # However slow the machine, a run that reshapes goes on until it has removed a group.
-                    if elapsed_s > self.seconds and (not course or self.record.removals):
+                    if elapsed_s > self.seconds and (not course or course.has_shrunk()):
                         break
                     print(f"round {number}, at {elapsed_s:.0f} s", file=sys.stderr)
-                    schedule.play(blows := next(rounds), f"{self.seed}/{number}", cluster, disks, self.record)
+                    schedule.play(next(rounds), f"{self.seed}/{number}", cluster, disks, self.record)
                     if course:
-                        course.after(blows)
+                        course.after_round(is_last=time.monotonic() - self.record.load[0] > self.seconds)
                     time.sleep(1)
                 self._wait_out_the_bound(cluster)
             except ClusterError as error:

@@ -24,6 +24,7 @@ from . import changes, faults
 # What each round in turn has beyond the usual faults. In a calm one, everything is gentle.
 CALM, RESIZE, USUAL = "calm", "resize", "usual"
 CYCLE = [CALM, RESIZE, USUAL, RESIZE, USUAL, USUAL]
+DRAIN_UNDER_FAULTS_S = 45
 
 
 class Course:
@@ -34,6 +35,8 @@ class Course:
         # Kept up to date in place, for the operators and the dealer.
         self.groups: list[str] = []
         self._probing: dict[str, threading.Event] = {}
+        self._leaving: str | None = None
+        self._leaving_since = 0.0
         self._threads = ThreadPoolExecutor(256)
 
     @contextlib.contextmanager
@@ -52,7 +55,7 @@ class Course:
         resizes = itertools.cycle([faults.ADD_GROUP, faults.DRAIN_GROUP])
         for sort in itertools.cycle(CYCLE):
             blows = self._calm(kinds) if sort == CALM else next(usual)
-            if sort != USUAL:
+            if sort != USUAL and not self._leaving:
                 resize = next(resizes)
                 # A fault that kills every process could not tell which of a new group's have started.
                 if resize is faults.ADD_GROUP and blows and blows[0][0].target == CLUSTER:
@@ -62,10 +65,15 @@ class Course:
                 blows.append((resize, leaving, None))
             yield self._announced(blows)
 
-    def after(self, blows: list[schedule.Blow]) -> None:
-        for kind, group, _ in blows:
-            if kind is faults.DRAIN_GROUP:
-                members = self.cluster.members(group)
+    def after_round(self, is_last: bool) -> None:
+        """Destroys a group that has been drained. After the last round, or a few, it waits for that."""
+        if group := self._leaving:
+            waits = is_last or time.monotonic() > self._leaving_since + DRAIN_UNDER_FAULTS_S
+            until = ("completed",) if waits else ("completed", "ongoing")
+            if faults.ask_for_removal(self.cluster.uri, group, until) == "completed":
+                if (took_s := time.monotonic() - self._leaving_since) > faults.FINISH_LIMIT_S:
+                    self.record.incidents.append([time.monotonic(), f"{group} took {took_s:.0f} s to be drained"])
+                members, self._leaving = self.cluster.members(group), None
                 # A cursor that began before the last move still reads there.
                 time.sleep(1)
                 self.cluster.operate("remove-group", group)
@@ -73,6 +81,9 @@ class Course:
                     self.disks.discard(member)
                 self.record.removals.append([time.monotonic(), group])
         self._survey()
+
+    def has_shrunk(self) -> bool:
+        return bool(self.record.removals) and not self._leaving
 
     def _calm(self, kinds: list[Kind]) -> list[schedule.Blow]:
         gentle = [kind for kind in kinds if kind.gentle and kind.target != CLUSTER]
@@ -86,12 +97,13 @@ class Course:
             if kind is faults.DRAIN_GROUP:
                 # Its probe's collection will leave with the rest, at a time that no client can tell.
                 self._probing.pop(group).set()
+                self._leaving, self._leaving_since = group, time.monotonic()
         return blows
 
     def _survey(self) -> None:
         self.groups[:] = sorted({process.group for process in self.cluster.status() if process.group})
         for group in self._data_groups():
-            if group not in self._probing:
+            if group not in self._probing and group != self._leaving:
                 self._place_probe(group)
                 self._probing[group] = stop = threading.Event()
                 for router in self.routers:

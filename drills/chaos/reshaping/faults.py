@@ -11,7 +11,7 @@ from pymongo.errors import PyMongoError
 
 from drills.cluster import ClusterError, Process, unhealthy, wait_for
 
-from ..faults import CLUSTER, GROUP, ROUTER, Kind
+from ..faults import CLUSTER, GROUP, MOUNTS, ROUTER, Kind
 from ..scene import RECOVERY_LIMIT_S, Scene
 from .changes import Operator
 
@@ -21,9 +21,9 @@ FINISH_LIMIT_S = 150
 KINDS: dict[str, Kind] = {}
 
 
-def fault(target: str, gentle: bool = False):
+def fault(target: str, gentle: bool = False, needs: str | None = None):
     def register(strike: Callable[[Scene], None]) -> Callable[[Scene], None]:
-        KINDS[strike.__name__] = Kind(strike.__name__, strike, target, None, gentle)
+        KINDS[strike.__name__] = Kind(strike.__name__, strike, target, needs, gentle)
         return strike
 
     return register
@@ -37,22 +37,27 @@ def _add_group(scene: Scene) -> None:
 
 
 def _drain_group(scene: Scene) -> None:
-    """Its nodes stay up until the round is over, so that the round's other faults may strike them."""
+    """Only begins it. It goes on under the next rounds' faults, which may strike the group itself."""
+    ask_for_removal(scene.cluster.uri, scene.group, until=("started", "ongoing", "completed"))
+
+
+def ask_for_removal(uri: str, group: str, until: tuple[str, ...]) -> str:
+    """Repeats `removeShard` until it gives one of the states in `until`, and returns that."""
     last_reply = None
 
-    def drained() -> bool:
+    def ask() -> str | None:
         nonlocal last_reply
         try:
             with pymongo.timeout(5):
-                last_reply = driver.admin.command("removeShard", scene.group)
-            return last_reply["state"] == "completed"
+                last_reply = driver.admin.command("removeShard", group)
+            return last_reply["state"] if last_reply["state"] in until else None
         except PyMongoError as error:
             last_reply = error
-            return False
+            return None
 
-    with pymongo.MongoClient(scene.cluster.uri, localThresholdMS=1000) as driver:
+    with pymongo.MongoClient(uri, localThresholdMS=1000) as driver:
         try:
-            wait_for(drained, f"{scene.group} to be drained", FINISH_LIMIT_S, every_s=0.3)
+            return wait_for(ask, f"the removal of {group} to be {' or '.join(until)}", FINISH_LIMIT_S, every_s=0.3)
         except ClusterError as error:
             raise ClusterError(f"{error}: {last_reply}") from None
 
@@ -83,6 +88,17 @@ def replace_paused_primary(scene: Scene) -> None:
             replacing = pool.submit(_replace, scene, primary)
             scene.sleep(1, 3)
         replacing.result()
+
+
+@fault(GROUP, needs=MOUNTS)
+def replace_member_with_full_disk(scene: Scene) -> None:
+    """The disk stays full, as it would if that were the reason for a new machine."""
+    member = scene.member()
+    scene.note(f"fill the disk of {member.name}, a {member.state}")
+    with scene.excused() if member.state == "primary" else contextlib.nullcontext(), scene.disks.full(member):
+        scene.sleep(1, 6)
+        newcomer = _until_done(scene, "replace", member.name)
+    _settle_in(scene, member, newcomer)
 
 
 @fault(GROUP)
