@@ -25,6 +25,7 @@ def main() -> int:
     parser.add_argument("--port", type=int, default=30600, help="the first of three routers' ports")
     parser.add_argument("--faults", nargs="+", choices=known, metavar="FAULT")
     parser.add_argument("--reshape", action="store_true", help="also move data, and change groups and members")
+    parser.add_argument("--backups", action="store_true", help="also take backups, and judge each as a read")
     parser.add_argument("--groups", type=int, default=3, help="from 8, reads without the shard key use sightings")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record instead of running")
     arguments = parser.parse_args()
@@ -34,8 +35,8 @@ def main() -> int:
     evidence = Path(tempfile.mkdtemp(prefix=f"waybill-chaos-{arguments.seed}-"))
     print(f"seed {arguments.seed}; if it fails, the record and the servers' logs stay in {evidence}", file=sys.stderr)
     kinds = [known[name] for name in arguments.faults or (known if arguments.reshape else faults.KINDS)]
-    drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, evidence / "logs", arguments.groups)
-    drill.record.reshaped = arguments.reshape
+    drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, logs=evidence / "logs")
+    drill.groups, drill.takes_backups, drill.record.reshaped = arguments.groups, arguments.backups, arguments.reshape
     drill.run()
     drill.record.save(evidence / "record.json.gz")
     if failed := report(drill.record, {"seed": arguments.seed, "skipped": drill.skipped}):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from drills.cluster import Cluster, ClusterError, wait_for
 
-from . import audit, delay, faults, load, probes, schedule, schema
+from . import audit, backups, delay, faults, load, probes, schedule, schema
 from .connections import Connections
 from .disks import Disks
 from .record import Record
@@ -26,6 +26,7 @@ class Drill:
     kinds: list[faults.Kind]
     logs: Path
     groups: int = 3
+    takes_backups: bool = False
     record: Record = field(default_factory=Record)
     # Why each fault that this machine cannot stage was left out.
     skipped: dict[str, str] = field(default_factory=dict)
@@ -66,6 +67,7 @@ class Drill:
         with (
             load.applied(self.record, self.seed, cluster.uri, ports, probe_keys),
             course.running() if course else contextlib.nullcontext(),
+            backups.taken(cluster, self.record) if self.takes_backups else contextlib.nullcontext(),
         ):
             try:
                 for number in itertools.count(1):
