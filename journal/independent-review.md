@@ -65,3 +65,32 @@ With these, 12,000 seeds of the main workload and 2,000 of the counters' passed.
 failed before its fault: its transaction found one of five accounts. It sent no `$clusterTime`, and the test before it
 had caused an election, which puts a group's clock ahead. The test was first made to send the time. That was undone, and
 the system changed instead; see [clocks-after-an-election.md](clocks-after-an-election.md).
+
+## Where the later parts meet
+
+Range moves, renames, expiry, shard key updates and the retiring of sessions were written side by side, and each was
+tested mostly alone. A second reader went through the places where they meet. Each suspicion became a test on the
+router's in-process cluster, and each of these failed before its fix.
+
+| What was wrong | How | Fix |
+|---|---|---|
+| **A document was missing from an index**, for good | A build skips orphans, and beside live traffic it overtakes the sweep. A document then written over an orphan with the same `_id` and indexed value was taken to have its entry already. A new shard key that sends a document back to its old group does just that. | An edit over an orphan writes all its entries. |
+| **A retry was applied twice** | A retired session's late copies are stopped by their age, against a time from the group's clock. An idle group's clock stands still or runs at half speed, so the bound was below the time that a retry carried. It needs a copy delayed for an hour, and a move. | The group ticks before it notes that time. |
+| **Expiry outlived its index** | A pass went by the index as it was at the start. It deleted 2,936 documents after `dropIndexes` had returned. | Its deletes fail on any change of definition. |
+| **A group could never be removed** | A rename, and so `$out`, replaced a collection whose range had just been handed over. The recipient came to own a collection that no entry named. | The rename ends the target's move first. |
+| A plain update failed with `WriteConflict` | Its new shard key took the document to the group that a move had already copied it to. | It waits for the move to end. |
+| A move failed with a false duplicate `_id` | One document was seen in both groups as it changed its shard key: 27 times in 30 runs of the test below. | The recipient waits for a prepared write, and `moveChunk` starts again unless the same `_id` clashes twice running. |
+
+`router/tests/router/medley.rs` then ran them all at once: key changes sent twice, transfers, and reads by index, union,
+count, partial group and join, fresh and at a past time, while ranges moved, an index came and went, the collection was
+renamed and back, primaries changed, old requests arrived again and a group was drained. It found the last row above and
+no wrong answer.
+
+**Left as it is.** A document whose shard key changes all the time can still fail a `moveChunk` with 11000, which loses
+nothing and can be repeated; it happened once in 120 runs. And an update that waits for a move waits for the whole copy.
+
+**Suspected, and found sound by reading alone:** a closed group's ledger, where an idle row could have overwritten a live
+one; sharding a collection that has moved, which could have shown its orphans; the balancer's tidying during a rename;
+shared increments and pins at a handover; sightings under a stale route; the catalog's forgetting of dropped names; rows
+that are logged but not yet applied; trimming the log or installing a checkpoint during a background write; and a
+replacement's way through the restart gate.

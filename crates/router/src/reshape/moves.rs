@@ -83,7 +83,7 @@ impl Worker {
         to: GroupId,
         by_hand: Option<Timestamp>,
     ) -> Result<(), Cause> {
-        let (mut interruptions, mut tried) = (0, None);
+        let (mut interruptions, mut tried, mut clash) = (0, None, None);
         loop {
             self.check_recipient(to).await?;
             let route = self.load_existing(namespace).await?;
@@ -104,6 +104,15 @@ impl Worker {
                 match self.run_move(&next).await {
                     Err(cause) if cause.code == Code::Interrupted && interruptions < INTERRUPTIONS_MAX => {
                         interruptions += 1;
+                    }
+                    // A new shard key may have taken a document to the recipient while its copy was on the way. Two
+                    // documents that really share an `_id` meet again.
+                    Err(cause)
+                        if cause.code == Code::DuplicateKey
+                            && interruptions < INTERRUPTIONS_MAX
+                            && clash.as_ref() != Some(&cause.message) =>
+                    {
+                        (interruptions, clash) = (interruptions + 1, Some(cause.message));
                     }
                     ended => return ended,
                 }

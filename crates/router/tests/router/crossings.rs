@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bson::rawdoc;
+use waybill_protocol::{Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Pending};
+use crate::cluster::{Cluster, Lose, Pending};
 
 fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
@@ -80,4 +81,28 @@ fn a_rename_over_a_collection_that_is_being_moved_leaves_nothing_to_keep_the_rec
         state = cluster.run(1, async |client| client.begin().await?.remove_group("g1").await).unwrap().state;
     }
     assert_eq!(state, RemovalState::Completed);
+}
+
+#[test]
+fn a_move_does_not_take_one_document_that_is_changing_its_shard_key_for_two() {
+    for leaves_the_recipient in [true, false] {
+        let mut cluster = Cluster::with_stock();
+        cluster.lose(move |group, request| match request {
+            Request::Decide { .. } if leaves_the_recipient && group == G2 => Lose::Request,
+            Request::Transfer(it) if !leaves_the_recipient && matches!(**it, Transfer::Import { .. }) => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        if leaves_the_recipient {
+            cluster.run(1, async |client| client.write(send_to_site(2, 2, 1)).await).unwrap();
+        }
+        let moving = start_move(&mut cluster, 1, "g2");
+        cluster.pass(200);
+        if !leaves_the_recipient {
+            cluster.run(1, async |client| client.write(send_to_site(1, 1, 2)).await).unwrap();
+        }
+        cluster.heal();
+        cluster.elect(G2);
+        cluster.finish(moving).unwrap();
+        assert_eq!(cluster.counts(), [0; 3]);
+    }
 }

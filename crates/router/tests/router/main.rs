@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod crossings;
 mod lookups;
+mod medley;
 mod outages;
 mod reads;
 mod receipts;

@@ -85,7 +85,8 @@ impl Shard {
         let is_copy = before.body.as_ref().is_some_and(|held| collection.is_arriving(held));
         match body {
             None if !is_copy => Ok(()),
-            Some(body) if before.body.is_some() && !is_copy => Err(clash(body)),
+            // A prepared change of shard key may be what took it to the donor.
+            Some(body) if before.body.is_some() && !is_copy && self.sealed.edit_of(&key).is_none() => Err(clash(body)),
             _ if before.body.as_ref() == body => Ok(()),
             _ if !self.locks.holders(&LockKey::Document(key.clone())).is_empty() => {
                 Err(Wait::Until(self.now.instant + RETRY_PAUSE).into())
