@@ -282,5 +282,7 @@ def test_splits_and_what_the_config_database_shows(client, stock):
     uuid = client.config.collections.find_one(stock.full_name)["uuid"]
     chunks = [(one["min"]["site"], one["shard"]) for one in client.config.chunks.find({"uuid": uuid}, sort=[("min", 1)])]
     assert chunks == [(MinKey(), "g1"), (2, "g0"), (5, "g2"), (10, "g0")]
+    recent = client.config.changelog.find({"ns": stock.full_name, "what": "moveChunk.from"}, sort=[("time", 1)])
+    assert [change["details"]["from"] for change in recent][-2:] == ["g0", "g0"]
     with fails(70):
         move(stock, "g9")

@@ -105,16 +105,23 @@ impl Shift {
     /// Every move must end by itself, every draining group must go, and then no document may be on two groups' disks.
     pub(crate) fn check_tidy(&self, world: &mut World) -> Result<(), Violation> {
         let lost_router = world.routers.iter().position(|router| !router.is_running());
-        let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
-            // A command that the operator gave up on may still be waiting its turn.
-            let mut quiet = 0;
-            while quiet < 4 {
-                quiet = if is_at_rest(&mut driver, lost_router).await? { quiet + 1 } else { 0 };
-                driver.port.sleep(millis(400)).await;
+        let deadline = world.now() + seconds(90);
+        loop {
+            let imports = world.watch.imports;
+            let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
+                let mut quiet = 0;
+                while quiet < 4 {
+                    quiet = if is_at_rest(&mut driver, lost_router).await? { quiet + 1 } else { 0 };
+                    driver.port.sleep(millis(400)).await;
+                }
+                Ok(())
+            });
+            world.finish(&[inspector], deadline.saturating_sub(world.now()), "the last moves and removals")?;
+            // A command that the operator gave up on can start a move at any time, even after the inspector's last look.
+            if world.watch.imports == imports {
+                break;
             }
-            Ok(())
-        });
-        world.finish(&[inspector], seconds(90), "the last moves and removals")?;
+        }
         let mut keepers = BTreeMap::new();
         for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
             let Some(store) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else {

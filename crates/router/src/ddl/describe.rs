@@ -3,7 +3,7 @@
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Document, GroupId, IndexId};
+use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
 use crate::error::Cause;
 use crate::operation::perform;
@@ -22,6 +22,8 @@ pub struct CollectionInfo {
     pub(crate) groups: Vec<GroupId>,
     /// One range with empty bounds, if it is not sharded.
     pub ranges: Vec<RangeInfo>,
+    /// When each of its recent moves ended, and the donor's name.
+    pub moves: Vec<(Timestamp, String)>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +49,7 @@ impl CollectionInfo {
             indexes: index_ids.iter().filter_map(|&id| entry.spec_of(id)).collect(),
             index_ids,
             groups: entry.layout.groups(),
+            moves: entry.moves.past.iter().map(|moved| (moved.time, GroupEntry::name_of(moved.from))).collect(),
             ranges: ranges.collect::<Result<_, Cause>>()?,
         })
     }

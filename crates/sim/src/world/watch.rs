@@ -24,6 +24,8 @@ pub(crate) struct Watch {
     primaries: BTreeMap<(GroupId, Term), MemberId>,
     /// The first member to apply an entry sets what the others must apply.
     entries: BTreeMap<(GroupId, u64), Bytes>,
+    /// Parcels that routers have sent to recipients.
+    pub imports: u64,
     /// Set by whoever wants to strike at this stage.
     pub awaited: Option<Stage>,
     /// The router and node between which the awaited message passed.
@@ -123,6 +125,7 @@ impl World {
     }
 
     fn sight(&mut self, router: Process, node: Process, stage: Option<Stage>, path: Option<Path>) {
+        self.watch.imports += u64::from(stage == Some(Stage::Import));
         if self.watch.awaited.take_if(|awaited| Some(*awaited) == stage).is_some() {
             self.watch.sighting = Some((router, node));
         }

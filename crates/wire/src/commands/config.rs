@@ -61,6 +61,7 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
             moves.map(|it| rawdoc! { "_id": it.namespace, "state": 2, "when": it.began }).collect()
         }
         "config.collections" => operation.list_collections(None).await?.iter().filter_map(collection).collect(),
+        "config.changelog" => operation.list_collections(None).await?.iter().flat_map(changes).collect(),
         "config.chunks" => operation.list_collections(None).await?.iter().flat_map(chunks).collect(),
         _ => Vec::new(),
     })
@@ -97,6 +98,19 @@ fn collection(collection: &CollectionInfo) -> Option<RawDocumentBuf> {
     Some(
         rawdoc! { "_id": collection.namespace.as_str(), "uuid": uuid(collection), "key": key, "unique": unique, "noBalance": false },
     )
+}
+
+/// Only the moves that finished.
+fn changes(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> {
+    collection.moves.iter().map(|(time, donor)| {
+        rawdoc! {
+            "_id": format!("{}-{}", collection.namespace, time.0),
+            "what": "moveChunk.from",
+            "ns": collection.namespace.as_str(),
+            "time": bson::DateTime::from_millis(time.to_unix().as_millis() as i64),
+            "details": { "from": donor.as_str(), "note": "success" },
+        }
+    })
 }
 
 fn chunks(collection: &CollectionInfo) -> impl Iterator<Item = RawDocumentBuf> {
