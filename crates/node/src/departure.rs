@@ -1,7 +1,8 @@
 //! Giving up the lead without any client noticing: the shard drains, and only then does the replica hand over.
 //!
 //! New transactions wait while it drains, so one that dawdles must not hold them for long. A drain that runs out of
-//! time is called off, and the next is given twice as long.
+//! time is called off, and the next is given twice as long. One that is only for balance is not begun if a transaction
+//! is dawdling already, and is called off as soon as it holds up many: a busy group cannot afford to wait.
 
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ const HANDOVER: Duration = Duration::from_millis(600);
 /// The drains then add up to 3.75 s.
 const DRAINS_BEFORE_LEAVING: u32 = 4;
 const BALANCE_DOUBLINGS_MAX: u32 = 2;
+/// About a tenth of a second's worth at a group's share of the peak.
+const BALANCE_TURNED_AWAY_MAX: u32 = 400;
 /// For each failure so far, up to a minute.
 const BALANCE_REST: Duration = Duration::from_secs(5);
 
@@ -76,8 +79,17 @@ impl Departure {
         if matches!(self.stage, Stage::Serving) {
             let doublings =
                 if reason == Reason::Leaving { self.failures } else { self.failures.min(BALANCE_DOUBLINGS_MAX) };
-            self.stage = Stage::Draining { until: now + FIRST_DRAIN * (1 << doublings.min(DRAINS_BEFORE_LEAVING - 1)) };
+            let length = FIRST_DRAIN * (1 << doublings.min(DRAINS_BEFORE_LEAVING - 1));
+            self.stage = Stage::Draining { until: now + length };
             shard.set_draining(true);
+            if reason != Reason::Leaving && shard.oldest_open_began().is_some_and(|began| began + length < now) {
+                self.stage = Stage::Draining { until: now };
+            }
+        }
+        if let (Stage::Draining { until }, Reason::Balance(_)) = (&mut self.stage, reason)
+            && shard.turned_away() >= BALANCE_TURNED_AWAY_MAX
+        {
+            *until = now;
         }
         let is_last_chance = reason == Reason::Leaving && self.failures + 1 >= DRAINS_BEFORE_LEAVING;
         match self.stage {

@@ -111,6 +111,9 @@ pub enum NodeMessage {
         id: RequestId,
         stall: Stall,
     },
+    /// This transaction has lost its locks here while it waited elsewhere. A hint, which may be lost: without it the
+    /// transaction takes its turn at that other document, and holds it for nothing until its commit is refused.
+    Wounded(Attempt),
     InDoubt(InDoubt),
     /// Follows `Leadership`, if the group has ever replaced a member.
     Roster(Roster),

@@ -95,6 +95,7 @@ impl Worker {
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
+            NodeMessage::Wounded(attempt) => self.0.links.borrow_mut().handle_wound(attempt),
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, Instant, Participation, Rule, SessionId, Stall, StatementResult, Timestamp,
+    Attempt, CollectionId, Failure, Instant, LinkId, Participation, Rule, SessionId, Stall, StatementResult, Timestamp,
     TransactionId, Written,
 };
 use waybill_storage::Store;
@@ -51,6 +51,8 @@ pub(crate) struct Open {
     pub(crate) stall: (Stall, Instant),
     /// Its request that is waiting for a lock here.
     pub(crate) parked: Option<Ticket>,
+    /// Where its latest write came from.
+    pub(crate) link: Option<LinkId>,
 }
 
 /// A transaction's own changes, arranged for its reads to merge in.
@@ -92,6 +94,10 @@ pub(crate) struct OpenTransactions {
 }
 
 impl OpenTransactions {
+    pub(crate) fn first_began(&self) -> Option<Instant> {
+        self.by_attempt.values().map(|open| open.began).min()
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.by_attempt.len()
     }
@@ -187,6 +193,7 @@ impl Shard {
         }
         self.supersede_open(id);
         if self.drain != Drain::Off {
+            self.turned_away += 1;
             return Err(Failure::Overloaded.into());
         }
         if self.open.of_session(id.session).is_some() {
@@ -208,6 +215,7 @@ impl Shard {
             seen: EntryNumber::NONE,
             stall: (Stall::Running, self.now.instant),
             parked: None,
+            link: None,
         };
         self.open.by_attempt.insert(attempt, open);
         self.open.by_session.insert(id.session, attempt);

@@ -74,6 +74,8 @@ pub struct Shard {
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
     pub(crate) drain: Drain,
+    /// First statements that this drain has refused, counting repeats.
+    pub(crate) turned_away: u32,
     /// Rows worked through since the last break.
     pub(crate) effort: usize,
     pub(crate) history_due: Instant,
@@ -191,6 +193,7 @@ impl Shard {
             counters: ShardCounters::default(),
             disk_full: false,
             drain: Drain::Off,
+            turned_away: 0,
             effort: 0,
             history_due: now.instant,
             upkeep_due: now.instant,
@@ -379,8 +382,9 @@ impl Shard {
                 } => {
                     let liberties = Liberties { may_advance, may_share, pins, rank: task.age };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
-                    let written = self.write_in_transaction(store, write, participation, snapshot, age, liberties)?;
-                    (Reply::Written(written), self.gate_on_seen())
+                    let written = self.write_in_transaction(store, write, participation, snapshot, age, liberties);
+                    self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));
+                    (Reply::Written(written?), self.gate_on_seen())
                 }
             },
             Request::Advance { participation, snapshot } => {

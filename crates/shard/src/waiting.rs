@@ -233,7 +233,15 @@ impl Shard {
         }
         if !victims.is_empty() {
             self.counters.wounds += victims.len() as u64;
-            victims.into_iter().for_each(|(holder, reason)| self.abort_open(holder, reason));
+            for (holder, reason) in victims {
+                // One that is stranded is not told: its reruns would only be stranded in their turn.
+                let queued_elsewhere =
+                    self.open.get(holder).filter(|it| it.stall.0 == Stall::Waiting && it.parked.is_none());
+                if let Some(link) = queued_elsewhere.and_then(|open| open.link) {
+                    self.outbox.send(link, NodeMessage::Wounded(holder), Gate::default());
+                }
+                self.abort_open(holder, reason);
+            }
         } else if let Some((attempt, _)) = waiter
             && waited >= self.config.lock_wait_max
             && let Some(task) = self.waiting.take(&mut self.locks, ticket)

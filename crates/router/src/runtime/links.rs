@@ -340,6 +340,18 @@ impl Links {
         }
     }
 
+    /// Fails the write that the transaction is waiting on. That aborts it, and so releases it everywhere.
+    pub(crate) fn handle_wound(&mut self, attempt: Attempt) {
+        let is_its_write = |flight: &Flight| {
+            flight.watch.as_ref().is_some_and(|watch| watch.attempt == attempt)
+                && matches!(flight.message, RouterMessage::Request { request: Request::Write(_), .. })
+        };
+        if let Some(id) = self.flights.iter().filter(|(_, flight)| is_its_write(flight)).map(|(&id, _)| id).min() {
+            let message = "Write conflict: another transaction took a lock that this one held while it waited";
+            self.answer(id, Err(Cause::new(Code::WriteConflict, message).into()));
+        }
+    }
+
     pub(crate) fn ping(&mut self, now: Instant, oldest_snapshot: Option<Timestamp>) {
         self.oldest_snapshot = oldest_snapshot;
         for (&id, group) in &mut self.groups {

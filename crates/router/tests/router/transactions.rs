@@ -187,6 +187,18 @@ fn of_two_transactions_deadlocked_across_groups_the_older_wins() {
 }
 
 #[test]
+fn a_wounded_transaction_leaves_the_queue_that_it_was_waiting_in() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(1, 1)]).unwrap();
+    cluster.write_in(1, id(2), vec![add(0, 10)]).unwrap();
+    let younger = cluster.start(1, async |client| client.in_transaction(id(2)).write(add(1, 10)).await);
+    cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+    cluster.pass(10);
+    assert!(younger.is_done());
+    assert_eq!(cluster.finish(younger).unwrap_err().advice, Advice::RerunTransaction);
+}
+
+#[test]
 fn a_transaction_stranded_by_an_election_loses_its_locks_to_any_waiter() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
