@@ -1,4 +1,4 @@
-//! Giving up the lead on purpose: before an exit, or when this member's disk is in trouble and its backups' are not.
+//! Giving up the lead on purpose: before an exit, or when this member's disk is in trouble or slow and its backups' are not.
 //!
 //! The primary stops proposing, brings one backup level, and tells it to stand at once. The gap is two syncs and
 //! three round trips.
@@ -59,7 +59,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // Without its own disk the group needs a majority of the others, so it stays unless they are well.
         let well = leading.backups.iter().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
-        let troubled = rested && self.has_disk_trouble() && well.count() > self.peers_needed();
+        let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
+        let troubled = rested && (self.has_disk_trouble() || is_slowest) && well.count() > self.peers_needed();
         if (self.handover.is_retiring() || troubled)
             && let Some(successor) = self.choose_successor()
         {
@@ -81,6 +82,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let (backups, place) = (&self.leading.as_ref()?.backups, self.config.place);
         let elsewhere = || backups.iter().filter(|backup| backup.health.place != place);
         let steady = elsewhere().filter(|backup| backup.is_fit() && backup.steady_heartbeats >= STEADY_HEARTBEATS);
+        let steady = steady.filter(|backup| !backup.health.disk_slow || self.syncer.is_slow());
         let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
         elsewhere().next().map(|_| Lead { term: self.term(), place, successors })
     }

@@ -173,6 +173,7 @@ pub(crate) struct Health {
     pub(crate) caught_up: bool,
     pub(crate) place: Place,
     pub(crate) disk_trouble: bool,
+    pub(crate) disk_slow: bool,
     pub(crate) disk_full: bool,
     /// Its log ends before the primary's begins, so entries are no use to it yet.
     pub(crate) out_of_reach: bool,

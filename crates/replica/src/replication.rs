@@ -366,6 +366,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             caught_up: self.following.caught_up,
             place: self.config.place,
             disk_trouble: self.has_disk_trouble(),
+            disk_slow: self.syncer.is_slow(),
             disk_full: self.is_disk_full(),
             out_of_reach: self.unreachable_base().is_some(),
         }

@@ -3,6 +3,8 @@
 //! One job is out at a time, and all that arrives meanwhile shares the next. A primary sends its entries without
 //! waiting for its own sync, but counts itself towards the majority only afterwards.
 
+use std::time::Duration;
+
 use waybill_protocol::Instant;
 use waybill_storage::{LogError, LogFiles, LogJob, LogStep, MarkFile, ReplicaStore};
 
@@ -17,12 +19,33 @@ pub(crate) struct Syncer {
     full: bool,
     retry_due: bool,
     below_reserve: bool,
+    /// The time taken by the latest unbroken run of slow syncs.
+    slow_for: Duration,
 }
 
 /// In election timeouts: how long a sync may take before the member counts as unwell.
 const STALL: f64 = 5.0;
 
+const SLOW_SYNC: Duration = Duration::from_millis(50);
+/// One long sync is a stall, and says little about the next.
+const SLOW_SYNC_COUNTS_MAX: Duration = Duration::from_millis(500);
+
 impl Syncer {
+    pub(crate) fn is_slow(&self) -> bool {
+        self.slow_for >= Duration::from_secs(1)
+    }
+
+    /// Well after `is_slow`, so that members which share a slow disk hear it of each other first.
+    pub(crate) fn is_too_slow_to_lead(&self) -> bool {
+        self.slow_for >= Duration::from_secs(4)
+    }
+
+    fn finish_job(&mut self, now: Instant) {
+        let took = self.job.take().map_or(Duration::ZERO, |(_, since)| now - since);
+        self.slow_for = if took < SLOW_SYNC { Duration::ZERO } else { self.slow_for + took.min(SLOW_SYNC_COUNTS_MAX) };
+        self.full = false;
+    }
+
     pub(crate) fn retry(&mut self) {
         self.unpolled |= std::mem::take(&mut self.retry_due);
     }
@@ -52,7 +75,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.now = now;
         match result {
             Ok(()) => {
-                (self.syncer.job, self.syncer.full) = (None, false);
+                self.syncer.finish_job(now);
                 self.counters.log_syncs += 1;
                 self.log_mut().job_done();
                 self.mark_sync();

@@ -94,3 +94,18 @@ fn a_failed_sync_stops_the_member() {
     group.replica(0).handle_log_done(now, Err(LogError::Failed("syncing".into())));
     assert!(group.replica(0).flush().is_err());
 }
+
+#[test]
+fn a_primary_whose_disk_alone_stays_slow_hands_over() {
+    for all_are_slow in [false, true] {
+        let mut group = Group::new(9, |_| {});
+        group.write(10);
+        let [primary, ..] = group.roles();
+        group.write_every_ms = Some(5);
+        ALL.into_iter().filter(|&it| all_are_slow || it == primary).for_each(|it| group.members[it].sync_ms = 400);
+        group.run(1000);
+        assert_eq!(group.primary(), Some(primary));
+        group.run(30_000);
+        assert_eq!(group.primary() == Some(primary), all_are_slow);
+    }
+}
