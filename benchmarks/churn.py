@@ -131,7 +131,7 @@ def plot(args):
             what = "" if name == MEMORY else name.removeprefix("waybill_").removesuffix("_bytes").replace("_", " ")
             axes.plot([sample["seconds"] / 60 for sample in samples], values, label=f"{kind} {what}")
         axes.set(title=title, xlabel="minutes", ylim=(0, axes.get_ylim()[1] * 1.3))
-        axes.legend(frameon=False, ncols=2, fontsize="small", loc="upper left")
+        axes.legend(frameon=False, ncols=1 + len(series) // 4, fontsize="small", loc="upper left")
     figure.savefig(args.plot, dpi=100)
 
 
