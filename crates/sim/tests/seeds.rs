@@ -13,17 +13,35 @@ fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     batch
 }
 
+/// Only a cluster that changes its shape can take these.
+const RESHAPING_PATHS: [Path; 10] = [
+    Path::GroupRemoved,
+    Path::ShardedWithData,
+    Path::Spread,
+    Path::ChangesResent,
+    Path::MoveStepPutOff,
+    Path::RangeHandedOver,
+    Path::OrphanDeleted,
+    Path::ReplacementAccepted,
+    Path::ReplacementRefused,
+    Path::PredecessorStopped,
+];
+
+fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
+    let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
-    let batch = passing(
-        (0..400)
-            .chain(COUNTER_SEEDS..COUNTER_SEEDS + 500)
-            .chain(MEMBERSHIP_SEEDS.take(150))
-            .chain(RESHAPE_SEEDS.take(120))
-            .chain(MOVING_COUNTER_SEEDS.take(40)),
-    );
-    let missed: Vec<_> = Path::ALL.iter().filter(|&&path| batch.coverage.times(path) == 0).collect();
-    assert!(missed.is_empty(), "no seed reached {missed:?}");
+    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500));
+    assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !RESHAPING_PATHS.contains(path)));
+}
+
+#[test]
+fn so_does_a_batch_that_moves_ranges_and_replaces_members() {
+    let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(RESHAPE_SEEDS.take(120)).chain(MOVING_COUNTER_SEEDS.take(40)));
+    assert_reached(&batch, RESHAPING_PATHS.into_iter());
 }
 
 #[test]
