@@ -222,6 +222,15 @@ impl Shard {
         Ok(())
     }
 
+    /// For a first statement that queued here and is then sent elsewhere. This group is no voter, so it would not hear
+    /// if the transaction were settled through another router. The transaction may join again.
+    pub(crate) fn leave_if_untouched(&mut self, attempt: Attempt) {
+        let is_waiting = |open: &Open| open.parked.is_some_and(|ticket| self.waiting.is_parked(ticket));
+        if self.open.get(attempt).is_some_and(|open| open.sequence == 0 && open.locks.is_empty() && !is_waiting(open)) {
+            self.open.remove(attempt);
+        }
+    }
+
     /// A session that uses a higher number has given up on its open transaction.
     pub(crate) fn supersede_open(&mut self, id: TransactionId) {
         if let Some((attempt, _)) = self.open.of_session(id.session).filter(|&(_, number)| number < id.number) {

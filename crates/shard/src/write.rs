@@ -166,6 +166,9 @@ impl Shard {
         if routed.is_err() && self.open.get(attempt).is_some_and(|open| !open.partial.is_empty()) {
             self.abort_open(attempt, "a collection changed part-way through one of its writes");
         }
+        if routed.is_err() {
+            self.leave_if_untouched(attempt);
+        }
         let collection = routed?;
         self.check_not_closed()?;
         self.check_unpaused(collection.id(), Some(attempt))?;

@@ -209,3 +209,17 @@ fn an_index_build_waits_for_an_earlier_prepare_and_finds_its_duplicate() {
     primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
     assert!(matches!(primary.await_answer(built), Err(Failure::Error(error)) if error.code == Code::DuplicateKey));
 }
+
+#[test]
+fn a_first_statement_that_queues_and_is_then_told_its_route_is_stale_leaves_nothing_open() {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
+    let (mut holder, mut waiter) = (primary.begin(), primary.begin());
+    primary.write_in(&mut holder, delete(rawdoc! { "_id": 1 }));
+    let queued = primary.send_in(&mut waiter, delete(rawdoc! { "_id": 1 }), true);
+    assert_eq!(primary.shard.status().open, 2);
+
+    primary.add_index(rawdoc! { "key": { "depot": 1 }, "name": "depot" });
+    assert!(matches!(primary.await_answer(queued), Err(Failure::StaleRouting)));
+    assert_eq!(primary.shard.status().open, 0);
+}
