@@ -30,3 +30,8 @@ it no longer appears among `writeErrors`, which applications take as final, but 
 spending part of the disk's reserve on such receipts; but on a disk with no space at all, a clear error would become a hang.
 
 **Left as it is.** Two upserts without the shard key can both insert. MongoDB documents the same, even on one server.
+
+**Later: small moves were slow.** The independent check found that draining a group with dozens of small collections had not
+ended after 150 s. Every move copied all of its donor's live sessions, 15,000 by then, so a move of one document took 5 s. A
+primary now remembers when it last brought each recipient up to date, and sends only the sessions used since. It starts
+afresh after an election, and after it has itself taken sessions in.

@@ -16,7 +16,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
     /// The donor starts to note changes to these keys, in memory. Answered with `Offered`.
-    Offer { collection: CollectionRef, keys: KeySpan, mover: RouterId },
+    Offer { collection: CollectionRef, keys: KeySpan, mover: RouterId, recipient: GroupId },
     /// The recipient gets ready to hold these keys unseen. Answered with `Ready`.
     Receive { collection: CollectionRef, keys: KeySpan },
     /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where

@@ -214,10 +214,12 @@ impl Shard {
                 self.stage_edit(edit, time, secrecy);
             }
         }
-        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), time)?;
+        // The commit time may be long past, and `PassedOn` must see that these sessions have changed.
+        let now = self.timeline.clock();
+        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), now)?;
         if let Some(Receipt { id, statement, result, collection }) = contents.receipt {
             self.note_receipt(collection.id, id.session);
-            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], time)?;
+            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], now)?;
         }
         self.locks.release(contents.locks, contents.attempt);
         self.counters.transactions_committed += 1;

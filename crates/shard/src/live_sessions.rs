@@ -4,19 +4,22 @@
 //! `Marks::sessions_complete_from`. That rests on a driver retrying within `ShardConfig::session_timeout`. Idleness is
 //! judged by this primary's own stopwatch, so a clock that jumps retires nobody early.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use waybill_protocol::{Instant, LiveSession, SessionId, SessionPage, Timestamp};
+use waybill_protocol::{GroupId, Instant, LiveSession, SessionId, SessionPage, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::halt::{Result, damaged};
 use crate::keys;
+use crate::sessions::used_at;
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
 const FIRST_SESSION: SessionId = SessionId([0; 16]);
 /// Each costs a read and a write or two, so this many make a short turn.
 const SESSIONS_PER_TURN: usize = 200;
+/// Passing one over costs far less.
+const ROWS_PER_TURN: usize = 10 * SESSIONS_PER_TURN;
 const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
@@ -26,6 +29,26 @@ pub(crate) struct Retirement {
     mark_due: Instant,
     /// While a sweep runs: the next session to look at, and the time that it must have been used since.
     sweep: Option<(SessionId, Timestamp)>,
+}
+
+/// What this primary's moves have given to other groups, so that a run of small moves does not copy every session each time.
+#[derive(Default)]
+pub(crate) struct PassedOn {
+    sent: BTreeMap<GroupId, Timestamp>,
+    /// Sessions that come from elsewhere bring their own times of use, which say nothing of when they came.
+    adopted_at: Timestamp,
+}
+
+impl PassedOn {
+    /// `recipient` has stored every session as it was at `time`, or later.
+    pub(crate) fn note_sent(&mut self, recipient: GroupId, time: Timestamp) {
+        self.sent.insert(recipient, time);
+    }
+
+    /// Only sessions used at this time or later can be news to `recipient`.
+    pub(crate) fn since(&self, recipient: GroupId) -> Timestamp {
+        self.sent.get(&recipient).copied().filter(|&sent| self.adopted_at < sent).unwrap_or(Timestamp::ZERO)
+    }
 }
 
 impl Shard {
@@ -39,11 +62,16 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_prepared_by(arrived) {
             return Err(Wait::ToRead(lock).into());
         }
-        Ok(self.session_page(store, from)?)
+        Ok(self.session_page(store, from, Timestamp::ZERO)?)
     }
 
-    pub(crate) fn session_page(&mut self, store: &dyn Store, from: SessionId) -> Result<SessionPage, StoreError> {
-        let (ids, mut next) = self.live_session_ids(store, from)?;
+    pub(crate) fn session_page(
+        &mut self,
+        store: &dyn Store,
+        from: SessionId,
+        used_since: Timestamp,
+    ) -> Result<SessionPage, StoreError> {
+        let (ids, mut next) = self.live_session_ids(store, from, |used| used >= used_since)?;
         let (mut sessions, mut bytes) = (Vec::new(), 0);
         for id in ids {
             if bytes >= PAGE_BYTES {
@@ -60,6 +88,7 @@ impl Shard {
 
     pub(crate) fn adopt_sessions(&mut self, store: &dyn Store, others: &[LiveSession]) -> Result<(), StoreError> {
         for other in others {
+            self.passed_on.adopted_at = self.timeline.clock();
             let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
             session.adopt(store, &mut self.overlay, other)?;
             self.sessions.put_back(session);
@@ -84,14 +113,9 @@ impl Shard {
             }
         }
         let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !self.disk_full) else { return Ok(()) };
-        let (ids, next) = self.live_session_ids(store, from)?;
+        let (ids, next) = self.live_session_ids(store, from, |used| used < idle_since)?;
         for id in ids {
-            let session = self.sessions.take(self.overlay.view(store), id)?;
-            if session.used_at() < idle_since {
-                session.retire(&mut self.overlay);
-            } else {
-                self.sessions.put_back(session);
-            }
+            self.sessions.take(self.overlay.view(store), id)?.retire(&mut self.overlay);
         }
         self.retirement.sweep = next.map(|next| (next, idle_since));
         if self.now.instant >= self.retirement.mark_due {
@@ -100,22 +124,24 @@ impl Shard {
         Ok(())
     }
 
-    /// A turn's worth, and the one after.
+    /// A turn's worth of those whose last use is `wanted`, and where to go on from.
     fn live_session_ids(
         &self,
         store: &dyn Store,
         from: SessionId,
+        wanted: impl Fn(Timestamp) -> bool,
     ) -> Result<(Vec<SessionId>, Option<SessionId>), StoreError> {
         let start = keys::session(from);
         let scan =
             Scan { table: Table::Records, start: &start, end: keys::SESSIONS_END, reverse: false, one_document: false };
-        let (mut rows, mut ids) = (self.overlay.view(store).scan(scan), Vec::new());
+        let (mut rows, mut ids, mut examined) = (self.overlay.view(store).scan(scan), Vec::new(), 0);
         while rows.advance()? {
             let id = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
-            if ids.len() == SESSIONS_PER_TURN {
+            if ids.len() == SESSIONS_PER_TURN || examined == ROWS_PER_TURN {
                 return Ok((ids, Some(id)));
             }
-            ids.push(id);
+            examined += 1;
+            ids.extend(wanted(used_at(rows.value())?).then_some(id));
         }
         Ok((ids, None))
     }

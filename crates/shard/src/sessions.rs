@@ -14,7 +14,7 @@ use waybill_protocol::{LiveSession, SessionId, StatementResult, Timestamp, Trans
 use waybill_storage::{Store, StoreError};
 
 use crate::cache::Cache;
-use crate::halt::damaged;
+use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::overlay::{Overlay, View};
 
@@ -167,10 +167,6 @@ impl Session {
     /// Whether this number's receipts have been replaced by a later one's, or have expired.
     pub(crate) fn has_passed(&self, number: u64) -> bool {
         number < self.head.highest || number == self.head.highest && self.head.receipts_expired
-    }
-
-    pub(crate) fn used_at(&self) -> Timestamp {
-        self.head.used_at
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -331,6 +327,11 @@ impl Session {
         self.earlier_bytes += receipts_bytes(&receipts);
         self.earlier_receipts.extend(receipts);
     }
+}
+
+/// For a session's row.
+pub(crate) fn used_at(row: &[u8]) -> Result<Timestamp, StoreError> {
+    decode_row::<Head>(row).map(|head| head.used_at)
 }
 
 fn any_applied(receipts: &Receipts) -> bool {

@@ -33,7 +33,12 @@ impl Worker {
         let (collection, keys) = (entry.definition().reference(), entry.layout.keys_of(current)?);
         self.call(current.donor, Request::Install(entry.install()), None).await.reply()?;
         let term = loop {
-            let offer = Transfer::Offer { collection, keys: keys.clone(), mover: self.process().id };
+            let offer = Transfer::Offer {
+                collection,
+                keys: keys.clone(),
+                mover: self.process().id,
+                recipient: current.recipient,
+            };
             let Transferred::Offered(term) = self.transfer(current.donor, offer).await? else {
                 return Err(unexpected_reply());
             };

@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{Request, Timestamp, TransactionId, Write, WriteScope};
+use waybill_protocol::{Request, Timestamp, TransactionId, Transfer, Write, WriteScope};
 use waybill_router::*;
 
 use crate::client::*;
@@ -203,4 +203,40 @@ fn a_copy_sent_after_its_group_fell_idle_is_stopped_by_its_age() {
     assert_eq!(cluster.counts(), [0, 1, 0]);
     assert!(retry.deliver_to(&mut cluster, 2).is_err());
     assert_eq!(cluster.counts(), [0, 1, 0]);
+}
+
+#[test]
+fn a_later_move_to_the_same_group_carries_only_the_sessions_that_are_news_there() {
+    let mut cluster = Cluster::with_sites();
+    let write = |cluster: &mut Cluster, session: u32, site: i32| {
+        let sent = Sent::new(cluster, id(session), insert(rawdoc! { "site": site, "count": 1 }));
+        sent.deliver(cluster).map(|_| sent).unwrap()
+    };
+    let sessions_carried = |cluster: &mut Cluster, site, to| {
+        cluster.requests.clear();
+        empty_and_move(cluster, site, to);
+        let sessions = |(_, request): &(_, Request)| match request {
+            Request::Transfer(transfer) => match &**transfer {
+                Transfer::Import { parcel, .. } => parcel.sessions.len(),
+                _ => 0,
+            },
+            _ => 0,
+        };
+        cluster.requests.iter().map(sessions).sum::<usize>()
+    };
+    for site in [3, 4] {
+        let middle = bytes(rawdoc! { "site": site });
+        cluster.run(0, async |client| client.begin().await?.split(STOCK, middle).await).unwrap();
+    }
+    let mut copies: Vec<_> = (1..=100).map(|session| write(&mut cluster, session, 3)).collect();
+    let from_another_group = write(&mut cluster, 200, 1);
+    assert!(sessions_carried(&mut cluster, 2, "g0") >= 100);
+    copies.push(write(&mut cluster, 101, 3));
+    assert!(sessions_carried(&mut cluster, 3, "g0") < 10);
+
+    // This session was last used before those moves, but reaches their donor only now.
+    empty_and_move(&mut cluster, 1, "g2");
+    empty_and_move(&mut cluster, 1, "g0");
+    copies.iter().chain([&from_another_group]).for_each(|sent| drop(sent.deliver_late(&mut cluster).unwrap()));
+    assert!(cluster.counts().is_empty());
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Backlog, CollectionId, CollectionRef, Document, Instant, KeySpan, Parcel, RouterId, Rule, Sending, SessionId, Step,
-    Timestamp, Transferred,
+    Backlog, CollectionId, CollectionRef, Document, GroupId, Instant, KeySpan, Parcel, RouterId, Rule, Sending,
+    SessionId, Step, Timestamp, Transferred,
 };
 use waybill_storage::Store;
 
@@ -29,6 +29,11 @@ const PARCEL_BYTES_PER_ROW: usize = 2 << 10;
 pub(super) struct Outbound {
     pub(super) keys: KeySpan,
     mover: RouterId,
+    pub(super) recipient: GroupId,
+    /// The group's clock at the offer.
+    pub(super) offered_at: Timestamp,
+    /// The recipient already has the sessions that were last used before this.
+    sessions_since: Timestamp,
     began: Instant,
     asked_at: Instant,
     /// Where the first pass has got to, until it is over.
@@ -66,12 +71,16 @@ impl Shard {
         collection: CollectionRef,
         keys: &KeySpan,
         mover: RouterId,
+        recipient: GroupId,
     ) -> Result<Transferred> {
         self.collections.routed(&self.overlay, collection)?;
         let now = self.now.instant;
         let outbound = self.moves.outbound.entry(collection.id).or_insert_with(|| Outbound {
             keys: keys.clone(),
             mover,
+            recipient,
+            offered_at: self.timeline.clock(),
+            sessions_since: self.passed_on.since(recipient),
             began: now,
             asked_at: now,
             next_document: Some(Bytes::new()),
@@ -144,7 +153,7 @@ impl Shard {
         } else if let Some(start) = outbound.next_document.take() {
             self.pack_documents(store, &collection, &mut outbound, &start, rows.max(1), &mut parcel)?;
         } else if let Some(from) = outbound.next_session {
-            let page = self.session_page(store, from)?;
+            let page = self.session_page(store, from, outbound.sessions_since)?;
             (parcel.sessions, outbound.next_session) = (page.sessions, page.next);
         }
         if !Rule::CarryReceipts.holds() {

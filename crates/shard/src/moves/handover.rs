@@ -95,7 +95,7 @@ impl Shard {
         if outbound.parcels != step.sequence || outbound.left() != Backlog::Changes(0) {
             return Ok(None);
         }
-        let keys = outbound.keys.clone();
+        let (keys, recipient, offered_at) = (outbound.keys.clone(), outbound.recipient, outbound.offered_at);
         let collection = self.collections.routed(&self.overlay, step.collection)?;
         if !self.holders(store, &collection, &keys)?.is_empty() {
             return Ok(None);
@@ -106,6 +106,7 @@ impl Shard {
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;
         self.change_custody(next.id, |custody| custody.sweep = Some(Bytes::new()));
+        self.passed_on.note_sent(recipient, offered_at);
         self.counters.ranges_handed_over += 1;
         Ok(Some(self.placement(next)))
     }

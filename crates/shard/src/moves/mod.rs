@@ -72,7 +72,9 @@ impl Moves {
 impl Shard {
     pub(crate) fn transfer(&mut self, store: &dyn Store, transfer: &Transfer) -> Result<(Reply, Gate)> {
         let answer = match transfer {
-            Transfer::Offer { collection, keys, mover } => self.offer_range(*collection, keys, *mover)?,
+            Transfer::Offer { collection, keys, mover, recipient } => {
+                self.offer_range(*collection, keys, *mover, *recipient)?
+            }
             Transfer::Receive { collection, keys } => Transferred::Ready(self.receive(*collection, keys)?),
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
