@@ -58,3 +58,25 @@ def test_operations_are_counted(cluster, db):
         after = client.admin.command("serverStatus")
     assert [after["opcounters"][name] - before["opcounters"][name] for name in ("insert", "query", "update")] == [3, 1, 0]
     assert after["pid"] == cluster.process("router-0")["pid"] and after["mem"]["resident"] > 0
+
+
+@pytest.mark.parametrize("killing_from", [0, 1])
+@pytest.mark.parametrize("command", ["killSessions", "killAllSessionsByPattern"])
+def test_killing_sessions_reaches_every_router_and_spares_the_rest(cluster, db, killing_from, command):
+    db.stock.insert_many({"_id": number} for number in range(2))
+    with cluster.router(0) as client, cluster.router(killing_from) as killer, ThreadPoolExecutor() as pool:
+        stock, (spared, idle, waiting) = client[db.name].stock, [client.start_session() for _ in range(3)]
+        doomed = [idle.session_id, waiting.session_id]
+        for number, session in enumerate([spared, idle]):
+            session.start_transaction()
+            stock.update_one({"_id": number}, {"$set": {"held": True}}, session=session)
+        stuck = pool.submit(stock.delete_one, {"_id": 0}, session=waiting)
+        question = {"currentOp": 1, "op": "remove", "ns": stock.full_name}
+        eventually(lambda: client.admin.command(question)["inprog"], "the delete waits")
+        killer.admin.command(command, doomed if command == "killSessions" else [{"lsid": it} for it in doomed])
+        with fails(11601):
+            stuck.result(timeout=30)
+        with fails(251, TRANSIENT):
+            idle.commit_transaction()
+        spared.commit_transaction()
+    assert list(db.stock.find().sort("_id")) == [{"_id": 0, "held": True}, {"_id": 1}]

@@ -78,7 +78,12 @@ impl<'a> Call<'a> {
 
     /// Takes `bypassDocumentValidation`, which is for those who could as well remove the validator.
     pub(crate) fn bypasses_validation(&mut self) -> Result<bool> {
-        let (bypasses, database) = (self.arguments.flag("bypassDocumentValidation")?, self.database);
+        self.bypasses_validation_in(self.database)
+    }
+
+    /// As `bypasses_validation`, for a command that writes to another database than its own.
+    pub(crate) fn bypasses_validation_in(&mut self, database: &str) -> Result<bool> {
+        let bypasses = self.arguments.flag("bypassDocumentValidation")?;
         // Restoring tools send this beside it. Waybill always stores an empty timestamp as it is.
         self.arguments.ignore(&["bypassEmptyTsReplacement"]);
         // `bulkWrite` runs on admin, and may write to any database.

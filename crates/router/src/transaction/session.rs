@@ -240,7 +240,7 @@ impl Worker {
         self.abort_open(id, "it was killed with killOp");
     }
 
-    /// For `endSessions` and `killSessions`: aborts their open transactions and closes their cursors.
+    /// For `endSessions`: aborts their open transactions and closes their cursors.
     pub fn end_sessions(&self, sessions: &[SessionId]) {
         for id in sessions {
             if let Some(session) = self.process().sessions.0.shard(id).get_mut(id) {

@@ -1,7 +1,8 @@
 //! `currentOp` and `killOp`, over the commands and open transactions of every router.
 //!
 //! An `opid` is `router:connection-number` for a command, and `router:session` for a transaction. Users see and kill
-//! their own commands; anything more takes a role on the cluster.
+//! their own; anything more takes a role on the cluster. With logins, `storedSession` is the session as the cluster
+//! knows it, which is not the ID that its client chose.
 
 use std::time::Duration;
 
@@ -21,6 +22,11 @@ use crate::writer::Writer;
 /// Other routers hear of what has run for this long, the oldest first.
 const LONG: Duration = Duration::from_millis(400);
 const POSTED_MAX: usize = 32;
+/// By then a router has posted whatever was under way when the wait began.
+const POSTED_WITHIN: Duration = Duration::from_millis(1200);
+/// A dead router's operations stay listed for a while, and nobody is there to kill them.
+const KILL_PATIENCE: Duration = Duration::from_secs(3);
+const KILL_PAUSE: Duration = Duration::from_millis(200);
 /// A field of a command that would take it past this is named and left out.
 const COMMAND_BYTES_MAX: usize = 2 << 10;
 const REPLY_BYTES_MAX: usize = 15 << 20;
@@ -80,6 +86,64 @@ pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Which of other routers' operations a kill is to reach.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    /// Those that they have posted already. Test suites kill all sessions between tests, and must not wait each time.
+    Posted,
+    All,
+}
+
+/// Interrupts the sessions' commands and aborts their transactions on every router, and closes their cursors on this.
+pub(super) async fn kill_sessions_where(
+    call: &Call<'_>,
+    reach: Reach,
+    is_doomed: impl Fn(SessionId) -> bool,
+) -> Result<()> {
+    let (host, worker) = (&call.connection.host, call.worker());
+    let doomed = |operations: Vec<RawDocumentBuf>| -> Vec<String> {
+        let unwarned = operations.iter().filter(|it| it.get_bool("killPending").ok() != Some(true));
+        let doomed = unwarned.filter(|it| stored_session(it).is_some_and(&is_doomed));
+        doomed.filter_map(|it| it.get_str("opid").ok().map(str::to_owned)).collect()
+    };
+    for opid in doomed(all_local(host)) {
+        kill_here(host, &opid);
+    }
+    worker.end_sessions_where(&is_doomed);
+
+    if reach == Reach::All {
+        worker.sleep(POSTED_WITHIN).await;
+    }
+    let give_up_at = worker.now().instant + KILL_PATIENCE;
+    loop {
+        let left = doomed(worker.others_operations().await.unwrap_or_default());
+        if left.is_empty() || worker.now().instant >= give_up_at {
+            return Ok(());
+        }
+        for opid in left {
+            worker.request_kill(&opid).await?;
+        }
+        worker.sleep(KILL_PAUSE).await;
+    }
+}
+
+/// The sessions, anyone's, whose commands are listed with one of these for their `lsid`.
+pub(super) async fn sessions_listed_as(call: &Call<'_>, shown: &[SessionId]) -> Result<Vec<SessionId>> {
+    call.require(|user| user.may_on_cluster(Action::ManageHosts))?;
+    let mut operations = all_local(&call.connection.host);
+    operations.extend(call.worker().others_operations().await.into_iter().flatten());
+    let listed = operations.iter().filter(|it| session_under(it, "lsid").is_some_and(|id| shown.contains(&id)));
+    Ok(listed.filter_map(|it| stored_session(it)).collect())
+}
+
+fn stored_session(operation: &RawDocument) -> Option<SessionId> {
+    session_under(operation, "storedSession").or_else(|| session_under(operation, "lsid"))
+}
+
+fn session_under(document: &RawDocument, name: &str) -> Option<SessionId> {
+    document.get_document(name).ok()?.get_binary("id").ok()?.bytes.try_into().ok().map(SessionId)
+}
+
 /// Returns whether the catalog may now hold a bulletin of this router's.
 pub(crate) async fn post_long_operations(host: &Host, had_posted: bool) -> bool {
     let long = local(host, Instant(host.worker.now().instant.0.saturating_sub(LONG)), POSTED_MAX);
@@ -116,16 +180,24 @@ async fn visible(call: &Call<'_>, all_users: bool, everywhere: bool) -> Result<V
     if all_users {
         call.require(|user| user.may_on_cluster(Action::Monitor))?;
     }
-    // Another thread's clock may be a little ahead of this one's.
-    let mut operations = local(&call.connection.host, call.worker().now().instant + LONG, usize::MAX);
+    let mut operations = all_local(&call.connection.host);
     if everywhere {
         operations.extend(call.worker().others_operations().await.into_iter().flatten());
     }
     if !all_users && call.connection.enforces_access() {
         let own = call.connection.login.borrow().account.as_deref().map(users);
-        operations.retain(|operation| own.is_some() && operation.get_array("effectiveUsers").ok() == own.as_deref());
+        let owner = call.connection.owner();
+        operations.retain(|operation| match operation.get_array("effectiveUsers") {
+            Ok(users) => Some(users) == own.as_deref(),
+            Err(_) => owner.zip(stored_session(operation)).is_some_and(|(owner, session)| owner.owns(session)),
+        });
     }
     Ok(operations)
+}
+
+fn all_local(host: &Host) -> Vec<RawDocumentBuf> {
+    // Another thread's clock may be a little ahead of this one's.
+    local(host, host.worker.now().instant + LONG, usize::MAX)
 }
 
 /// The oldest commands, and then the oldest transactions, of those that had begun by `time`.
@@ -169,6 +241,10 @@ fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InPro
     }
     if let Some(account) = &running.account {
         entry.append(cstr!("effectiveUsers"), users(account));
+        if let Some(given) = session_under(body, "lsid").filter(|_| host.worker.router().config().access.is_enforced) {
+            let stored = Uuid::from_bytes(account.owner.session(given).0);
+            entry.append(cstr!("storedSession"), rawdoc! { "id": Binary::from_uuid(stored) });
+        }
     }
     if let Some(session) = body.get_document("lsid").ok().filter(|it| it.as_bytes().len() <= COMMAND_BYTES_MAX) {
         entry.append(cstr!("lsid"), session);

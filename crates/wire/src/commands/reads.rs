@@ -2,7 +2,7 @@
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr};
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, field, trusted};
+use waybill_document::{Access, Code, Error, field, namespaces, trusted};
 use waybill_protocol::{Document, Query, Timestamp};
 use waybill_router::{Batching, CursorId, Find, NO_COLLECTION, Operation, Result};
 
@@ -64,7 +64,9 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     }
     let (hint, batching) = (hint(&mut call.arguments)?, cursor_option(&mut call.arguments)?);
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
-    operation.unvalidated = call.bypasses_validation()?;
+    let reached = namespaces(call.database, stages.last().map(|stage| trusted(stage)));
+    let written = reached.iter().find(|(_, access)| *access != Access::Read).and_then(|(name, _)| name.split_once('.'));
+    operation.unvalidated = call.bypasses_validation_in(written.map_or(call.database, |(database, _)| database))?;
     call.finish_arguments()?;
     let writes = |stage: &Document| ["$out", "$merge"].iter().any(|name| field(trusted(stage), name).is_some());
     if call.options.is_linearizable() && stages.last().is_some_and(writes) {

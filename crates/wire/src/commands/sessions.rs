@@ -1,11 +1,14 @@
 //! The end of a transaction, its status, and the commands about sessions.
 
+use std::collections::BTreeSet;
+
 use bson::{RawArray, RawBsonRef, Uuid, rawdoc};
 use waybill_catalog::{Action, UserName};
 use waybill_document::{Code, Error};
 use waybill_protocol::{SessionId, TransactionId};
 use waybill_router::{Owner, Result, Status};
 
+use super::operations::{Reach, kill_sessions_where, sessions_listed_as};
 use crate::call::Call;
 
 pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
@@ -71,13 +74,12 @@ pub(super) async fn end_sessions(call: &mut Call<'_>) -> Result<()> {
 
 /// An empty list means all of the caller's sessions, and without users that is everyone's.
 pub(super) async fn kill_sessions(call: &mut Call<'_>) -> Result<()> {
-    if !call.subject::<&RawArray>()?.is_empty() {
-        return end_sessions(call).await;
-    }
     call.finish_arguments()?;
-    let owner = call.connection.owner();
-    call.worker().end_sessions_where(|session| owner.is_none_or(|owner| owner.owns(session)));
-    Ok(())
+    let (given, owner) = (call.subject::<Vec<SessionId>>()?, call.connection.owner());
+    if given.is_empty() {
+        return kill_sessions_where(call, Reach::Posted, |session| owner.is_none_or(|it| it.owns(session))).await;
+    }
+    kill_named(call, &given).await
 }
 
 /// Those of the users that it lists, or with an empty list everyone's.
@@ -85,8 +87,10 @@ pub(super) async fn kill_all_sessions(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let users: &RawArray = call.subject()?;
     let owners = if users.is_empty() { Vec::new() } else { owners(call, call.subject).await? };
-    call.worker().end_sessions_where(|session| owners.is_empty() || owners.iter().any(|owner| owner.owns(session)));
-    Ok(())
+    if owners.is_empty() {
+        return kill_sessions_where(call, Reach::Posted, |_| true).await;
+    }
+    kill_sessions_where(call, Reach::All, |session| owners.iter().any(|owner| owner.owns(session))).await
 }
 
 /// A pattern is `{lsid}`. As for `killAllSessions`, an empty list or an empty pattern means every session.
@@ -98,12 +102,19 @@ pub(super) async fn kill_by_pattern(call: &mut Call<'_>) -> Result<()> {
         sessions.push(fields.optional::<SessionId>("lsid")?);
         fields.finish()?;
     }
-    // Another user's session is known by the ID that `currentOp` shows, and the caller's by the one that it chose.
-    let matches = |given: SessionId, session| session == given || session == call.connection.own_session(given);
-    call.worker().end_sessions_where(|session| {
-        sessions.is_empty() || sessions.iter().any(|given| given.is_none_or(|given| matches(given, session)))
-    });
-    Ok(())
+    match sessions.into_iter().collect::<Option<Vec<_>>>().filter(|given| !given.is_empty()) {
+        Some(given) => kill_named(call, &given).await,
+        None => kill_sessions_where(call, Reach::Posted, |_| true).await,
+    }
+}
+
+/// The caller's sessions go by the IDs that it chose. Who may kill others' names those as `currentOp` shows them.
+async fn kill_named(call: &Call<'_>, given: &[SessionId]) -> Result<()> {
+    let mut sessions: BTreeSet<_> = given.iter().map(|id| call.connection.own_session(*id)).collect();
+    if call.connection.enforces_access() && call.user_may(|user| user.may_on_cluster(Action::ManageHosts)) {
+        sessions.extend(given.iter().chain(&sessions_listed_as(call, given).await?));
+    }
+    kill_sessions_where(call, Reach::All, |session| sessions.contains(&session)).await
 }
 
 async fn owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<Owner>> {
