@@ -94,3 +94,35 @@ one; sharding a collection that has moved, which could have shown its orphans; t
 shared increments and pins at a handover; sightings under a stale route; the catalog's forgetting of dropped names; rows
 that are logged but not yet applied; trimming the log or installing a checkpoint during a background write; and a
 replacement's way through the restart gate.
+
+## Authorisation, and the features as an outsider meets them
+
+Another reader looked for ways round the table of privileges, above all through what was added after it, and then used a
+cluster with `auth` and `tls` on through stock pymongo and the command line, as users with one role each.
+
+**No way was found to read or write another user's documents, or to gain a role.** These were tried and refused: joins
+hidden in `$merge`'s and updates' pipelines, behind `$collStats`, in views, or named by a variable; `$out` and `$merge` into
+`config`; a database called `catalog`; renaming, viewing or snapshotting a `system.` collection; forged bookmarks for
+`readSnapshot`; and a router's HTTP pages with no login, too weak a login, or only `monitor.pem`. The user commands, the slow
+log and the console's code were read. The links between processes were not examined again.
+
+| Found | Now |
+|---|---|
+| `bypassDocumentValidation` was checked on the command's database, so its owner could `$merge` or `$out` past a validator in another | it is checked where the pipeline writes |
+| A stranger's `ping`, kept waiting by a forged time, was listed by `currentOp`, and so written to the catalog | nothing is recorded before a login |
+| Data directories, with users' verifiers and the signing key, were open to the machine's other users | a node makes its own with mode 700 |
+| `killSessions` acted on one router, and interrupted no command | it does both, through the bulletins that `killOp` uses |
+| With logins, a session could not be killed by the `lsid` that `currentOp` showed for its command | it can, by `hostManager` |
+| With logins, users could not see or kill their own idle transactions | they can |
+| `export` failed for `read` if the database had a `system.` collection, and for `readAnyDatabase` always | it leaves out what the documentation says |
+| The runbook's `curl` for vouching did not work with TLS | it gives the flags |
+
+Each but the last has a test, and each test but `hostManager`'s was seen to fail on the build before.
+
+`killSessions` waits 1.2 s for other routers to post what they have begun. Having every router poll for orders to kill
+would reach cursors too, but an order that arrives after its command has answered can hit a session's next transaction.
+Killing by `opid` cannot.
+
+Left as they are: another router's cursors outlive `killSessions`; a stranger can tell by timing whether a router has seen a
+user; `clusterMonitor` sees the text of running commands, as in MongoDB. There is no `mergeChunks`, `$listSessions` or
+`distinct` on `config`, which also lists no collections.

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import stat
 import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +12,8 @@ from unittest import mock
 
 import pytest
 import raw
-from bson import Int64
-from harness import WAYBILL, Cluster, eventually, fails, shard, status, transaction_id
+from bson import Int64, Timestamp
+from harness import TRANSIENT, WAYBILL, Cluster, eventually, fails, shard, status, transaction_id
 from pymongo import InsertOne
 
 ADMIN_PASSWORD, PASSWORD = "admin-s3cret", "user-s3cret"
@@ -320,3 +321,74 @@ def test_neither_a_bypass_nor_a_view_widens_a_role(db, user):
     user("dbOwner")[db.name].stock.insert_one({}, bypass_document_validation=True)
     with fails(167):
         writer.create_collection("peek", viewOn="stock", pipeline=[{"$unionWith": "system.secrets"}])
+
+
+def test_a_bypass_takes_its_right_in_the_database_that_is_written(client, db, user):
+    other = client[f"{db.name}-other"]
+    other.create_collection("stock", validator={"crates": {"$gte": 0}})
+    target = {"db": other.name, "coll": "stock"}
+    db.things.insert_one({})
+    owner = user("dbOwner", f"readWrite@{other.name}")
+    for stage in ({"$merge": {"into": target}}, {"$out": target}):
+        with fails(UNAUTHORIZED):
+            owner[db.name].things.aggregate([stage], bypassDocumentValidation=True)
+    user("read", f"dbOwner@{other.name}")[db.name].things.aggregate([{"$out": target}], bypassDocumentValidation=True)
+    assert other.stock.count_documents({}) == 1
+    client.drop_database(other)
+
+
+def test_a_forgotten_transaction_is_seen_by_its_user_alone(db, user):
+    alice, bob = user("readWrite"), user("readWrite")
+    db.create_collection("things")
+    question = {"currentOp": 1, "$ownOps": True, "type": "idleSession"}
+    with alice.start_session() as session:
+        session.start_transaction()
+        alice[db.name].things.insert_one({}, session=session)
+        [idle] = alice.admin.command(question)["inprog"]
+        assert bob.admin.command(question)["inprog"] == []
+        with fails(UNAUTHORIZED):
+            bob.admin.command("killOp", op=idle["opid"])
+        bob.admin.command("killSessions", [idle["lsid"]])
+        alice[db.name].things.insert_one({}, session=session)
+        alice.admin.command("killOp", op=idle["opid"])
+        with fails(251, TRANSIENT):
+            session.commit_transaction()
+
+
+def test_a_host_manager_kills_the_session_that_current_op_shows(client, db, user):
+    alice = user("readWrite")
+    db.stock.insert_one({"_id": 1})
+    question = {"currentOp": 1, "op": "remove", "ns": db.stock.full_name}
+    with ThreadPoolExecutor() as pool, client.start_session() as session, session.start_transaction():
+        db.stock.update_one({}, {"$set": {"held": True}}, session=session)
+        stuck = pool.submit(alice[db.name].stock.delete_one, {})
+        [operation] = eventually(lambda: client.admin.command(question)["inprog"], "the delete is listed")
+        client.admin.command("killAllSessionsByPattern", [{"lsid": operation["lsid"]}])
+        with fails(11601):
+            stuck.result(timeout=30)
+
+
+def test_a_strangers_command_is_not_recorded(cluster, client):
+    """A time that is not signed keeps a ping waiting, for long enough to be posted to the catalog if it were."""
+    now = client.admin.command("ping")["$clusterTime"]
+    forged = {**now, "clusterTime": Timestamp(now["clusterTime"].time + 600, 0)}
+    with raw.Connection(cluster.ports[0]) as stranger, ThreadPoolExecutor() as pool:
+        ping = pool.submit(stranger.command, "admin", {"ping": 1, "$clusterTime": forged, "comment": "graffiti"})
+        while not ping.done():
+            assert client.admin.command({"currentOp": 1, "command.comment": "graffiti"})["inprog"] == []
+        assert ping.result()["code"] == 205
+
+
+@pytest.mark.parametrize("role", ["read", "readAnyDatabase@admin"])
+def test_a_reader_can_export_all_but_keys_and_reserved_collections(cluster, db, user, tmp_path, role):
+    for name in ("things", "system.secrets"):
+        db[name].insert_one({})
+    uri = cluster.uri.replace("//", f"//{user(role).user_name}@") + f"?authSource={db.name}"
+    command = [WAYBILL, "export", "--uri", uri, "--out", tmp_path, *(["--db", db.name] if role == "read" else [])]
+    subprocess.run(command, env={**os.environ, "WAYBILL_PASSWORD": PASSWORD}, check=True)
+    assert [path.name for path in (tmp_path / db.name).glob("*.bson")] == ["things.bson"]
+
+
+def test_the_machines_other_users_cannot_read_the_data(cluster):
+    for name in ("catalog-a", "g0-a"):
+        assert stat.S_IMODE(os.stat(cluster.process(name)["data_dir"]).st_mode) == 0o700

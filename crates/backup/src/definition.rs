@@ -29,8 +29,9 @@ impl Definition {
             Some(database) => vec![database.to_owned()],
             None => list_databases(client)?,
         };
+        // Whoever may take a backup may read them, so only an export goes without.
         let keys = match client.all("config", &rawdoc! {"find": "collections"}) {
-            Err(error) if database.is_some() && code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
+            Err(error) if code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
             keys => keys.context("cannot list the shard keys")?,
         };
         let mut definitions = Vec::new();
@@ -40,6 +41,8 @@ impl Definition {
                 let (name, kind) = (entry.get_str("name")?, entry.get_str("type")?);
                 let indexes = match client.all(&database, &rawdoc! {"listIndexes": name}) {
                     Err(error) if kind == "view" || code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Vec::new(),
+                    // Ordinary roles see only the names of these, which an export leaves out.
+                    Err(error) if name.starts_with("system.") && code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
                     indexes => indexes?,
                 };
                 let namespace = format!("{database}.{name}");

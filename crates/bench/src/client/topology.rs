@@ -130,7 +130,8 @@ async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<RawDoc
             Err(_) => problems.push(format!("{host}: no answer")),
         }
     }
-    bail!("cannot reach a server ({}); start one, or name it with --uri", problems.join(", "))
+    let advice = "start one, or name it with --uri, adding ?tls=true&tlsCAFile=ca.pem if it uses TLS";
+    bail!("cannot reach a server ({}); {advice}", problems.join(", "))
 }
 
 async fn monitor(topology: Weak<Topology>, index: usize) {

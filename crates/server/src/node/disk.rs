@@ -1,6 +1,7 @@
 //! A node's claim on its data directory and its mark, which no two processes may share.
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -25,8 +26,13 @@ pub(super) struct Disk {
 impl Disk {
     pub(super) fn claim(config: &NodeConfig) -> anyhow::Result<Self> {
         let NodeConfig { data_dir, mark_dir, .. } = config;
+        let is_made_here = !data_dir.exists();
         // Creating the log's directory also makes those above it durable.
         LogDirectory::open(data_dir.join("log")).with_context(|| format!("cannot create {}", data_dir.display()))?;
+        // The files would give the machine's other users all that a login guards. An operator's own choice is kept.
+        if is_made_here {
+            fs::set_permissions(data_dir, fs::Permissions::from_mode(0o700))?;
+        }
         let locked_data_dir = lock(File::open(data_dir)?, data_dir)?;
         check_owner(data_dir, &config.cluster)?;
 
