@@ -236,15 +236,26 @@ impl Search {
                 (edited || escrow.pool(key).is_some_and(|pool| pool.was_prepared_by(time))).then_some(key)
             }
             Access::Ranges { .. } => {
+                // A busy group has dozens prepared at any moment, and a key is far cheaper to test than a filter.
+                let ids = self.id_ranges();
+                let in_reach = |key: &DocumentKey| ids.is_none_or(|ids| is_within(ids, key.encoded_id()));
                 let may_match = |body: &Document| self.filter.matches(trusted(body)).unwrap_or(true);
-                let mut edits = sealed.edits_in(self.collection.id()).filter(|&(_, prepared_at)| prepared_at <= time);
+                let edits = sealed.edits_in(self.collection.id());
+                let mut edits = edits.filter(|&(edit, prepared_at)| prepared_at <= time && in_reach(&edit.stored.key));
                 let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
-                let mut pools = escrow.pools_in(self.collection.id()).filter(|(_, pool)| pool.was_prepared_by(time));
+                let pools = escrow.pools_in(self.collection.id());
+                let mut pools = pools.filter(|(key, pool)| in_reach(key) && pool.was_prepared_by(time));
                 let mut shared = || pools.find(|(_, pool)| may_match(pool.body()) || pool.may_sway(&self.filter_bytes));
                 found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key))
             }
         };
         key.cloned().map(LockKey::Document)
+    }
+
+    /// The `_id`s that a match can have, whatever is written to it, if the planner has worked them out.
+    fn id_ranges(&self) -> Option<&[KeyRange]> {
+        let [Leg { plan, .. }] = self.legs() else { return None };
+        std::iter::once(plan).chain(&plan.rivals).find(|plan| plan.index.is_none()).map(|plan| &plan.ranges[..])
     }
 
     /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
