@@ -23,8 +23,9 @@ lint: test-tools
 test-rust: build-tools
 	$(CARGO) test --locked --workspace
 
+# A file at a time for each six cores, since most tests run a cluster of their own.
 test-drivers: test-tools build
-	.venv/bin/python -m pytest tests
+	.venv/bin/python -m pytest tests --dist loadfile --numprocesses $$(($$(nproc) / 6)) --durations 10
 
 test-pymongo-suite: test-tools build
 	.venv/bin/python tests/pymongo_suite.py
