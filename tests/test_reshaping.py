@@ -1,7 +1,9 @@
 """Adding and removing groups, and the balancer."""
 
+import contextlib
 import shutil
 import subprocess
+import tempfile
 import time
 from collections import Counter
 
@@ -108,3 +110,31 @@ def test_ranges_split_as_they_grow_and_draining_can_be_stopped():
         assert refused.returncode and b"last shard" in refused.stderr
         client.admin.command("stopShardDraining", "g0")
         assert not any(shard.get("draining") for shard in client.config.shards.find())
+
+
+def test_a_group_that_was_started_by_hand_joins_through_a_router_and_can_be_given_a_database(tmp_path):
+    with Cluster.running(groups=1) as cluster, MongoClient(cluster.uri) as client, contextlib.ExitStack() as stack:
+        db = client.freight
+        for collection in (shard(db.hashed), db.plain):
+            collection.insert_many({"_id": key, "pad": "x" * 200} for key in range(DOCUMENTS))
+        network = cluster.process("g0-a")["ip"].rsplit(".", 1)[0]
+        hosts = [f"{network}.{250 + member}" for member in range(3)]
+        members = ",".join(f"{host}:7400" for host in hosts)
+        for member, host in enumerate(hosts, 1):
+            command = [WAYBILL, "node", "--new-group", "--cluster", cluster.name, "--group", "g1", "--member", member]
+            command += ["--members", members, "--listen", f"{host}:7400", "--http", f"{host}:7401"]
+            command += ["--data-dir", tmp_path / host, "--mark-dir", stack.enter_context(marks_directory())]
+            node = stack.enter_context(subprocess.Popen(list(map(str, command)), stderr=subprocess.DEVNULL))
+            stack.callback(node.kill)
+
+        add = [WAYBILL, "cluster", "add-group", "--uri", cluster.uri, f"g1/{members}", "--wait"]
+        subprocess.run(add, check=True, timeout=120)
+        assert is_even(db.hashed, ["g0", "g1"])
+
+        client.admin.command("movePrimary", "freight", to="g1")
+        assert set(spread(db.plain)) == {"g1"}
+        assert ids(db.plain.find().sort("_id")) == list(range(DOCUMENTS))
+
+
+def marks_directory():
+    return tempfile.TemporaryDirectory(dir="/dev/shm")

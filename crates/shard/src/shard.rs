@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use waybill_protocol::{
     CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request, RequestId,
     RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope,
@@ -30,6 +29,7 @@ use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
 use crate::sessions::Sessions;
 use crate::sightings::Sightings;
+use crate::status::ShardCounters;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
@@ -86,50 +86,6 @@ pub struct Shard {
     linger_until: Option<Instant>,
     /// The latest entry with the vote of a transaction that others are waiting for.
     contended_vote: EntryNumber,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ShardStatus {
-    pub prepared: usize,
-    pub open: usize,
-    /// Commits whose time is kept until the other participants have finished.
-    pub outcomes: usize,
-    /// Locks that are held or waited for.
-    pub locks: usize,
-    /// Requests waiting for a lock or a turn.
-    pub waiting: usize,
-    pub overlay_bytes: usize,
-    pub counters: ShardCounters,
-}
-
-/// Counts since this primary took over.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ShardCounters {
-    pub pages: u64,
-    pub statements: u64,
-    pub replayed_statements: u64,
-    pub transactions_committed: u64,
-    /// Prepared transactions taken over from an earlier primary.
-    pub inherited: u64,
-    /// Ballots reported as in doubt.
-    pub doubts: u64,
-    pub lock_waits: u64,
-    pub wounds: u64,
-    pub conflicts: u64,
-    pub snapshot_advances: u64,
-    pub shared_increments: u64,
-    /// Locks taken for a read that were given up to a waiter.
-    pub read_locks_lapsed: u64,
-    pub inherited_increments: u64,
-    /// Times that a decided increment waited for one that might commit before it.
-    pub increments_out_of_turn: u64,
-    /// Open transactions dropped with their router, or for their age.
-    pub abandoned: u64,
-    /// Requests that had to wait for the thread.
-    pub backlogged: u64,
-    pub overloaded: u64,
-    pub ranges_handed_over: u64,
-    pub orphans_deleted: u64,
 }
 
 /// A request being served.
@@ -338,18 +294,6 @@ impl Shard {
 
     pub fn cluster_time(&self) -> Timestamp {
         self.timeline.cluster_time(self.now.instant)
-    }
-
-    pub fn status(&self) -> ShardStatus {
-        ShardStatus {
-            prepared: self.sealed.prepared(),
-            open: self.open.len(),
-            outcomes: self.sealed.outcomes(),
-            locks: self.locks.len(),
-            waiting: self.waiting.len(),
-            overlay_bytes: self.overlay.bytes(),
-            counters: self.counters.clone(),
-        }
     }
 
     pub(crate) fn tick(&mut self) -> Timestamp {
