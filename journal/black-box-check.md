@@ -62,3 +62,24 @@ load was only some 500 to 600 operations a second, since clients spend much of a
 
 The short run in `tests/test_chaos.py` took 57 s on two cores. With every capability dropped, a run skipped the 14 faults
 that need root and the loss of unsynced writes, said so, and passed.
+
+## While the cluster changes shape
+
+`--reshape` keeps operators moving, splitting, sharding, renaming and dropping all through a run, and adds groups, drains,
+replacements and rolling restarts to the faults. `--backups` judges each backup as a read. Both are flags, so that old
+seeds deal what they always did.
+
+Seeds 3001 to 3026 ran once each, on builds from `22e1dbe` to `a4bfe84`, on a 32-core machine with a load average of 45 to
+200: 1,044 faults, 5.5 million operations, 3,763 moves by hand, 27 groups removed and 61 backups. There was no wrong answer,
+and no application noticed a planned change. The longest that a group, free to serve, refused writes was 2.37 s.
+
+| Finding | How it showed |
+|---|---|
+| Every move copied all of the donor's sessions, so moving one document came to take 5 s. `0b13676` mends this. | `recovers`: a drain outlasted 150 s, in 11 runs |
+| A drain waits behind moves by hand, which take the collection's one turn first. Not mended at `a4bfe84`. | `recovers`, in 2 runs after that fix |
+| A move fails with a false `DuplicateKey` if a document changes its shard key towards the recipient. Seen again after `cd9c06b`. | the operators' errors and the routers' logs |
+
+**Guessed wrong.** `no-orphans` first wanted the groups' tallies to equal a read's count, and fired three times with
+tallies 2 to 5 *short* of 12,000 to 17,000. Each election may put a tally out by a thousandth, as documented, and no exact count
+can be had from outside. The rule is now exact for every sharded collection of up to 500 documents, and allows that drift
+in larger ones, where it is weaker than it was.
