@@ -69,14 +69,14 @@ that need root and the loss of unsynced writes, said so, and passed.
 replacements and rolling restarts to the faults. `--backups` judges each backup as a read. Both are flags, so that old
 seeds deal what they always did.
 
-Seeds 3001 to 3026 ran once each, on builds from `22e1dbe` to `a4bfe84`, on a 32-core machine with a load average of 45 to
-200: 1,044 faults, 5.5 million operations, 3,763 moves by hand, 27 groups removed and 61 backups. There was no wrong answer,
+Seeds 3001 to 3027 ran once each, on builds from `22e1dbe` to `a4bfe84`, on a 32-core machine with a load average of 45 to
+200: 1,094 faults, 6.2 million operations, 4,070 moves by hand, 29 groups removed and 61 backups. There was no wrong answer,
 and no application noticed a planned change. The longest that a group, free to serve, refused writes was 2.37 s.
 
 | Finding | How it showed |
 |---|---|
-| Every move copied all of the donor's sessions, so moving one document came to take 5 s. `0b13676` mends this. | `recovers`: a drain outlasted 150 s, in 11 runs |
-| A drain waits behind moves by hand, which take the collection's one turn first. Not mended at `a4bfe84`. | `recovers`, in 2 runs after that fix |
+| Every move copied all of the donor's sessions, so moving one document came to take 5 s. `0b13676` helps, but in seed 3027 it still came to take 3 s. | `recovers`: a drain outlasted 150 s, in 11 runs before that change and 1 after |
+| A drain seems to wait behind moves by hand, which take the collection's one turn first. Not mended at `a4bfe84`. | `recovers`, in 2 runs after that change |
 | A move fails with a false `DuplicateKey` if a document changes its shard key towards the recipient. Seen again after `cd9c06b`. | the operators' errors and the routers' logs |
 
 **Guessed wrong.** `no-orphans` first wanted the groups' tallies to equal a read's count, and fired three times with
