@@ -67,3 +67,16 @@ Each of these failed a correct system, and was mended in the simulator.
 - Seed 114: bytes that survived a failed sync were not counted as durable. Since a start now syncs them,
   an independent check took that allowance out again.
 - Seed 2013: `IndexBuildAborted` is the right answer when a delayed `dropIndexes` arrives during a build.
+
+## Three ways to stop, found once ranges could move
+
+None gave a wrong answer. Each seed is in `failed-seeds.txt`, and each fix was first tried on the commit where its seed failed.
+
+- **1600000037.** A first statement queued in a group, was told that its range had moved, and ran elsewhere. The first group
+  kept an empty transaction for a minute. It now lets go when it sends the statement away.
+- **1600103392.** The power failed before anything had been flushed, and the member with the longest log came back with a
+  damaged store. The others would vote only for that log, and had no store to offer it. A member whose log is whole from the
+  first entry, and which knows of none committed, now starts its store again.
+- **1000000188.** A commit was repeated through another router, which fenced it in two groups and could not reach the third.
+  It gave up on that poll as soon as it would have on a client's request, so the locks stayed for a minute. Requests that
+  nobody waits for are now sent for at least as long as a transaction can live.

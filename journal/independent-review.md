@@ -86,8 +86,9 @@ count, partial group and join, fresh and at a past time, while ranges moved, an 
 renamed and back, primaries changed, old requests arrived again and a group was drained. It found the last row above and
 no wrong answer.
 
-**Left as it is.** A document whose shard key changes all the time can still fail a `moveChunk` with 11000, which loses
-nothing and can be repeated; it happened once in 120 runs. And an update that waits for a move waits for the whole copy.
+**Left as it is.** An update that waits for a move waits for the whole copy. Starting a move again did not end the false
+11000, which the black-box check met afterwards. The recipient now leaves such a copy out and notes it, and the move fails only
+if the donor has not withdrawn the copy by the time of the handover.
 
 **Suspected, and found sound by reading alone:** a closed group's ledger, where an idle row could have overwritten a live
 one; sharding a collection that has moved, which could have shown its orphans; the balancer's tidying during a rename;

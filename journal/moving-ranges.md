@@ -71,3 +71,7 @@ within a dozen seeds. Some 20,000 and 1,500 seeds ran on successive builds and l
 The drill found two in the balancer. It stopped with `stock` 10.4% off, because it would move no less than 16 KiB. And once
 it stayed 7% off for good. Our reading is that, having found no cut small enough for one recipient, it never looked at
 that donor again; it now does when more room appears.
+
+**An operator's moves could starve a drain.** A collection has one move at a time, and waiting `moveChunk`s asked for their
+turn more often than the balancer did. The independent check saw a drain get a turn every 16 to 48 s. A move that does not help
+the drain now gives way to it, for up to 5 s.

@@ -73,6 +73,8 @@ pub enum Transferred {
     },
     Imported {
         busy: bool,
+        /// A document was left out, since its `_id` is taken. Until a later parcel mends that, there is no handover.
+        clash: Option<waybill_document::Error>,
     },
     Samples {
         samples: Vec<Sample>,

@@ -114,7 +114,20 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.unreachable_base().map(|base| base.index).max(self.store_need())
     }
 
+    /// Until an entry is known to be committed, no member may have a store to copy, and this one's log may be the only
+    /// one fit to lead. But then the log is whole, so nothing is lost by starting the store again from it.
+    fn wipe_if_log_is_whole(&mut self) {
+        let log = self.log();
+        let is_whole = log.base().index.0 == 0 && log.end().index.0 > 0 && log.damaged_through().is_none();
+        if self.applier.damage.is_some() && self.majority_committed().0 == 0 && is_whole {
+            let wiped = self.store.wipe();
+            self.applier.damage.take_if(|_| wiped.is_ok());
+            self.check(wiped);
+        }
+    }
+
     pub(crate) fn tend_resync(&mut self) {
+        self.wipe_if_log_is_whole();
         let Some(need) = self.resync_need() else {
             self.resync.source = None;
             if self.resync.pinning {

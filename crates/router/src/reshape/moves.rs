@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice};
+use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Standing};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Placement, Reply, Request, Timestamp};
 
@@ -14,6 +14,8 @@ use crate::{HoldPoint, Operation, Result, Worker};
 const TURN_PAUSE: Duration = Duration::from_millis(50);
 /// A router that has recorded a move tells its donor well within this.
 const START_WITHIN: Duration = Duration::from_secs(1);
+/// How long a move lets those of a drain go first.
+const GIVE_WAY_MAX: Duration = Duration::from_secs(5);
 /// Each is an election in the donor, or a change to the collection's indexes or options.
 const INTERRUPTIONS_MAX: u32 = 20;
 
@@ -83,7 +85,8 @@ impl Worker {
         to: GroupId,
         by_hand: Option<Timestamp>,
     ) -> Result<(), Cause> {
-        let (mut interruptions, mut tried, mut clash) = (0, None, None);
+        let (mut interruptions, mut tried) = (0, None);
+        let give_way_until = self.now().instant + GIVE_WAY_MAX;
         loop {
             self.check_recipient(to).await?;
             let route = self.load_existing(namespace).await?;
@@ -99,25 +102,28 @@ impl Worker {
                 continue;
             }
             let Some(next) = next else { return Ok(()) };
+            if self.now().instant < give_way_until && self.would_hold_up_a_drain(&next).await? {
+                self.sleep(TURN_PAUSE).await;
+                continue;
+            }
             if self.store_entry(&next).await? {
                 tried = Some((next.id, next.version));
                 match self.run_move(&next).await {
                     Err(cause) if cause.code == Code::Interrupted && interruptions < INTERRUPTIONS_MAX => {
                         interruptions += 1;
                     }
-                    // A new shard key may have taken a document to the recipient while its copy was on the way. Two
-                    // documents that really share an `_id` meet again.
-                    Err(cause)
-                        if cause.code == Code::DuplicateKey
-                            && interruptions < INTERRUPTIONS_MAX
-                            && clash.as_ref() != Some(&cause.message) =>
-                    {
-                        (interruptions, clash) = (interruptions + 1, Some(cause.message));
-                    }
                     ended => return ended,
                 }
             }
         }
+    }
+
+    /// A collection has one move at a time, and a stream of an operator's would otherwise take every turn.
+    async fn would_hold_up_a_drain(&self, begun: &CollectionEntry) -> Result<bool, Cause> {
+        let (owners, groups) = (begun.layout.groups(), self.load_groups().await?);
+        let is_leaving = |id| groups.iter().any(|group| group.id == id && group.standing == Standing::Draining);
+        let helps = begun.moves.current.as_ref().is_some_and(|current| is_leaving(current.donor));
+        Ok(!helps && owners.into_iter().any(is_leaving) && !self.balancer_settings().await?.stopped)
     }
 
     async fn check_recipient(&self, group: GroupId) -> Result<(), Cause> {

@@ -29,6 +29,8 @@ const BACKLOG_SPACING: Duration = Duration::from_micros(600);
 const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
 /// Outlasts the backlog of a primary that was only paused.
 const CONGESTION_WAIT: Duration = Duration::from_secs(2);
+/// A request that nobody waits for may be all that frees a transaction's locks before they lapse by themselves.
+const DETACHED_WAIT: Duration = Duration::from_secs(60);
 const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
@@ -372,7 +374,9 @@ impl Links {
         let mut expired = Vec::new();
         for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_unanswered()) {
             let troubled_since = self.groups.get(&flight.group).map_or(Some(flight.started), |g| g.troubled_since);
-            if troubled_since.is_some_and(|since| now - since.max(flight.started) >= self.election_wait) {
+            let is_detached = matches!(flight.waiter, Waiter::Nobody);
+            let patience = if is_detached { self.election_wait.max(DETACHED_WAIT) } else { self.election_wait };
+            if troubled_since.is_some_and(|since| now - since.max(flight.started) >= patience) {
                 expired.push((id, flight.group));
                 continue;
             }

@@ -21,8 +21,8 @@ const TAGS: i32 = 10;
 const GROUPS: u32 = 4;
 const AFTER_A_RENAME: [Code; 4] =
     [Code::NamespaceNotFound, Code::NamespaceNotSharded, Code::SnapshotUnavailable, Code::IndexBuildAborted];
-/// The recipient is leaving or has left, or one pallet overtook its own copy twice running.
-const REFUSED_MOVES: [Code; 3] = [Code::IllegalOperation, Code::ShardNotFound, Code::DuplicateKey];
+/// The recipient is leaving or has left.
+const REFUSED_MOVES: [Code; 2] = [Code::IllegalOperation, Code::ShardNotFound];
 
 #[derive(Default)]
 struct Shared {

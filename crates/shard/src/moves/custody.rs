@@ -2,16 +2,18 @@
 //!
 //! Invariant: a request at some time is shown a document only if this group owned its shard key at that time.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Filter, trusted};
+use waybill_document::{Code, Error, Filter, trusted};
 use waybill_protocol::{Change, Collection, CollectionId, GroupId, KeySpan, Rule, Timestamp};
 use waybill_storage::{Mutation, Table};
 
 use crate::collections::CollectionState;
 use crate::documents::Version;
 use crate::halt::{Result, fail};
-use crate::keys;
+use crate::keys::{self, DocumentKey};
 use crate::shard::Shard;
 use crate::statement::Context;
 use crate::waiting::Wait;
@@ -34,6 +36,8 @@ pub(super) struct Inbound {
     pub(super) keys: KeySpan,
     /// How many parcels have been stored.
     pub(super) parcels: u64,
+    /// Copies that were left out because this group has a document of its own with that `_id`.
+    pub(super) clashes: BTreeMap<DocumentKey, Error>,
 }
 
 impl Custody {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, Error, trusted};
 use waybill_protocol::{CollectionRef, Document, KeySpan, Parcel, Timestamp, Transferred};
 use waybill_storage::Store;
 
@@ -22,6 +22,8 @@ use crate::shard::Shard;
 use crate::statement::key_of;
 use crate::waiting::Wait;
 
+/// So many at once are no passing race.
+const CLASHES_MAX: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 impl Shard {
@@ -34,7 +36,7 @@ impl Shard {
             if building || held.custody.sweep.is_some() {
                 return Ok(false);
             }
-            let inbound = Inbound { keys: keys.clone(), parcels: 0 };
+            let inbound = Inbound { keys: keys.clone(), parcels: 0, clashes: Default::default() };
             self.change_custody(collection.id, |custody| custody.inbound = Some(inbound));
         }
         Ok(true)
@@ -50,6 +52,7 @@ impl Shard {
         let held = self.collections.routed(&self.overlay, collection)?;
         let inbound = held.custody.inbound.as_ref().filter(|inbound| sequence <= inbound.parcels);
         let inbound = inbound.ok_or_else(|| fail(Code::Interrupted, "a parcel came out of turn"))?;
+        let mut clashes = inbound.clashes.clone();
         if sequence == inbound.parcels {
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
@@ -64,34 +67,41 @@ impl Shard {
                 };
                 let key = DocumentKey::from_row(key).filter(is_its_own);
                 let key = key.ok_or_else(|| fail(Code::BadValue, "a parcel has a document under a wrong name"))?;
-                self.import_document(store, &held, key, body.as_ref())?;
+                // It may be one document, which a new shard key has brought here ahead of its copy. The donor will say so.
+                match self.import_document(store, &held, key.clone(), body.as_ref())? {
+                    Some(clash) if clashes.len() >= CLASHES_MAX => return Err(Halt::Fail(clash.into())),
+                    Some(clash) => drop(clashes.insert(key, clash)),
+                    None => drop(clashes.remove(&key)),
+                }
             }
             self.adopt_sessions(store, &parcel.sessions)?;
-            let inbound = Inbound { parcels: sequence + 1, ..inbound.clone() };
+            let inbound = Inbound { keys: inbound.keys.clone(), parcels: sequence + 1, clashes: clashes.clone() };
             self.change_custody(collection.id, |custody| custody.inbound = Some(inbound));
         }
-        Ok(Transferred::Imported { busy: self.is_busy() })
+        Ok(Transferred::Imported { busy: self.is_busy(), clash: clashes.into_values().next() })
     }
 
-    /// Safe to repeat, as it is when a later document of the parcel has had to wait.
+    /// Safe to repeat, as it is when a later document of the parcel has had to wait. Returns why it was left out, if it was.
     fn import_document(
         &mut self,
         store: &dyn Store,
         collection: &CollectionState,
         key: DocumentKey,
         body: Option<&Document>,
-    ) -> Result<()> {
+    ) -> Result<Option<Error>> {
         let before = self.documents.at(self.overlay.view(store), &key, Timestamp::MAX, false)?;
         let is_copy = before.body.as_ref().is_some_and(|held| collection.is_arriving(held));
         match body {
-            None if !is_copy => Ok(()),
+            None if !is_copy => Ok(None),
             // A prepared change of shard key may be what took it to the donor.
-            Some(body) if before.body.is_some() && !is_copy && self.sealed.edit_of(&key).is_none() => Err(clash(body)),
-            _ if before.body.as_ref() == body => Ok(()),
+            Some(body) if before.body.is_some() && !is_copy && self.sealed.edit_of(&key).is_none() => {
+                Ok(Some(clash(body)))
+            }
+            _ if before.body.as_ref() == body => Ok(None),
             _ if !self.locks.holders(&LockKey::Document(key.clone())).is_empty() => {
                 Err(Wait::Until(self.now.instant + RETRY_PAUSE).into())
             }
-            _ => self.write_unseen(collection, key, before, body.cloned()),
+            _ => self.write_unseen(collection, key, before, body.cloned()).map(|()| None),
         }
     }
 
@@ -112,10 +122,10 @@ impl Shard {
     }
 }
 
-fn clash(body: &Document) -> Halt {
+fn clash(body: &Document) -> Error {
     let id = id_of(body);
     let id = bson::Document::try_from(trusted(&id)).unwrap_or_default();
-    fail(
+    Error::new(
         Code::DuplicateKey,
         format!("the recipient has another document with {id}, and an _id is unique within a group"),
     )
