@@ -17,6 +17,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Who waits, and who is wounded](locks-and-waiting.md)
 - [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md)
 - [A fresh read across groups in one round](fresh-reads.md)
+- [Reads without the shard key](reads-without-the-shard-key.md)
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)
 - [Changing a shard key](changing-a-shard-key.md)
@@ -59,6 +60,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [CPU per write: the request path](cpu-per-write.md)
 - [Past capacity, transactions go first](overload.md)
 - [Measuring side by side, and a queue that lost](side-by-side.md)
+- [Sixty groups: what broke](sixty-groups.md)
 - [RocksDB is compiled once](build-cache.md)
 
 **Evidence, and the bugs that it found**

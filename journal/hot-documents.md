@@ -33,7 +33,8 @@ that shared must have all its reads hold at its commit time, which nobody knows 
 therefore *pins* each document that it read, or refuses. That needs no extra round. Only reads of one document can be
 pinned: a transaction that has read a range does not share, and one that does so afterwards is aborted and its session
 stops sharing for ten seconds. Sharing is tried only where the statement would have waited or conflicted, so MongoDB
-would have aborted every transaction that this can.
+would have aborted every transaction that this can. (Since [sixty groups](sixty-groups.md), it is also tried on a document
+where increments have met three times, each within three seconds of the last.)
 
 **Wrong first.** The first version shared only a lone statement, and gave 769 moves a second: no gain at all. 15% of
 moves send both stock updates in one batch. Those could neither share nor advance, so each drained the pool, failed on

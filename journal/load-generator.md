@@ -44,6 +44,10 @@ peak, which bounds what the generator itself adds. That server had no isolation,
 - **10,000 operations in flight by default**, as at Larkspur. With few, work waiting for one group's election takes
   every connection, and the generator would fail the other groups by itself. The price showed on MongoDB: offered 4,500
   writes a second and a burst of twice that, it fell to 1,200 a second with 836,000 retries, and never drained (one run).
+- **Several generators divide the documents.** A ledger shared over the network would cost a round trip for each check,
+  and separate databases would divide the contention by their number. So they share collections and own items by turns.
+  Each runs an equal share of the moves, which leaves the hottest stock document a little cooler: by our arithmetic, in
+  0.6% of moves with 24 generators. They meet through the server under test, so they need no network of their own.
 
 ## On MongoDB
 

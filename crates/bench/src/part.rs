@@ -2,7 +2,7 @@
 //!
 //! Invariant: every document belongs to exactly one generator, which alone reads, writes and audits it. So each keeps
 //! its own ledger and every check stays exact. They share the collections, and divide the items and the customers by
-//! turns, so that the hottest document is as hot as under one generator at the whole rate.
+//! turns, so that the hottest document is nearly as hot as under one generator at the whole rate.
 
 use std::fmt;
 use std::str::FromStr;
