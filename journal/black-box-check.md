@@ -82,4 +82,4 @@ and no application noticed a planned change. The longest that a group, free to s
 **Guessed wrong.** `no-orphans` first wanted the groups' tallies to equal a read's count, and fired three times with
 tallies 2 to 5 *short* of 12,000 to 17,000. Each election may put a tally out by a thousandth, as documented, and no exact count
 can be had from outside. The rule is now exact for every sharded collection of up to 500 documents, and allows that drift
-in larger ones, where it is weaker than it was.
+in larger ones. [A later check](final-checks.md) found an exact count for those, in `explain`.

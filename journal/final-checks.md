@@ -1,5 +1,51 @@
 # The last checks
 
+## With moves, drains and replacements: `dfba2fe`
+
+An independent check. **No answer was wrong, but a drain can still be too slow: all five runs with `--reshape` broke
+`recovers`.** Each seed ran once, all at the same time, on a 32-core machine with a load average of up to 155. They were
+set to 360 s, and 4007, which was added to try a new count of orphans, to 150 s.
+
+| Seed | Flags | Faults | Operations | Gap, s | Violations |
+|---|---|--:|--:|--:|---|
+| 4001 | `--backups` | 81 | 149,559 | 1.56 | none |
+| 4002 | | 77 | 165,302 | 1.34 | none |
+| 4003 | `--reshape` | 52 | 235,056 | 1.21 | a drain had 7 ranges left after 150 s |
+| 4004 | `--reshape` | 57 | 301,884 | 1.33 | one took 169 s; another had 19 ranges and 42 collections left |
+| 4005 | `--reshape --backups` | 63 | 262,393 | 1.79 | 7 ranges left |
+| 4006 | `--reshape --groups 8` | 64 | 195,116 | 1.30 | one took 155 s |
+| 4007 | `--reshape` | 32 | 154,611 | 1.18 | 1 range left |
+
+The check before it, seeds 3001 to 3027 on `22e1dbe` to `a4bfe84`, had 1,094 faults, 6.2 million operations, 4,070 moves, 29
+removed groups and 61 backups. It too found no wrong answer. In 14 runs a drain outlasted its 150 s, and moves failed with
+a false `DuplicateKey`. That error did not come again, in 1,042 moves of ranges by hand. The slow drain has two causes,
+both the system's:
+
+- **Moves by hand still take every turn.** One gives way to a drain for 5 s, but counts them from its arrival, and so
+  spends them queueing behind another move. In 4007 the drain's last range waited 100 s, and moved in 0.24 s once the
+  operators had stopped.
+- **Small moves still slow down as a run goes on**, from a median of 0.3 or 0.4 s in the first minute to 3.6 to 5.4 s in the
+  seventh (4003, 4005 and 4006; few samples). The machine's load rose too, and the cause is not confirmed.
+
+`prepared-failover` passed: 3,003 prepared, the first write in 476 ms, and all settled in 525 ms.
+
+| Change to a fault test | Verdict |
+|---|---|
+| `13542cd`: `no-orphans` allows for the drift of tallies | Weaker: with 60 faults it let 6% of `lists` be orphans. **Tightened**: `explain` counts an orphan's index entry, so each group's entries must now equal the documents that it shows. A test shows that the count sees 150 unseen copies. In 4007 it was exact, at 14,622, where the tallies were 2 short. It misses an orphan that has no entry. Like the first rule, it misses a group that owns none of the collection and says that it has swept. |
+| `watch_acknowledged` counts a sync by a node that has since been replaced | Judged by reading. No lost write can hide there: the last audit looks for every acknowledged write, the members are compared, and switching off `ShutOutPredecessor` must be caught. What can hide is a near miss: a reply that rested on a replaced node's copy, in a run that then happened not to lose the write. |
+
+The promises were listed again from the brief, the README and the guarantees. Every test that the guarantees name exists.
+Nothing checks these while nodes fail under load:
+
+- that `$out` is all or nothing, that a join reads one snapshot, and that a transaction's ID includes its user;
+- that other groups keep serving a collection whose move is ending. The guarantees make this an exception to the
+  brief's promise, and the probes have collections of their own;
+- the limits of 30 minutes, an hour and 48 hours, and the brief's 3 TB.
+
+The brief promises a majority in every group that a commit *touched*; the README, in every group that it *wrote to*.
+
+## The first round
+
 An independent check of commit `8b52de0`. Eight runs of the chaos drill were clean. One had a violation, whose likely
 cause `766c207` fixed. The check was then [repeated](#after-the-fix), and found none.
 

@@ -302,6 +302,8 @@ def test_orphans_are_left():
     election = [Fault("fault", ["g0"], 1)]
     assert not rules(Record(stored={"lists": [5005, 5000]}, faults=election))
     assert rules(Record(stored={"lists": [5006, 5000]}, faults=election)) == {"no-orphans"}
+    assert not rules(Record(indexed={"g0": [5000, 5000]}, faults=election))
+    assert rules(Record(indexed={"g0": [5001, 5000]}, faults=election)) == {"no-orphans"}
 
 
 @pytest.mark.parametrize(

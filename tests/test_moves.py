@@ -11,6 +11,8 @@ from pymongo import MongoClient
 from pymongo.errors import PyMongoError
 from raw import Connection, new_session
 
+from drills.chaos.schema import count_entries
+
 pytestmark = pytest.mark.waybill_only
 
 SITES = 20
@@ -123,6 +125,21 @@ def test_a_range_goes_back_and_forth_under_traffic(stock):
     assert stored(stock) == {"g0": 1500, "g1": 1500}
     with fails(11000):
         stock.insert_one({"site": 15, "serial": 15})
+
+
+def test_the_chaos_drills_count_of_entries_sees_orphans(cluster, stock):
+    move(stock, "g1", min={"site": SITES - 1}, max={"site": MaxKey()})
+    assert stored(stock) == {"g0": 2850, "g1": 150}
+    with ThreadPoolExecutor(1) as pool, cluster.router(0) as router:
+        fail_point(router, "holdMovePaused", "alwaysOn")
+        moving = pool.submit(move, stock, "g1", router, min={"site": SITES - 2}, max={"site": SITES - 1})
+        try:
+            eventually(lambda: count_entries(stock, [("n", 1)])["g1"] == [300, 150], "the unseen copies are counted")
+        finally:
+            fail_point(router, "holdMovePaused", "off")
+        moving.result()
+    assert stored(stock) == {"g0": 2700, "g1": 300}
+    assert count_entries(stock, [("n", 1)]) == {"g0": [2700, 2700], "g1": [300, 300]}
 
 
 @pytest.mark.parametrize("victim", ["g0", "g1", "catalog", "router-0"])

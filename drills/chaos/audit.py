@@ -86,7 +86,10 @@ def count_stored(connections: Connections, record: Record) -> None:
             visible = len(list(driver[schema.DATABASE][name].find({}, [])))
             if all(group["settled"] for group in groups):
                 record.stored[name] = [sum(group["documents"] for group in groups), visible]
-                return True
+                if name == "lists":
+                    record.indexed = schema.count_entries(driver[schema.DATABASE].lists, schema.BAY_INDEX)
+                # The balancer may have begun a move meanwhile.
+                return driver.admin.command("balancerCollectionStatus", namespace)["groups"] == groups
         return False
 
     for namespace in [entry["_id"] for entry in driver.config.collections.find()]:

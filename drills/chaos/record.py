@@ -134,6 +134,8 @@ class Record:
     removals: list = field(default_factory=list)
     # For each sharded collection, at the end: `[documents that the groups say they hold, documents that a read finds]`.
     stored: dict = field(default_factory=dict)
+    # For each group that owns part of `lists`, at the end: `[live entries in its index, documents that it shows]`.
+    indexed: dict = field(default_factory=dict)
 
     def save(self, path: Path) -> None:
         with gzip.open(path, "wt", compresslevel=1) as file:

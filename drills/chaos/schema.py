@@ -75,6 +75,14 @@ def count_stock(database: Database, **options) -> list[int]:
     return [document["count"] for document in database.stock.find(sort=[("_id", 1)], **options)]
 
 
+def count_entries(collection: Collection, index: list) -> dict[str, list[int]]:
+    """By group, `[entries, documents]`. A scan passes over an orphan's entry and counts it, but returns nothing."""
+    scan = {"find": collection.name, "hint": dict(index)}
+    figures = collection.database.command("explain", scan, verbosity="executionStats")["executionStats"]
+    groups = figures["executionStages"]["shards"]
+    return {group["shardName"]: [group["totalKeysExamined"], group["nReturned"]] for group in groups}
+
+
 def read_rota(database: Database) -> list[bool]:
     return [driver["on_duty"] for driver in database.rota.find({"_id": {"$gte": 0}}, sort=[("_id", 1)])]
 

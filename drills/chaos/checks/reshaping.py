@@ -25,6 +25,9 @@ def check(history: History) -> Iterator[Violation]:
     for name, (stored, visible) in record.stored.items():
         if abs(stored - visible) > (0 if visible <= TALLY_EXACT_MAX else visible * len(record.faults) / 1000):
             yield Violation("no-orphans", f"the groups hold {stored} documents of {name}, and show {visible}")
+    for group, (entries, visible) in record.indexed.items():
+        if entries != visible:
+            yield Violation("no-orphans", f"{group} indexes {entries} documents of lists, and shows {visible}")
     posts = {tuple(operation.posted): operation for operation in history.operations if operation.posted}
     looks = [operation for operation in history.operations if operation.letters is not None]
     yield from _check_inbox(posts, looks)
