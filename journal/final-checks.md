@@ -27,7 +27,8 @@ both the system's:
 - **Small moves still slow down as a run goes on**, from a median of 0.3 or 0.4 s in the first minute to 3.6 to 5.4 s in the
   seventh (4003, 4005 and 4006; few samples). The machine's load rose too, and the cause is not confirmed.
 
-`prepared-failover` passed: 3,003 prepared, the first write in 476 ms, and all settled in 525 ms.
+`prepared-failover` passed: 3,003 prepared, the first write in 476 ms, and all settled in 525 ms. So did
+`coordinator-loss`: 10,000 in flight, settled in 1,448 ms.
 
 | Change to a fault test | Verdict |
 |---|---|
