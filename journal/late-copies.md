@@ -33,5 +33,7 @@ spending part of the disk's reserve on such receipts; but on a disk with no spac
 
 **Later: small moves were slow.** The independent check found that draining a group with dozens of small collections had not
 ended after 150 s. Every move copied all of its donor's live sessions, 15,000 by then, so a move of one document took 5 s. A
-primary now remembers when it last brought each recipient up to date, and sends only the sessions used since. It starts
-afresh after an election, and after it has itself taken sessions in.
+primary now remembers when it last brought each recipient up to date. Our first version judged by each session's time of use.
+That still read every row, and had to start afresh whenever the donor had itself taken sessions in, so small moves still grew to
+3 s. Now, once a move has begun, the primary notes in memory which sessions change. It starts afresh only after an election, or
+when it has noted 50,000.

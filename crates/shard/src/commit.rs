@@ -214,12 +214,10 @@ impl Shard {
                 self.stage_edit(edit, time, secrecy);
             }
         }
-        // The commit time may be long past, and `PassedOn` must see that these sessions have changed.
-        let now = self.timeline.clock();
-        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), now)?;
+        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), time)?;
         if let Some(Receipt { id, statement, result, collection }) = contents.receipt {
             self.note_receipt(collection.id, id.session);
-            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], now)?;
+            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], time)?;
         }
         self.locks.release(contents.locks, contents.attempt);
         self.counters.transactions_committed += 1;

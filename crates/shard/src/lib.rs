@@ -32,6 +32,7 @@ mod moves;
 mod open;
 mod outbox;
 mod overlay;
+mod passed_on;
 mod race;
 mod read;
 mod read_locks;

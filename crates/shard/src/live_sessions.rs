@@ -4,9 +4,9 @@
 //! `Marks::sessions_complete_from`. That rests on a driver retrying within `ShardConfig::session_timeout`. Idleness is
 //! judged by this primary's own stopwatch, so a clock that jumps retires nobody early.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use waybill_protocol::{GroupId, Instant, LiveSession, SessionId, SessionPage, Timestamp};
+use waybill_protocol::{Instant, LiveSession, SessionId, SessionPage, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::halt::{Result, damaged};
@@ -31,26 +31,6 @@ pub(crate) struct Retirement {
     sweep: Option<(SessionId, Timestamp)>,
 }
 
-/// What this primary's moves have given to other groups, so that a run of small moves does not copy every session each time.
-#[derive(Default)]
-pub(crate) struct PassedOn {
-    sent: BTreeMap<GroupId, Timestamp>,
-    /// Sessions that come from elsewhere bring their own times of use, which say nothing of when they came.
-    adopted_at: Timestamp,
-}
-
-impl PassedOn {
-    /// `recipient` has stored every session as it was at `time`, or later.
-    pub(crate) fn note_sent(&mut self, recipient: GroupId, time: Timestamp) {
-        self.sent.insert(recipient, time);
-    }
-
-    /// Only sessions used at this time or later can be news to `recipient`.
-    pub(crate) fn since(&self, recipient: GroupId) -> Timestamp {
-        self.sent.get(&recipient).copied().filter(|&sent| self.adopted_at < sent).unwrap_or(Timestamp::ZERO)
-    }
-}
-
 impl Shard {
     pub(crate) fn list_sessions(
         &mut self,
@@ -62,16 +42,11 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_prepared_by(arrived) {
             return Err(Wait::ToRead(lock).into());
         }
-        Ok(self.session_page(store, from, Timestamp::ZERO)?)
+        Ok(self.session_page(store, from)?)
     }
 
-    pub(crate) fn session_page(
-        &mut self,
-        store: &dyn Store,
-        from: SessionId,
-        used_since: Timestamp,
-    ) -> Result<SessionPage, StoreError> {
-        let (ids, mut next) = self.live_session_ids(store, from, |used| used >= used_since)?;
+    pub(crate) fn session_page(&mut self, store: &dyn Store, from: SessionId) -> Result<SessionPage, StoreError> {
+        let (ids, mut next) = self.live_session_ids(store, from, |_| true)?;
         let (mut sessions, mut bytes) = (Vec::new(), 0);
         for id in ids {
             if bytes >= PAGE_BYTES {
@@ -88,7 +63,6 @@ impl Shard {
 
     pub(crate) fn adopt_sessions(&mut self, store: &dyn Store, others: &[LiveSession]) -> Result<(), StoreError> {
         for other in others {
-            self.passed_on.adopted_at = self.timeline.clock();
             let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
             session.adopt(store, &mut self.overlay, other)?;
             self.sessions.put_back(session);
@@ -100,6 +74,7 @@ impl Shard {
     pub(crate) fn retire_idle_sessions(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         if self.now.instant >= self.retirement.mark_due && self.retirement.sweep.is_none() {
             self.retirement.mark_due = self.now.instant + self.config.session_timeout;
+            self.sessions.passed_on.forget();
             if !self.retirement.marks.is_empty() {
                 // An idle group's clock falls behind the times that retries carry.
                 self.tick();

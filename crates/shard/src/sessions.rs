@@ -17,6 +17,7 @@ use crate::cache::Cache;
 use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::overlay::{Overlay, View};
+use crate::passed_on::PassedOn;
 
 const BLOCK_NUMBERS: u64 = 512;
 
@@ -37,6 +38,8 @@ pub(crate) struct Session {
     /// The receipts of `head.highest` that no longer share its row.
     earlier_receipts: FxHashMap<u32, StatementResult>,
     earlier_bytes: usize,
+    /// Its number or its receipts have changed since it was taken out.
+    is_changed: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -80,11 +83,12 @@ impl Bits {
 
 pub(crate) struct Sessions {
     cache: Cache<SessionId, Session>,
+    pub(crate) passed_on: PassedOn,
 }
 
 impl Sessions {
     pub(crate) fn new(cache_bytes: usize) -> Self {
-        Self { cache: Cache::new(cache_bytes) }
+        Self { cache: Cache::new(cache_bytes), passed_on: PassedOn::default() }
     }
 
     pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
@@ -95,7 +99,8 @@ impl Sessions {
             Some(head) => head,
             None => view.record(&keys::idle_session(id))?.unwrap_or_default(),
         };
-        let mut session = Session { id, head, earlier_receipts: FxHashMap::default(), earlier_bytes: 0 };
+        let mut session =
+            Session { id, head, earlier_receipts: FxHashMap::default(), earlier_bytes: 0, is_changed: false };
         for row in 0..session.head.earlier_receipt_rows {
             session
                 .keep_earlier(view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"))?);
@@ -103,7 +108,10 @@ impl Sessions {
         Ok(session)
     }
 
-    pub(crate) fn put_back(&mut self, session: Session) {
+    pub(crate) fn put_back(&mut self, mut session: Session) {
+        if std::mem::take(&mut session.is_changed) {
+            self.passed_on.note_change(session.id);
+        }
         let bytes = session.bytes();
         self.cache.insert(session.id, session, bytes);
     }
@@ -264,7 +272,7 @@ impl Session {
             self.move_to(store, overlay, number)?;
         }
         if number == self.head.highest {
-            self.head.used_at = self.head.used_at.max(time);
+            (self.head.used_at, self.is_changed) = (self.head.used_at.max(time), true);
             let earlier = std::mem::replace(&mut self.head.receipts, receipts);
             if !earlier.is_empty() {
                 // Rewriting a large batch's receipts with each part of it would take quadratic time.

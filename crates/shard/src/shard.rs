@@ -19,7 +19,7 @@ use crate::drain::Drain;
 use crate::escrow::Escrow;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
-use crate::live_sessions::{PassedOn, Retirement};
+use crate::live_sessions::Retirement;
 use crate::locks::{Locks, rank};
 use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
@@ -52,7 +52,6 @@ pub struct Shard {
     pub(crate) documents: Documents,
     pub(crate) sessions: Sessions,
     pub(crate) retirement: Retirement,
-    pub(crate) passed_on: PassedOn,
     pub(crate) open: OpenTransactions,
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
@@ -133,7 +132,6 @@ impl Shard {
             documents: Documents::new(config.cache_bytes / 16 * 13),
             sessions: Sessions::new(config.cache_bytes / 8),
             retirement: Retirement::default(),
-            passed_on: PassedOn::default(),
             open: OpenTransactions::default(),
             sealed: SealedTransactions::default(),
             locks: Locks::default(),

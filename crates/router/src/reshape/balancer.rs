@@ -2,7 +2,7 @@
 //! routers that died in the middle of a move.
 //!
 //! It runs on the router that the catalog's primary names, and keeps nothing that matters: two at once, or none for a
-//! while, do no harm. Each group takes part in one of its moves at a time.
+//! while, do no harm. Each group takes part in one of its moves at a time, not counting those of small collections.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,9 @@ const HURRY: u32 = 5;
 /// In rounds at their idle pace: how long a collection must stay uneven, since a bulk load often is for a moment.
 const UNEVEN_FOR: u32 = 3;
 const REST_AFTER_FAILURE: u32 = 3;
+/// Moving so little is all round trips and no load, so several such moves run at once.
+const SMALL_BYTES: u64 = 256 << 10;
+const LIGHT_JOBS_MAX: usize = 8;
 
 #[derive(Default)]
 struct Memory {
@@ -135,7 +138,10 @@ impl Balancer {
     /// Whether there was anything to do.
     fn consider_move(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
         let (memory, wall) = (self.memory.borrow(), self.worker.now().wall);
-        let is_free = |group| !memory.jobs.values().flatten().any(|&busy| busy == group);
+        let is_small = entry.layout.groups().iter().all(|&group| census.holdings.bytes(group, entry.id) < SMALL_BYTES);
+        let light_jobs = memory.jobs.values().filter(|groups| groups.is_empty()).count();
+        let is_busy = |group| memory.jobs.values().flatten().any(|&busy| busy == group);
+        let is_free = |group| if is_small { light_jobs < LIGHT_JOBS_MAX } else { !is_busy(group) };
         let staying = census.staying();
         let least = staying.iter().map(|&group| census.holdings.bytes(group, entry.id)).min().unwrap_or(0);
         let is_cuttable = |group| {
@@ -161,7 +167,8 @@ impl Balancer {
             || uneven_for.is_none_or(|time| time < UNEVEN_FOR * self.period);
         let Some((shift, samples)) = planned.filter(|(shift, _)| shift.draining || !is_held) else { return Ok(false) };
         let (entry, bytes) = (entry.clone(), census.holdings.bytes(shift.donor, entry.id));
-        self.start(Subject::Collection(entry.id), vec![shift.donor, shift.recipient], async move |this| {
+        let groups = if is_small { Vec::new() } else { vec![shift.donor, shift.recipient] };
+        self.start(Subject::Collection(entry.id), groups, async move |this| {
             if !this.shift(&entry, shift, samples).await? {
                 this.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), (bytes, shift.bytes_max));
             }

@@ -15,7 +15,7 @@ const TURN_PAUSE: Duration = Duration::from_millis(50);
 /// A router that has recorded a move tells its donor well within this.
 const START_WITHIN: Duration = Duration::from_secs(1);
 /// How long a move lets those of a drain go first.
-const GIVE_WAY_MAX: Duration = Duration::from_secs(5);
+const GIVE_WAY_MAX: Duration = Duration::from_secs(60);
 /// Each is an election in the donor, or a change to the collection's indexes or options.
 const INTERRUPTIONS_MAX: u32 = 20;
 

@@ -18,6 +18,7 @@ use waybill_storage::Store;
 use crate::collections::CollectionState;
 use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
+use crate::passed_on::ChangeCount;
 use crate::shard::Shard;
 
 /// A mover that has asked for nothing in this long has given up.
@@ -30,10 +31,7 @@ pub(super) struct Outbound {
     pub(super) keys: KeySpan,
     mover: RouterId,
     pub(super) recipient: GroupId,
-    /// The group's clock at the offer.
-    pub(super) offered_at: Timestamp,
-    /// The recipient already has the sessions that were last used before this.
-    sessions_since: Timestamp,
+    pub(super) offered_at: ChangeCount,
     began: Instant,
     asked_at: Instant,
     /// Where the first pass has got to, until it is over.
@@ -75,23 +73,25 @@ impl Shard {
     ) -> Result<Transferred> {
         self.collections.routed(&self.overlay, collection)?;
         let now = self.now.instant;
-        let outbound = self.moves.outbound.entry(collection.id).or_insert_with(|| Outbound {
-            keys: keys.clone(),
-            mover,
-            recipient,
-            offered_at: self.timeline.clock(),
-            sessions_since: self.passed_on.since(recipient),
-            began: now,
-            asked_at: now,
-            next_document: Some(Bytes::new()),
-            next_session: Some(SessionId([0; 16])),
-            changed_documents: BTreeSet::new(),
-            changed_sessions: BTreeSet::new(),
-            parcels: 0,
-            last: None,
-            bytes_examined: 0,
-            bytes_sent: 0,
-            pause: None,
+        let outbound = self.moves.outbound.entry(collection.id).or_insert_with(|| {
+            let (offered_at, news) = self.sessions.passed_on.begin(recipient);
+            Outbound {
+                keys: keys.clone(),
+                mover,
+                recipient,
+                offered_at,
+                began: now,
+                asked_at: now,
+                next_document: Some(Bytes::new()),
+                next_session: news.is_none().then_some(SessionId([0; 16])),
+                changed_documents: BTreeSet::new(),
+                changed_sessions: news.unwrap_or_default(),
+                parcels: 0,
+                last: None,
+                bytes_examined: 0,
+                bytes_sent: 0,
+                pause: None,
+            }
         });
         outbound.asked_at = now;
         Ok(Transferred::Offered(self.term))
@@ -153,7 +153,7 @@ impl Shard {
         } else if let Some(start) = outbound.next_document.take() {
             self.pack_documents(store, &collection, &mut outbound, &start, rows.max(1), &mut parcel)?;
         } else if let Some(from) = outbound.next_session {
-            let page = self.session_page(store, from, outbound.sessions_since)?;
+            let page = self.session_page(store, from)?;
             (parcel.sessions, outbound.next_session) = (page.sessions, page.next);
         }
         if !Rule::CarryReceipts.holds() {

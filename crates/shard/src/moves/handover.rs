@@ -106,7 +106,7 @@ impl Shard {
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;
         self.change_custody(next.id, |custody| custody.sweep = Some(Bytes::new()));
-        self.passed_on.note_sent(recipient, offered_at);
+        self.sessions.passed_on.note_sent(recipient, offered_at);
         self.counters.ranges_handed_over += 1;
         Ok(Some(self.placement(next)))
     }
