@@ -58,6 +58,8 @@ single large cost.
 - **One slow disk took two thirds of the cluster's throughput.** At 100 operations a second no single sync was long
   enough to count as trouble, so its primary stayed. After 15 s everything that touched the group had backed up into the
   clients' pools. A primary now hands over after 4 s of syncs above 50 ms, unless a backup is slow too (`58c5c33`).
+  **That is half a cure.** In the next run it took 13 s, and spreading then gave the machine primaries again. We take it
+  that an odd quick sync resets the count. It should decay instead, and a slow backup should lose its standing as steady.
 - **A check in the simulator was wrong.** It asked a random router whether moves had ended, and took the silence of one
   that had been killed for good as a no. It now asks another. An independent check found it as strict as before.
 
