@@ -1,5 +1,46 @@
 # The last checks
 
+## After drains were made quicker: `b26820a`
+
+An independent check. **No answer was wrong, but two of the four runs with `--reshape` still broke `recovers`: a drain can
+be too slow while an operator keeps moving the same collection.** Each seed ran once, set to 360 s, all at the same time on
+a 32-core machine. 4004 and 4006 had failed on `dfba2fe`, and were repeated to test the fix. The others are new.
+
+| Seed | Flags | Faults | Operations | Moves by hand | Gap, s | Drains, s | Violations |
+|---|---|--:|--:|--:|--:|---|---|
+| 4021 | `--backups` | 75 | 308,745 | | 1.30 | | none |
+| 4022 | | 79 | 290,773 | | 1.21 | | none |
+| 4004 | `--reshape` | 63 | 444,304 | 394 | 1.31 | 11, 36, **184** | a drain took 181 s, of 150 allowed |
+| 4023 | `--reshape` | 62 | 302,834 | 288 | 1.32 | 33, 33, 109 | none |
+| 4024 | `--reshape --backups` | 59 | 488,634 | 429 | 1.58 | 33, 46, **unfinished** | 3 ranges left after a wait of 150 s; a router exited |
+| 4006 | `--reshape --groups 8` | 79 | 276,519 | 337 | 1.30 | 59, 55, 71 | none |
+
+The drains' column runs until the group's nodes were stopped, which is a few seconds more than the rule counts. No kind of
+fault was skipped, and 27 backups were judged.
+
+- **Small moves are mended.** Their median stayed at 0.2 s or less in every minute of 4004 and 4024, and some 110
+  collections left a group in about 20 s.
+- **Moves by hand still take a drain's turns, after a minute. This is the system's fault, and is not fixed.** The balancer
+  takes one range of `lists` at a time, every 6 to 8 s at best. A `moveChunk` gives way for 60 s, but stays queued when its
+  client hangs up, so a minute's worth then go ahead one after another. In the last 85 s of 4004's drain, 3 ranges left the
+  group, while `lists` had over 20 other moves begun.
+- **The router's exit is not explained.** It was being started under libfaketime, and was gone without having logged its
+  first line. Started again without the library, it ran. In a trial, 60 of 2,467 starts with the library died in the
+  library's own set-up, and none of 3,912 without it. So the drill is the likelier culprit; but each of those 60 left a
+  message, and this one left none. The rule was left as it is.
+
+Two drills begun on `dfba2fe` **did not finish, and give no result**. The last line of `long-partition` was "cutting g1-a
+off for 90 s", and that of `reshape`, just after "shrinking", was "killed g2-a". Why they ended is not recorded.
+
+| Read | Verdict |
+|---|---|
+| `e8af99a`: `no-orphans` counts index entries | Stricter than `13542cd`, whose conditions all stay. It can fail: its two tests pass, one with 150 real unseen copies. It was exact in all four runs, where the tallies were 9 to 13 short. Against the first rule, it covers more collections, and is as strict for any orphan that has an index entry. It is **weaker for one that has none**, in `lists`, the only collection of over 500 documents. No least count would notice if it counted no group. |
+| `b26820a`: a move sends only the sessions that have changed | No way was found for a write to apply twice. Every change to a session's number or receipts is noted, adopted ones too. A recipient counts as up to date only at a handover, and only as of that move's start. An election, 50,000 notes or the half-hourly look for idle sessions forgets everything, and no group's name is used twice. `exactly-once` held over 54,933 repeats across a move. No test aims at `passed_on.rs` itself, and these runs are too short to reach the half hour. |
+
+The promises were compared again with the brief and the README. The drill's list has all five of the one and all six of
+the other, every test that the guarantees name exists, and the gaps listed below still stand. One is new: nothing checks
+that a move by hand waits for a drain for a minute at most.
+
 ## With moves, drains and replacements: `dfba2fe`
 
 An independent check. **No answer was wrong, but a drain can still be too slow: all five runs with `--reshape` broke
