@@ -83,3 +83,10 @@ and no application noticed a planned change. The longest that a group, free to s
 tallies 2 to 5 *short* of 12,000 to 17,000. Each election may put a tally out by a thousandth, as documented, and no exact count
 can be had from outside. The rule is now exact for every sharded collection of up to 500 documents, and allows that drift
 in larger ones. [A later check](final-checks.md) found an exact count for those, in `explain`.
+
+## A process started under libfaketime could die at once
+
+One run reported a router that had exited unasked, as it was started with a skewed clock. In a loop, 39 of 627 such starts died.
+The library was loaded into `waybill cluster start` too, and passed the name of that process's semaphore down; if the starter
+had gone by the time that its child looked, the library ended the child. The name is no longer passed on, and none of 622 starts
+died. The deaths in the loop each left a message and the one in the run did not, so we cannot be sure that it was the same.

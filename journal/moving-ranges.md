@@ -75,7 +75,7 @@ that donor again; it now does when more room appears.
 **An operator's moves could starve a drain.** A collection has one move at a time, and waiting `moveChunk`s asked for their
 turn more often than the balancer did. The independent check saw a drain get a turn every 16 to 48 s. A move that does not help
 the drain now gives way to it. Five seconds of that was too little, since a queue of moves that had each waited so long took
-every turn again (seed 4007). It is now a minute.
+every turn again (seed 4007). So did a minute (4004, 4024). A move that has waited a minute is now refused, with the reason.
 
 **So could many small collections.** With that mended, drains of one or two hundred tiny collections still took over 150 s on
 an overloaded machine (seeds 4003 to 4006): they went one at a time, at about 0.7 s each. Up to eight moves of collections under

@@ -14,7 +14,7 @@ use crate::{HoldPoint, Operation, Result, Worker};
 const TURN_PAUSE: Duration = Duration::from_millis(50);
 /// A router that has recorded a move tells its donor well within this.
 const START_WITHIN: Duration = Duration::from_secs(1);
-/// How long a move lets those of a drain go first.
+/// How long a move waits for a drain of its collection to end, before it is refused.
 const GIVE_WAY_MAX: Duration = Duration::from_secs(60);
 /// Each is an election in the donor, or a change to the collection's indexes or options.
 const INTERRUPTIONS_MAX: u32 = 20;
@@ -102,7 +102,12 @@ impl Worker {
                 continue;
             }
             let Some(next) = next else { return Ok(()) };
-            if self.now().instant < give_way_until && self.would_hold_up_a_drain(&next).await? {
+            if self.would_hold_up_a_drain(&next).await? {
+                if self.now().instant >= give_way_until {
+                    let message =
+                        format!("{namespace} is being drained from a group: move it afterwards, or stop the balancer");
+                    return Err(Cause::new(Code::IllegalOperation, message));
+                }
                 self.sleep(TURN_PAUSE).await;
                 continue;
             }

@@ -54,6 +54,8 @@ fn command(layout: &Layout, process: &Process, start: Start) -> anyhow::Result<C
     if process.group().is_some() {
         command.env_remove(waybill_server::ADMIN_PASSWORD_VARIABLE);
     }
+    // libfaketime names this process's semaphore there, and ends a child that comes for it after we have gone.
+    command.env_remove("FAKETIME_SHARED");
     command.stdin(Stdio::null());
     Ok(command)
 }
