@@ -6,6 +6,7 @@ hot        every move increments one document
 contended  every move reads one document, and then writes it
 stock      those again through MongoDB's Go driver, with 3,000 writes a second in place of the ladder
 failover   a primary is killed at peak, which is 70% of the ladder's highest rate
+freeze     the same with SIGSTOP, which closes no sockets, like a machine that falls silent
 burst      twice the peak for ten seconds
 overload   twice what the system can do
 apart      the main job and `hot` with 1 ms round trips between replicas; needs root

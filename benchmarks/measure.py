@@ -5,6 +5,7 @@ import dataclasses
 import json
 import math
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -51,7 +52,7 @@ class Load:
     clients: int | None = None
     # "bench" is `waybill bench`, always the same binary whichever system is measured. "stock" is the Go driver.
     driver: str = "bench"
-    # "kill" a primary, "burst" to twice the rate, or keep replicas "apart".
+    # "kill" or "freeze" a primary, "burst" to twice the rate, "flood" past capacity, or keep replicas "apart".
     event: str | None = None
 
     def argv(self, uri: str, pids: list[int]) -> list[str]:
@@ -75,15 +76,15 @@ def measure(system: System, load: Load) -> dict:
         pids = [process.pid for process in cluster.status()]
         victim = cluster.primary("g0")
         round_trips_ms = stack.enter_context(one_millisecond_apart(cluster)) if load.event == "apart" else None
-        memory_mib = stack.enter_context(_watching_memory(pids))
+        memory_mib = stack.enter_context(watching_memory(pids))
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         generator = stack.enter_context(subprocess.Popen(load.argv(cluster.uri, pids), **pipes))
         stack.callback(generator.kill)
-        if load.event == "kill":
+        if load.event in ("kill", "freeze"):
             next(line for line in generator.stderr if line.startswith("Running"))
             time.sleep(KILL_AT_S)
             killed_unix_ms = time.time() * 1000
-            cluster.kill(victim)
+            os.kill(victim.pid, signal.SIGKILL if load.event == "kill" else signal.SIGSTOP)
         output, complaints = generator.communicate()
     if generator.returncode != 0:
         raise ClusterError(f"{system.name}, {load}: exit {generator.returncode}\n{complaints[-600:]}\n{output[:3000]}")
@@ -92,7 +93,10 @@ def measure(system: System, load: Load) -> dict:
     figures = {name: report[name] for name in FIGURES} | {"memory_mib": max(memory_mib)}
     if report["failures"]:
         print(report.get("errors") or complaints, file=sys.stderr)
-    if load.event == "kill":
+    if load.event == "flood":
+        figures |= {"memory_mib_every_5_s": memory_mib[::10]}
+        figures |= {"writes_every_5_s": [second["writes"] for second in report["timeline"][2::5]]}
+    if load.event in ("kill", "freeze"):
         figures |= _failover_figures(report, killed_unix_ms)
     if load.event == "burst":
         figures |= {"drain_ms": report["burst"]["drain_ms"], "burst_p99_ms": report["burst"]["txn_p99_ms"]}
@@ -124,8 +128,8 @@ def _rounded(value):
 
 
 @contextlib.contextmanager
-def _watching_memory(pids: list[int]) -> Iterator[list[float]]:
-    """Yields a list that fills with the processes' total resident memory, in MiB."""
+def watching_memory(pids: list[int]) -> Iterator[list[float]]:
+    """Yields a list that fills with the processes' total resident memory in MiB, twice a second."""
     samples, stop = [], threading.Event()
 
     def resident_mib(pid: int) -> float:

@@ -5,7 +5,7 @@ import dataclasses
 from benchmarks.measure import KILL_AT_S, Load, System, measure
 from benchmarks.results import Results, on_target
 
-PARTS = ["flat", "ladder", "hot", "contended", "stock", "failover", "burst", "overload", "apart"]
+PARTS = ["flat", "ladder", "hot", "contended", "stock", "failover", "freeze", "burst", "overload", "apart"]
 LIGHT_RATE = 3000
 LADDERS = {
     "mongodb": [2000, LIGHT_RATE, 4000, 5000, 6000, 8000, 10_000],
@@ -52,6 +52,10 @@ class Round:
         for system in self.systems:
             self._one(system, Load(KILL_AT_S + 31, rate=self._peak(system), event="kill"))
 
+    def freeze(self) -> None:
+        for system in self.systems:
+            self._one(system, Load(KILL_AT_S + 31, rate=self._peak(system), event="freeze"))
+
     def burst(self) -> None:
         for system in self.systems:
             self._one(system, Load(26, rate=self._peak(system), event="burst"))
@@ -59,8 +63,8 @@ class Round:
     def overload(self) -> None:
         """What a system does flat out, and then when it is offered twice that."""
         for system in self.systems:
-            capacity = self._one(system, Load(self.seconds, clients=512))["writes_per_s"]
-            self._one(system, Load(self.seconds, rate=round(2 * capacity)))
+            capacity = self._one(system, Load(min(self.seconds, 10), clients=512))["writes_per_s"]
+            self._one(system, Load(self.seconds, rate=round(2 * capacity), event="flood"))
 
     def apart(self) -> None:
         """MongoDB is left out, as its members share an address with their clients."""

@@ -84,11 +84,24 @@ def describe(report, samples, directory):
     stored = sum(file.stat().st_size for file in directory.glob("**/store/live/*") if file.exists())
     print(f"  stores {stored // MIB} MiB, largest node {max(s['resident'] for s in samples) // MIB} MiB;", end=" ")
     print(describe_tail(timeline))
-    for start in range(0, len(timeline) if len(timeline) > 120 else 0, 60):
-        minute = timeline[start : start + 60]
-        cpu = sum(spent("cpu", began + start * 1000, len(minute)).values())
-        resident = min(samples, key=lambda s: abs(s["ms"] - minute[-1]["unix_ms"]))["resident"] // MIB
-        print(f"  minute {start // 60 + 1}: {cpu} us/write, {resident} MiB, {describe_tail(minute)}")
+    if len(report["minutes"]) < 2:
+        return
+    for number, minute in enumerate(report["minutes"]):
+        cpu = sum(spent("cpu", began + number * 60_000, 60).values())
+        resident = min(samples, key=lambda s: abs(s["ms"] - began - (number + 1) * 60_000))["resident"] // MIB
+        tail = "/".join(f"{minute[f'txn_{name}_ms']:.1f}" for name in ("p50", "p99", "p999"))
+        print(f"  minute {number + 1}: {cpu} us/write, {resident} MiB, p50/p99/p99.9 {tail}")
+
+    def upkeep_us(second):
+        cpu = spent("cpu", second["unix_ms"], 1)
+        return cpu.get("flush", 0) + cpu.get("compact", 0)
+
+    ranked = sorted(((upkeep_us(second), second) for second in timeline[1:-1]), key=lambda pair: pair[0])
+    print("  seconds in fifths, by the CPU that flushes and compactions took:")
+    for fifth in range(5):
+        costs, seconds = zip(*ranked[fifth * len(ranked) // 5 : (fifth + 1) * len(ranked) // 5], strict=True)
+        late = sum(second["txns_over_25_ms"] for second in seconds) / sum(second["txns_due"] for second in seconds)
+        print(f"    {costs[0]} to {costs[-1]} us/write: {late:.2%} over 25 ms, {describe_tail(seconds)}")
 
 
 def main():
@@ -120,13 +133,15 @@ def main():
                 others.start()
                 while bench.poll() is None:
                     samples.append(sample(processes))
-                    time.sleep(1)
+                    time.sleep(0.25)
                 others.join()
                 output.seek(0)
                 report = json.load(output)
             if args.report:
                 args.report.write_text(json.dumps(report))
             describe(report, samples, pathlib.Path(directory))
+            logs = [*pathlib.Path(directory).glob("*.log"), *pathlib.Path(directory).glob("logs/*")]
+            print("  ranges moved:", sum(log.read_text().count("a move has begun") for log in logs))
             for kind, began, ended, rounds in spells:
                 seconds = [second for second in report["timeline"] if began <= second["unix_ms"] / 1000 <= ended - 1]
                 pace = f"; {statistics.mean(rounds):.2f} s a round" if rounds else ""

@@ -26,6 +26,7 @@ SECTIONS = [
     ("Go driver, `hot`", {"part": "stock", "workload": "hot"}, RETRIES),
     ("Go driver, `contended`", {"part": "stock", "workload": "contended"}, RETRIES),
     ("Primary killed", {"part": "failover"}, AT_PEAK | FAILOVER),
+    ("Primary frozen", {"part": "freeze"}, AT_PEAK | FAILOVER),
     ("Burst", {"part": "burst"}, AT_PEAK | BURST),
     ("Flat out, 512 clients", {"part": "overload", "rate": 0}, KEPT),
     ("Offered twice that", {"part": "overload", "clients": None}, KEPT | {"failures": "failed or never started"}),

@@ -78,6 +78,8 @@ pub struct Report {
     pub outages: Vec<OutageReport>,
     pub burst: Option<BurstReport>,
     pub timeline: Vec<SecondReport>,
+    /// Whole minutes only.
+    pub minutes: Vec<MinuteReport>,
 }
 
 #[derive(Debug, Serialize)]
@@ -131,6 +133,14 @@ pub struct SecondReport {
     pub txns_due: usize,
     pub txns_over_25_ms: usize,
     pub txns_over_50_ms: usize,
+}
+
+/// Of moves that were due in one minute, which has enough of them for a p99.9.
+#[derive(Debug, Serialize)]
+pub struct MinuteReport {
+    pub txn_p50_ms: Option<f64>,
+    pub txn_p99_ms: Option<f64>,
+    pub txn_p999_ms: Option<f64>,
 }
 
 impl Report {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{BurstReport, Findings, GroupReport, OutageReport, Report, SecondReport};
+use super::{BurstReport, Findings, GroupReport, MinuteReport, OutageReport, Report, SecondReport};
 use crate::Args;
 use crate::record::{MoveSample, Record, Second, percentile_ms};
 use crate::silence::{self, Silence};
@@ -67,6 +67,7 @@ impl Report {
             outages,
             burst: args.burst_window().map(|window| burst(&record, window, started_unix_ms)),
             timeline: timeline(&record, length, started_unix_ms),
+            minutes: minutes(&record.moves, length),
             errors: record.errors,
             violations: record.violations,
         }
@@ -185,6 +186,18 @@ fn timeline(record: &Record, run_end: Duration, start_unix_ms: u64) -> Vec<Secon
         }
     };
     (0..run_end.as_secs_f64().ceil() as u64).map(report).collect()
+}
+
+fn minutes(moves: &[MoveSample], run_end: Duration) -> Vec<MinuteReport> {
+    let report = |minute: u64| {
+        let moves = due_in(moves, Duration::from_secs(60 * minute)..Duration::from_secs(60 * (minute + 1)));
+        MinuteReport {
+            txn_p50_ms: percentile_ms(moves, 0.5),
+            txn_p99_ms: percentile_ms(moves, 0.99),
+            txn_p999_ms: percentile_ms(moves, 0.999),
+        }
+    };
+    (0..run_end.as_secs() / 60).map(report).collect()
 }
 
 #[cfg(test)]
