@@ -9,7 +9,7 @@ PARTS = ["flat", "ladder", "hot", "contended", "stock", "failover", "freeze", "b
 LIGHT_RATE = 3000
 LADDERS = {
     "mongodb": [2000, LIGHT_RATE, 4000, 5000, 6000, 8000, 10_000],
-    "waybill": [LIGHT_RATE, 10_000, 18_000, 24_000, 28_000, 32_000, 36_000, 40_000, 50_000, 60_000, 70_000],
+    "waybill": [LIGHT_RATE, 10_000, 24_000, 32_000, 36_000, 40_000, 45_000, 50_000, 60_000, 70_000],
 }
 
 

@@ -3,7 +3,7 @@
     target/benchmarks/venv/bin/python -m benchmarks.shedding
 
 The main job alone seldom gets that far, since each connection has one request in flight. Beside the flood, a stock
-driver with its retries turned off shows the errors that applications get.
+driver shows the errors that applications get.
 """
 
 import argparse
@@ -14,38 +14,35 @@ import json
 import os
 import subprocess
 import threading
-import time
 
 import pymongo
 
 from benchmarks.measure import WAYBILL, watching_memory
 from drills.cluster import Cluster
 
-PROBES = 16
+PROBES = 64
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--port", type=int, default=27600)
-    parser.add_argument("--generators", type=int, default=2)
+    parser.add_argument("--generators", type=int, default=4)
     parser.add_argument("--clients", type=int, default=15_000, help="for each generator")
-    parser.add_argument("--rate", type=int, default=10_000, help="for each generator")
+    parser.add_argument("--rate", type=int, default=6000, help="for each generator")
     parser.add_argument("--seconds", type=int, default=30)
     options = parser.parse_args()
 
-    with Cluster(options.port, groups=1, routers=4) as cluster:
+    with Cluster(options.port, groups=1, routers=6, settings={"cache_mib": 64}) as cluster:
         for member in cluster.members("g0"):
             for thread in os.listdir(f"/proc/{member.pid}/task"):
                 os.sched_setaffinity(int(thread), {min(os.sched_getaffinity(0))})
-        (calm,) = run_generators(cluster, 1, "--rate", 0, "--clients", 512, "--seconds", 5)
-        print(f"512 clients, flat out: {calm['writes_per_s']:.0f} writes/s")
+        (calm,) = run_generators(cluster, 1, "--rate", 0, "--clients", 512, "--seconds", options.seconds)
+        print("512 clients, writes/s every 5 s:", *writes_every_5_s([calm]))
         flood = ["--rate", options.rate, "--clients", options.clients, "--seconds", options.seconds, "--timeout", 10]
         with watching_memory([process.pid for process in cluster.status()]) as memory, probing(cluster) as answers:
             reports = run_generators(cluster, options.generators, *flood)
 
-    seconds = zip(*(report["timeline"] for report in reports), strict=True)
-    writes = [sum(part["writes"] for part in second) for second in seconds]
-    print("Flooded, writes/s every 5 s:", *(sum(writes[at : at + 5]) // 5 for at in range(0, len(writes), 5)))
+    print("Flooded, writes/s every 5 s:", *writes_every_5_s(reports))
     print("MiB of all servers, every 5 s:", *(round(mib) for mib in memory[::10]))
     errors = collections.Counter()
     for report in reports:
@@ -54,6 +51,12 @@ def main() -> None:
     print("Wrong answers:", sum(report["wrong_answers"] for report in reports), end="; ")
     print("unfinished audits:", sum(bool(report["audit"]["error"]) for report in reports))
     print("pymongo:", dict(collections.Counter(answers)))
+
+
+def writes_every_5_s(reports: list[dict]) -> list[int]:
+    seconds = zip(*(report["timeline"] for report in reports), strict=True)
+    writes = [sum(part["writes"] for part in second) for second in seconds]
+    return [sum(writes[at : at + 5]) // 5 for at in range(0, len(writes), 5)]
 
 
 def run_generators(cluster: Cluster, count: int, *arguments) -> list[dict]:
@@ -65,29 +68,41 @@ def run_generators(cluster: Cluster, count: int, *arguments) -> list[dict]:
         return list(pool.map(run, range(count)))
 
 
+class Answers(pymongo.monitoring.CommandListener):
+    """How each attempt ended, including those that the driver repeats by itself."""
+
+    def __init__(self):
+        self.seen = []
+
+    def started(self, event) -> None:
+        pass
+
+    def succeeded(self, event) -> None:
+        codes = [str(error["code"]) for error in event.reply.get("writeErrors", [])]
+        self.seen.append(" ".join([event.command_name, *(codes or ["ok"]), *event.reply.get("errorLabels", [])]))
+
+    def failed(self, event) -> None:
+        labels = event.failure.get("errorLabels", [])
+        self.seen.append(" ".join([event.command_name, str(event.failure.get("code")), *labels]))
+
+
 @contextlib.contextmanager
 def probing(cluster: Cluster):
-    """Yields a list that fills with how each of a stock driver's reads and writes ended."""
-    answers, stop = [], threading.Event()
-    probes = pymongo.MongoClient(cluster.uri, retryReads=False, retryWrites=False).probe.probes
+    """Yields a list that fills with the answers to a stock driver's reads and writes."""
+    answers, stop = Answers(), threading.Event()
+    probes = pymongo.MongoClient(cluster.uri, event_listeners=[answers]).probe.probes
     probes.insert_one({})
-    operations = {"find": probes.find_one, "insert": lambda: probes.insert_one({})}
 
     def probe() -> None:
-        while not stop.is_set():
-            for name, operation in operations.items():
-                try:
+        while not stop.wait(0.5):
+            for operation in (probes.find_one, lambda: probes.insert_one({})):
+                with contextlib.suppress(pymongo.errors.PyMongoError):
                     operation()
-                    answers.append(f"{name} ok")
-                except pymongo.errors.PyMongoError as error:
-                    labels = (getattr(error, "details", None) or {}).get("errorLabels", [])
-                    answers.append(" ".join([name, str(getattr(error, "code", type(error).__name__)), *labels]))
-            time.sleep(0.5)
 
     with concurrent.futures.ThreadPoolExecutor(PROBES) as pool:
         running = [pool.submit(probe) for _ in range(PROBES)]
         try:
-            yield answers
+            yield answers.seen
         finally:
             stop.set()
     for future in running:

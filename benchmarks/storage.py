@@ -133,7 +133,7 @@ def main():
                 others.start()
                 while bench.poll() is None:
                     samples.append(sample(processes))
-                    time.sleep(0.25)
+                    time.sleep(1)
                 others.join()
                 output.seek(0)
                 report = json.load(output)
