@@ -1,5 +1,6 @@
 """The plots. They show every run, the worse ones too."""
 
+import itertools
 import statistics
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from benchmarks.results import TARGET_P99_MS, Results
 
 COLOURS = {"waybill": "#0b6aa2", "mongodb": "#c4571a", "baseline": "#8a8a8a"}
 LABELS = {"waybill": "Waybill, five groups", "mongodb": "MongoDB, one replica set", "baseline": "Waybill, baseline"}
+SIGNALS = {"failover": "SIGKILL", "freeze": "SIGSTOP"}
 
 
 def draw(results: Results, directory: Path) -> None:
@@ -42,18 +44,19 @@ def _latency_against_load(results: Results) -> Figure:
 def _failover(results: Results) -> Figure:
     figure = Figure(figsize=(8, 6.4), layout="constrained")
     throughput, latency = figure.subplots(2, sharex=True)
-    for system in results.systems(part="failover"):
-        for number, run in enumerate(results.select(part="failover", system=system)):
+    for (part, signal), system in itertools.product(SIGNALS.items(), results.systems()):
+        for number, run in enumerate(results.select(part=part, system=system)):
             edges = [second - run["killed_at_s"] for second in range(len(run["writes_by_second"]) + 1)]
-            style = {"color": COLOURS[system], "baseline": None, "alpha": 0.8}
-            label = None if number else f"{LABELS[system]}, offered {run['rate']:,} a second"
+            line = "-" if part == "failover" else "--"
+            style = {"color": COLOURS[system], "linestyle": line, "baseline": None, "alpha": 0.8}
+            label = None if number else f"{LABELS[system]}, offered {run['rate']:,} a second, {signal}"
             throughput.stairs(run["writes_by_second"], edges, label=label, **style)
             latency.stairs([p99 or float("nan") for p99 in run["p99_ms_by_second"]], edges, **style)
     _latency_axis(latency)
-    latency.set(xlabel="Seconds after the kill", ylabel="p99 of moves due that second, ms")
+    latency.set(xlabel="Seconds after the fault", ylabel="p99 of moves due that second, ms")
     throughput.set(ylabel="Writes acknowledged a second", ylim=(0, None))
     throughput.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
-    throughput.set_title("A primary is killed with SIGKILL, and stays down. Each line is a run.", loc="left", size=10)
+    throughput.set_title("A primary is killed or frozen, and stays so. Each line is a run.", loc="left", size=10)
     figure.legend(frameon=False, loc="outside lower center")
     throughput.spines[["top", "right"]].set_visible(False)
     for axes in (throughput, latency):
