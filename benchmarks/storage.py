@@ -72,7 +72,9 @@ def describe_tail(seconds):
 
 def describe(report, samples, directory):
     def spent(what, began_ms, seconds):
-        first, last = (min(samples, key=lambda s: abs(s["ms"] - at)) for at in (began_ms, began_ms + seconds * 1000))
+        first = min(samples[:-1], key=lambda s: abs(s["ms"] - began_ms))
+        later = (s for s in samples if s["ms"] > first["ms"])
+        last = min(later, key=lambda s: abs(s["ms"] - began_ms - seconds * 1000))
         writes = report["writes_per_s"] * (last["ms"] - first["ms"]) / 1000
         return {kind: round((last[what][kind] - first[what][kind]) / writes) for kind in sorted(last[what])}
 

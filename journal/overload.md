@@ -31,3 +31,21 @@ for a read, and for a write that has a receipt.
 **Where it does not help.** On an 8-core machine the queue forms in the kernel's scheduler and not at the primaries.
 There it made no difference with 128 clients (2,977 and 3,032 writes per CPU-second, against 3,038 and 2,911), and cost
 7 to 13% far past capacity, one run each, which we put down to smaller batches.
+
+## Measured
+
+On quiet 32-core machines, one run each; [docs/performance.md](../docs/performance.md#past-capacity) has the table.
+
+**Twice capacity for 30 s** kept 99% of the throughput of 512 clients at `520dcf3`, and 95% with `cache_mib=64` at `15a714c`,
+where one sampled second fell to two thirds. Memory doubled in the first, whose caches were still filling, and stayed between
+2.1 and 2.4 GiB in the second. No operation ended in an error from the server; the surplus never left the generator.
+
+**Making it shed took effort.** [benchmarks/shedding.py](../benchmarks/shedding.py) puts one group's three members on one
+core. With 30,000 clients only three operations ended in error 462. With 60,000, pymongo got it for 266 of 5,333 attempts,
+always with `SystemOverloadedError` and `RetryableError`, and on inserts `RetryableWriteError` too. Of the generators'
+operations, which had 10 s each, 161 ended in 462, 386 in a conflict or an abort, and 11,989 ran out of time. Memory stayed
+between 1.5 and 1.6 GiB, and the audits were clean.
+
+**A scare.** In the first of those runs throughput fell from 9,000 writes a second to 5,900, which looked like collapse. A
+control as long as the flood, with 512 clients, fell just as far, from 9,000 to 6,100; the flood after it went from 14,200 to
+6,700. So the fall is not the flood's doing. We take it to be flushes and compactions on that one core.

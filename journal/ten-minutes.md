@@ -35,6 +35,32 @@ smaller levels gave 11 and 21, and rose from 697 to 743 µs.
 6,000 writes/s on 1.2 million documents, took the move p99 from 8.3 and 7.5 ms to 12.8 and 15.0, and the p99.9 from 15 and
 12 to 31 and 96. A read from disk still blocks the node's one thread. On a slow disk, that is what to fix next.
 
+## On 32 cores
+
+Later, on quiet 32-core virtual machines: 1.7 million documents and `cache_mib=256`, one run on each of two machines.
+[docs/performance.md](../docs/performance.md#reproducing-it) has the commands. Latencies are of moves, in ms.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | All |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 20,000 writes/s, `520dcf3`: p99 | 73 | 34 | 32 | 40 | 31 | 34 | 40 | 39 | 39 | 47 | 41 |
+| p99.9 | 153 | 56 | 48 | 65 | 48 | 54 | 70 | 63 | 64 | 82 | 84 |
+| µs a write | 589 | 589 | 587 | 579 | 584 | 578 | 576 | 559 | 563 | 584 | 579 |
+| 14,000 writes/s, `15a714c`: p99 | 22 | 17 | 24 | 17 | 11 | 66 | 47 | 66 | 78 | 57 | 51 |
+| p99.9 | 98 | 45 | 50 | 35 | 18 | 115 | 77 | 114 | 188 | 105 | 103 |
+| µs a write | 706 | 714 | 736 | 702 | 686 | 736 | 736 | 735 | 736 | 727 | 722 |
+
+**Both miss the p99 of 25 ms**, though 22,000 a second on data that fits the cache has 10 or 11. CPU and memory are level.
+
+**Flushes and compactions show, but are not most of it.** We sorted the first run's seconds into fifths by the CPU that they
+took. In the fifth with next to none, 4.7% of moves were over 25 ms and the median second had a p99 of 27; in the busiest,
+7.4% and 32. Their worst seconds had 83 and 181. Each primary, with its store's thread, took a whole core, so we suspect that
+reading past the cache fills its one event loop. We did not profile it. This run sampled `/proc` four times a second, which
+may have cost it something; the script now does so once.
+
+**We guessed that a lower rate would hold, and it did not.** The second run stepped up in its sixth minute, which is when
+history first expires. But the first run has no such step, so it may as well be the machine. A mistake in the script, since
+mended, lost that run's fifths. Repeating it with a longer `history_s` would tell the two apart.
+
 ## Smaller things
 
 Three alternate runs each, of 12 to 60 s. CPU is in µs for a write, over all the members of that kind.
