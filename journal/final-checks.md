@@ -1,5 +1,38 @@
 # The last checks
 
+## After moves were made to yield to drains: `b44f1c1`
+
+An independent check. **No answer was wrong, but 4004 and 4024 broke `recovers` again: a drain can still take over 150 s.**
+Each seed ran once, set to 360 s, all at the same time on a 32-core machine that was also running the whole test suite.
+4004 and 4024 had failed on `b26820a`, and were repeated to test the fixes. The others are new.
+
+| Seed | Flags | Faults | Operations | Moves by hand | Gap, s | Drains, s | Violations |
+|---|---|--:|--:|--:|--:|---|---|
+| 4031 | `--backups` | 73 | 206,572 | | 1.34 | | none |
+| 4032 | | 78 | 208,871 | | 1.36 | | none |
+| 4004 | `--reshape` | 69 | 454,227 | 408 | 1.92 | 9, 19, 71, **216** | a drain was unfinished after a wait of 150 s |
+| 4033 | `--reshape` | 63 | 256,533 | 371 | 1.34 | three, each within 150 | none |
+| 4024 | `--reshape --backups` | 62 | 371,779 | 444 | 1.48 | 33, 104, **210** | the same |
+| 4034 | `--reshape --groups 8` | 82 | 245,214 | 328 | 1.27 | four, each within 150 | none |
+
+That is 427 faults, 1.7 million operations and 31 backups, and no kind of fault was skipped. A clean run deletes its record,
+and its drains' times with it. The two slow drains ended by themselves, 5 and 13 s after the drill had stopped waiting; their
+times come from the routers' logs.
+
+- **Moves by hand no longer take a drain's turns.** While those two drains moved `lists`, every new move of it that finished
+  was out of the draining group. No client waited long enough to be told of the new refusal, so that is not checked here.
+- **The drain is too slow even so. This is the system's fault, and is not fixed.** It moves one range of `lists` at a time: 17
+  in 194 s in 4004, and 23 in 188 s in 4024. Each took about 3 s, and the next often began 3 to 9 s later, so for half of
+  the time or more none was moving. The balancer's rest after a long round may be why; that is not confirmed. Faults
+  and the operators' interruptions added to it: 11 moves were called off in 4004, and 4 in 4024.
+- **Each group then stood empty for 22 s** before it was removed. That matches the 20 s that an open cursor may hold a removal
+  up, though the cursor was not identified. Both drains were over the limit without it.
+- **No process exited unasked**, under libfaketime or otherwise. That happened only once before, so this is weak evidence
+  for the fix.
+
+The drill has not changed since `b26820a`. Its list has the brief's five promises, and the six of the README and the
+guarantees; every test that the guarantees name exists. The gaps listed below, and in the drill's own list, still stand.
+
 ## After drains were made quicker: `b26820a`
 
 An independent check. **No answer was wrong, but two of the four runs with `--reshape` still broke `recovers`: a drain can
