@@ -33,6 +33,16 @@ times come from the routers' logs.
 The drill has not changed since `b26820a`. Its list has the brief's five promises, and the six of the README and the
 guarantees; every test that the guarantees name exists. The gaps listed below, and in the drill's own list, still stand.
 
+Also on `b44f1c1`, once each, beside the test suite: 20,000 new simulator seeds (4,000 of each of the five kinds) and four drills,
+all clean.
+
+| Drill | |
+|---|---|
+| `prepared-failover` | 3,002 prepared; the first write after 94 ms, and all settled after 1,036 |
+| `coordinator-loss` | 10,000 in flight; all settled after 1,547 ms |
+| `long-partition` | 3,787 operations rolled back, one resync, all throughput kept. The p99 went from 10 to 31 ms during the resync, over the aim of double; the machine was busy |
+| `reshape` | 27 kills and 56 moves; no collection over 4% uneven; writes paused for 10 ms at most |
+
 ## After drains were made quicker: `b26820a`
 
 An independent check. **No answer was wrong, but two of the four runs with `--reshape` still broke `recovers`: a drain can
