@@ -49,3 +49,6 @@ and was still rising. We guessed at RocksDB's range deletions; flushing after ev
 out. With `cache_mib` at 1 in place of 16, it stayed between 60 and 69 MiB from 15,000 drops to 80,000. So the growth seems
 to be the cache filling, with tiny documents that cost it several times what it counts. We did not run the larger cache until
 it was full.
+
+**Still left behind.** A replacement member keeps its mark in a folder of its own, and the clearing of a deleted cluster's marks
+removes only files. So those folders stay in shared memory until a reboot; a day of tests left hundreds.
