@@ -1,6 +1,7 @@
 //! The one binary encoding of internal messages and stored records.
 
 use serde::{Deserialize, Serialize};
+use waybill_document::{Code, Error};
 
 /// Raised whenever a message or a stored record changes shape. Links, the log and the store all carry it: entries and
 /// whole stores pass over links, so the three cannot change apart.
@@ -17,6 +18,22 @@ pub fn unknown_format(what: impl std::fmt::Display, found: impl std::fmt::Displa
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message or record: {0}")]
 pub struct DecodeError(#[from] postcard::Error);
+
+/// For a request or a reply. Whatever can grow is paged at a few megabytes, and the largest single item is a statement
+/// or a result that holds several whole documents.
+pub const MESSAGE_BYTES_MAX: usize = 96 << 20;
+
+/// Every request and reply passes this before it is sent. One that fails would hold up its link and its receiver's
+/// thread, and would do so again each time that it was resent.
+pub fn check_size(message: &impl Serialize) -> Result<(), Error> {
+    let bytes = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX);
+    if bytes <= MESSAGE_BYTES_MAX {
+        return Ok(());
+    }
+    let (mib, mib_max) = (bytes >> 20, MESSAGE_BYTES_MAX >> 20);
+    let message = format!("this needs a message of {mib} MiB between a router and a group, and the most is {mib_max}");
+    Err(Error::new(Code::ExceededMemoryLimit, message))
+}
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(128);

@@ -21,7 +21,9 @@ mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
-pub use codec::{DecodeError, FORMAT_VERSION, decode, encode, encode_into, unknown_format};
+pub use codec::{
+    DecodeError, FORMAT_VERSION, MESSAGE_BYTES_MAX, check_size, decode, encode, encode_into, unknown_format,
+};
 pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement, Tally};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
 pub use ids::{
@@ -34,7 +36,7 @@ pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
-pub use session::{LiveSession, SessionPage};
+pub use session::{LiveSession, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
 pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Write, WriteScope, Written};
 

@@ -5,7 +5,7 @@ use waybill_document::Error;
 
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Footprint, GroupId, InDoubt, IndexId, Install, Lead, LiveSession,
-    MemberId, Page, Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionId, SessionPage,
+    MemberId, Page, Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionCursor, SessionPage,
     Sighting, SightingKey, Stall, StatementResult, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write,
     Written,
 };
@@ -60,7 +60,7 @@ pub enum Request {
     /// with an error if the ID is fenced or too old.
     Recall { id: TransactionId, statement: u32, collection: CollectionRef },
     /// The sessions that have written here lately, from this one on. Answered with `Sessions`.
-    ListSessions { from: SessionId },
+    ListSessions { from: SessionCursor },
     /// Takes in what another group listed. Answered with `Done`.
     AdoptSessions(Vec<LiveSession>),
     /// A step in moving a range or removing a group. Answered with `Transferred`.

@@ -19,7 +19,7 @@ use waybill_protocol::{Attempt, Change, CollectionId, Document, Rule, Target, Ti
 use waybill_storage::{Store, StoreError};
 
 use crate::collections::CollectionState;
-use crate::edit::{Edit, SealedEdit};
+use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
 use crate::halt::{Result, damaged, fail};
 use crate::increment::{Increment, Roles, Terms, root};
 use crate::keys::DocumentKey;
@@ -196,11 +196,13 @@ impl Shard {
             self.hotspots.note(&key, |heat| &mut heat.shares);
         }
         (pool.roles, pool.body) = (roles, body);
+        let bytes = ROW_OVERHEAD_BYTES + key.bytes().len() + increment.filter.len() + increment.update.len();
         pool.shares.push(Share { attempt, increment, terms, prepared_at: None, commits_at: None });
         self.locks.acquire(lock.clone(), Mode::Increment, attempt);
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.locks.push(lock);
         open.writes.shares.push(key);
+        open.writes.bytes += bytes;
         self.counters.shared_increments += 1;
         Ok(true)
     }

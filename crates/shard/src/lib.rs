@@ -36,6 +36,7 @@ mod passed_on;
 mod race;
 mod read;
 mod read_locks;
+mod receipts;
 mod routers;
 mod sealed;
 mod search;

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use waybill_protocol::{Instant, LiveSession, SessionId, SessionPage, Timestamp};
+use waybill_protocol::{Instant, LiveSession, SessionCursor, SessionId, SessionPage, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::halt::{Result, damaged};
@@ -15,12 +15,12 @@ use crate::sessions::used_at;
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
-const FIRST_SESSION: SessionId = SessionId([0; 16]);
 /// Each costs a read and a write or two, so this many make a short turn.
 const SESSIONS_PER_TURN: usize = 200;
 /// Passing one over costs far less.
 const ROWS_PER_TURN: usize = 10 * SESSIONS_PER_TURN;
-const PAGE_BYTES: usize = 1 << 20;
+/// Of receipts, on one page of sessions or in one parcel.
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Retirement {
@@ -35,7 +35,7 @@ impl Shard {
     pub(crate) fn list_sessions(
         &mut self,
         store: &dyn Store,
-        from: SessionId,
+        from: SessionCursor,
         progress: &mut Progress,
     ) -> Result<SessionPage> {
         let arrived = *progress.arrival_time.get_or_insert(self.timeline.clock());
@@ -45,18 +45,22 @@ impl Shard {
         Ok(self.session_page(store, from)?)
     }
 
-    pub(crate) fn session_page(&mut self, store: &dyn Store, from: SessionId) -> Result<SessionPage, StoreError> {
-        let (ids, mut next) = self.live_session_ids(store, from, |_| true)?;
-        let (mut sessions, mut bytes) = (Vec::new(), 0);
+    pub(crate) fn session_page(&mut self, store: &dyn Store, from: SessionCursor) -> Result<SessionPage, StoreError> {
+        let (ids, next) = self.live_session_ids(store, from.session, |_| true)?;
+        let (mut sessions, mut next, mut room) = (Vec::new(), next.map(SessionCursor::start_of), PAGE_BYTES);
         for id in ids {
-            if bytes >= PAGE_BYTES {
-                next = Some(id);
+            if room == 0 {
+                next = Some(SessionCursor::start_of(id));
                 break;
             }
             let session = self.sessions.take(self.overlay.view(store), id)?;
-            bytes += session.bytes();
-            sessions.push(session.summary());
+            let (summary, rest) = session.summary(from, &mut room);
             self.sessions.put_back(session);
+            sessions.push(summary);
+            if rest.is_some() {
+                next = rest;
+                break;
+            }
         }
         Ok(SessionPage { sessions, next, complete_from: self.marks.sessions_complete_from })
     }
@@ -82,7 +86,7 @@ impl Shard {
             self.retirement.marks.push_back(self.cluster_time());
             if let [idle_since, retried_by, _] = *self.retirement.marks.make_contiguous() {
                 self.retirement.marks.pop_front();
-                self.retirement.sweep = Some((FIRST_SESSION, idle_since));
+                self.retirement.sweep = Some((SessionCursor::FIRST.session, idle_since));
                 self.marks.sessions_complete_from = self.marks.sessions_complete_from.max(retried_by);
                 self.overlay.log_record(keys::MARKS, &self.marks);
             }

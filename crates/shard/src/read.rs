@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, Projection, field, trusted};
-use waybill_protocol::{Document, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
+use waybill_protocol::{Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
@@ -164,7 +164,15 @@ impl Shard {
             keyed.sort_by(|a, b| a.0.cmp(&b.0));
             found = keyed.into_iter().take(limit as usize).map(|(_, body)| body).collect();
         }
-        page.documents = if top.is_some() { found.into_iter().map(shape).collect::<Result<_>>()? } else { found };
+        if top.is_some() {
+            let mut room = MESSAGE_BYTES_MAX;
+            for body in &mut found {
+                *body = shape(std::mem::take(body))?;
+                let too_large = || fail(Code::ExceededMemoryLimit, "the projections of a sorted page are too large");
+                room = room.checked_sub(body.len()).ok_or_else(too_large)?;
+            }
+        }
+        page.documents = found;
         if matches!(read.yields, Yield::Plan) {
             page.documents = vec![plan_page(search, &searched, bytes_matched)];
         }

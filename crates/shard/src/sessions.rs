@@ -8,9 +8,8 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{LiveSession, SessionId, StatementResult, Timestamp, TransactionId};
+use waybill_protocol::{LiveSession, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
 use crate::cache::Cache;
@@ -18,6 +17,7 @@ use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::overlay::{Overlay, View};
 use crate::passed_on::PassedOn;
+use crate::receipts::ReceiptBytes;
 
 const BLOCK_NUMBERS: u64 = 512;
 
@@ -36,8 +36,8 @@ pub(crate) struct Session {
     id: SessionId,
     head: Head,
     /// The receipts of `head.highest` that no longer share its row.
-    earlier_receipts: FxHashMap<u32, StatementResult>,
-    earlier_bytes: usize,
+    earlier_receipts: BTreeMap<u32, StatementResult>,
+    earlier_bytes: ReceiptBytes,
     /// Its number or its receipts have changed since it was taken out.
     is_changed: bool,
 }
@@ -99,8 +99,13 @@ impl Sessions {
             Some(head) => head,
             None => view.record(&keys::idle_session(id))?.unwrap_or_default(),
         };
-        let mut session =
-            Session { id, head, earlier_receipts: FxHashMap::default(), earlier_bytes: 0, is_changed: false };
+        let mut session = Session {
+            id,
+            head,
+            earlier_receipts: BTreeMap::new(),
+            earlier_bytes: ReceiptBytes::default(),
+            is_changed: false,
+        };
         for row in 0..session.head.earlier_receipt_rows {
             session
                 .keep_earlier(view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"))?);
@@ -178,7 +183,16 @@ impl Session {
     }
 
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Session>() + self.earlier_bytes + receipts_bytes(&self.head.receipts)
+        size_of::<Session>() + self.receipt_bytes(self.head.highest).total()
+    }
+
+    /// What the write with this number has stored so far.
+    pub(crate) fn receipt_bytes(&self, number: u64) -> ReceiptBytes {
+        if number == self.head.highest {
+            self.earlier_bytes.and(results(&self.head.receipts))
+        } else {
+            ReceiptBytes::default()
+        }
     }
 
     pub(crate) fn receipt(&self, number: u64, statement: u32) -> Option<&StatementResult> {
@@ -207,13 +221,28 @@ impl Session {
         })
     }
 
-    /// What another group needs in order to take over this session's writes.
-    pub(crate) fn summary(&self) -> LiveSession {
-        // A later receipt for the same statement replaces an earlier one.
-        let earlier = self.earlier_receipts.iter().map(|(&statement, result)| (statement, result.clone()));
-        let receipts: BTreeMap<_, _> = earlier.chain(self.head.receipts.iter().cloned()).collect();
+    /// What another group needs in order to take over this session's writes: from `from`, until `room` bytes are used
+    /// up. Also returns where the rest begins, if there is any.
+    pub(crate) fn summary(&self, from: SessionCursor, room: &mut usize) -> (LiveSession, Option<SessionCursor>) {
         let Head { highest, used_at, .. } = self.head;
-        LiveSession { id: self.id, highest, used_at, receipts: receipts.into_iter().collect() }
+        let first = if (from.session, from.number) == (self.id, highest) { from.statement } else { 0 };
+        // A later receipt for the same statement replaces an earlier one.
+        let latest: BTreeMap<_, _> =
+            self.head.receipts.iter().map(|(statement, result)| (*statement, result)).collect();
+        let next = |from: u32| {
+            let latest = latest.range(from..).next().map(|(&statement, &result)| (statement, result));
+            let earlier = self.earlier_receipts.range(from..).next().map(|(&statement, result)| (statement, result));
+            latest.into_iter().chain(earlier).min_by_key(|(statement, _)| *statement)
+        };
+        let mut summary = LiveSession { id: self.id, highest, used_at, receipts: Vec::new() };
+        for (statement, result) in std::iter::successors(next(first), |(last, _)| next(last.checked_add(1)?)) {
+            if *room == 0 {
+                return (summary, Some(SessionCursor { session: self.id, number: highest, statement }));
+            }
+            *room = room.saturating_sub(ReceiptBytes::of(result).total());
+            summary.receipts.push((statement, result.clone()));
+        }
+        (summary, None)
     }
 
     pub(crate) fn adopt(
@@ -332,7 +361,7 @@ impl Session {
     }
 
     fn keep_earlier(&mut self, receipts: Receipts) {
-        self.earlier_bytes += receipts_bytes(&receipts);
+        self.earlier_bytes = self.earlier_bytes.and(results(&receipts));
         self.earlier_receipts.extend(receipts);
     }
 }
@@ -346,10 +375,6 @@ fn any_applied(receipts: &Receipts) -> bool {
     receipts.iter().any(|(_, result)| !matches!(result, StatementResult::Failed(_)))
 }
 
-fn receipts_bytes(receipts: &Receipts) -> usize {
-    let image_bytes = |result: &StatementResult| match result {
-        StatementResult::Done { image: Some(image), .. } => image.len(),
-        _ => 0,
-    };
-    receipts.iter().map(|(_, result)| size_of::<(u32, StatementResult)>() + image_bytes(result)).sum()
+fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {
+    receipts.iter().map(|(_, result)| result)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_protocol::{
     CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request, RequestId,
-    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope,
+    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -378,7 +378,7 @@ impl Shard {
 
     pub(crate) fn finish(&mut self, task: Task, outcome: Result<(Reply, Gate)>) -> Result<(), StoreError> {
         let (result, gate) = match outcome {
-            Ok((reply, gate)) => (Ok(reply), gate),
+            Ok((reply, gate)) => (check_size(&reply).map(|()| reply).map_err(Failure::Error), gate),
             Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::Congested | Failure::UnknownCollection))) => {
                 (Err(failure), Gate::default())
             }

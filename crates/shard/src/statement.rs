@@ -29,6 +29,8 @@ pub(crate) struct Context<'a> {
     pub(crate) collection: &'a Arc<CollectionState>,
     /// The collection's, unless the client bypasses it.
     pub(crate) validator: Option<&'a Validator>,
+    /// Whether a refusal says which rule was broken, which costs far more than finding that one was.
+    pub(crate) explains: bool,
     pub(crate) attempt: Option<Attempt>,
     /// What it sees. A document that has changed since is a write conflict.
     pub(crate) snapshot: Timestamp,
@@ -47,7 +49,8 @@ impl Context<'_> {
         let old = old.map(|old| trusted(old));
         let Some(validator) = self.validator.filter(|it| !it.allows(old, trusted(new))) else { return Ok(()) };
         if !validator.only_warns() {
-            return Err(validator.refusal(trusted(new)));
+            let bare = || Error::new(Code::DocumentValidationFailure, "");
+            return Err(if self.explains { validator.refusal(trusted(new)) } else { bare() });
         }
         tracing::warn!(namespace = self.collection.definition.namespace, "a document would fail validation");
         Ok(())

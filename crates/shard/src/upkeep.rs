@@ -23,7 +23,7 @@ const DOUBT_PERIOD: Duration = Duration::from_millis(700);
 /// How often a router is asked about a transaction that stays open. Most have ended long before.
 pub(crate) const QUERY_PERIOD: Duration = Duration::from_secs(1);
 
-const BALLOTS_PER_MESSAGE: usize = 1000;
+const TRANSACTIONS_PER_MESSAGE: usize = 1000;
 
 /// Where two queues of rows begin. Scans start here, above the deleted rows that the store has yet to compact.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -93,7 +93,9 @@ impl Shard {
         }
         for (router, attempts) in by_router {
             if let Some(link) = self.routers.link_to(router) {
-                self.outbox.send(link, NodeMessage::StillOpen(attempts), Gate::default());
+                for attempts in attempts.chunks(TRANSACTIONS_PER_MESSAGE) {
+                    self.outbox.send(link, NodeMessage::StillOpen(attempts.to_vec()), Gate::default());
+                }
             }
         }
     }
@@ -112,7 +114,7 @@ impl Shard {
             }
         }
         self.counters.doubts += ballots.len() as u64;
-        for ballots in ballots.chunks(BALLOTS_PER_MESSAGE) {
+        for ballots in ballots.chunks(TRANSACTIONS_PER_MESSAGE) {
             if let Some(link) = self.routers.next_link() {
                 self.outbox.send(link, NodeMessage::InDoubt(InDoubt { ballots: ballots.to_vec() }), Gate::default());
             }

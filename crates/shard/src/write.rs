@@ -22,6 +22,7 @@ use crate::waiting::Wait;
 const REPLICATION_PAUSE: Duration = Duration::from_millis(2);
 /// For telling a bulk load from a live batch. A load comes as many batches, each of them split among the groups.
 const ROWS_PER_BATCHED_STATEMENT: usize = 64;
+const PARSED_BYTES_PER_ROW: usize = 256;
 
 /// What a transaction's statement may do in place of waiting or failing; see `WriteScope::Transaction`.
 #[derive(Clone, Copy)]
@@ -91,12 +92,13 @@ impl Shard {
             store,
             collection: &collection,
             validator: collection.validator.as_deref().filter(|_| !write.unvalidated),
+            explains: true,
             attempt: None,
             snapshot: Timestamp::MAX,
             prepared_by,
             reads: (&[], Timestamp::MAX),
         };
-        let effort_before = self.effort;
+        let (effort_before, mut receipt_bytes) = (self.effort, session.receipt_bytes(id.number));
         for statement in &write.statements[progress.results.len()..] {
             if self.has_had_turn(effort_before) {
                 self.turns.note_long(self.now.instant, self.effort - effort_before);
@@ -115,7 +117,15 @@ impl Shard {
                 }
                 continue;
             }
+            let context = Context { explains: receipt_bytes.has_room_for_errors(), ..context };
             let Executed { result, edit, .. } = self.execute(context, &statement.change).or_else(as_result)?;
+            if context.explains
+                && matches!(&result, StatementResult::Failed(error) if error.code == Code::DocumentValidationFailure)
+            {
+                // Explaining a refusal parses the validator again, clause by clause.
+                self.effort += collection.definition.options.len() / PARSED_BYTES_PER_ROW;
+            }
+            let result = receipt_bytes.admit(result);
             if let StatementResult::Done { .. } = result {
                 let time = self.tick();
                 if let Some(edit) = edit {
@@ -180,6 +190,7 @@ impl Shard {
             store,
             collection: &collection,
             validator: collection.validator.as_deref().filter(|_| !write.unvalidated),
+            explains: true,
             attempt: Some(attempt),
             snapshot,
             prepared_by: snapshot,

@@ -13,7 +13,7 @@ use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, Failure, GroupId, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Sighting, Stall,
-    Term, Timestamp,
+    Term, Timestamp, check_size,
 };
 
 use super::group::Group;
@@ -230,6 +230,7 @@ impl Links {
         let silent_at = self.groups.get_mut(&group).map_or(now, |group| group.handle_request(now));
         self.last_id.0 += 1;
         let id = self.last_id;
+        let size = check_size(&request);
         let flight = Flight {
             group,
             message: RouterMessage::Request { id, request },
@@ -245,7 +246,9 @@ impl Links {
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
         self.outbox.push(Outgoing::Request(id));
-        if self.removed.contains(&group) {
+        if let Err(cause) = size {
+            self.answer(id, Err(cause.into()));
+        } else if self.removed.contains(&group) {
             self.redirect(id);
         }
         id

@@ -5,7 +5,7 @@
 
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Reply, Request, SessionId, Timestamp};
+use waybill_protocol::{GroupId, Reply, Request, SessionCursor, Timestamp};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::{Operation, Worker};
@@ -18,7 +18,7 @@ impl Worker {
         // A name that had no entry is given one that names the catalog's group, which has no clients' receipts.
         for &donor in from.iter().filter(|&&donor| donor != GroupId::CATALOG) {
             let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
-            let mut next = Some(SessionId([0; 16])).filter(|_| !recipients.is_empty());
+            let mut next = Some(SessionCursor::FIRST).filter(|_| !recipients.is_empty());
             while let Some(from) = next {
                 let Reply::Sessions(page) = self.call(donor, Request::ListSessions { from }, None).await.reply()?
                 else {

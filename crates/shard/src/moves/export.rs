@@ -11,13 +11,14 @@ use bytes::Bytes;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
     Backlog, CollectionId, CollectionRef, Document, GroupId, Instant, KeySpan, Parcel, RouterId, Rule, Sending,
-    SessionId, Step, Timestamp, Transferred,
+    SessionCursor, SessionId, Step, Timestamp, Transferred,
 };
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
 use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
+use crate::live_sessions::PAGE_BYTES;
 use crate::passed_on::ChangeCount;
 use crate::shard::Shard;
 
@@ -36,9 +37,11 @@ pub(super) struct Outbound {
     asked_at: Instant,
     /// Where the first pass has got to, until it is over.
     next_document: Option<Bytes>,
-    next_session: Option<SessionId>,
+    next_session: Option<SessionCursor>,
     changed_documents: BTreeSet<DocumentKey>,
     changed_sessions: BTreeSet<SessionId>,
+    /// The rest of a changed session whose receipts did not fit in the last parcel.
+    unfinished_session: Option<SessionCursor>,
     /// How many parcels have been made, and the last, for a repeated request.
     pub(super) parcels: u64,
     last: Option<Transferred>,
@@ -53,8 +56,13 @@ impl Outbound {
         if self.next_document.is_some() || self.next_session.is_some() {
             Backlog::FirstPass
         } else {
-            Backlog::Changes(self.changed_documents.len() + self.changed_sessions.len())
+            let sessions = self.changed_sessions.len() + usize::from(self.unfinished_session.is_some());
+            Backlog::Changes(self.changed_documents.len() + sessions)
         }
+    }
+
+    fn next_changed_session(&mut self) -> Option<SessionCursor> {
+        self.unfinished_session.take().or_else(|| self.changed_sessions.pop_first().map(SessionCursor::start_of))
     }
 
     pub(super) fn progress(&self, now: Instant) -> Sending {
@@ -83,9 +91,10 @@ impl Shard {
                 began: now,
                 asked_at: now,
                 next_document: Some(Bytes::new()),
-                next_session: news.is_none().then_some(SessionId([0; 16])),
+                next_session: news.is_none().then_some(SessionCursor::FIRST),
                 changed_documents: BTreeSet::new(),
                 changed_sessions: news.unwrap_or_default(),
+                unfinished_session: None,
                 parcels: 0,
                 last: None,
                 bytes_examined: 0,
@@ -205,16 +214,18 @@ impl Shard {
         {
             let body = self.documents.at(self.overlay.view(store), &key, Timestamp::MAX, false)?.body;
             let body = body.filter(|body| outbound.keys.contains(&collection.shard_key_of(body)));
-            bytes += body.as_ref().map_or(0, Bytes::len);
+            bytes += key.bytes().len() + body.as_ref().map_or(0, Bytes::len);
             parcel.documents.push((key.bytes().clone(), body));
         }
+        let mut room = PAGE_BYTES;
         while parcel.sessions.len() < rows
-            && bytes < 2 * bytes_max
-            && let Some(id) = outbound.changed_sessions.pop_first()
+            && room > 0
+            && let Some(from) = outbound.next_changed_session()
         {
-            let session = self.sessions.take(self.overlay.view(store), id)?;
-            bytes += session.bytes();
-            parcel.sessions.push(session.summary());
+            let session = self.sessions.take(self.overlay.view(store), from.session)?;
+            let (summary, rest) = session.summary(from, &mut room);
+            parcel.sessions.push(summary);
+            outbound.unfinished_session = rest;
             self.sessions.put_back(session);
         }
         self.effort += parcel.documents.len() + parcel.sessions.len();
