@@ -21,3 +21,20 @@ A write that may change the key now ends its round.
 
 A key that changes within one group takes the same path. A shortcut there would need the group to be sure of its ranges,
 and we have not measured what it would save.
+
+## `updateMany` lost documents that moved
+
+We had thought only of an `updateMany` that changes keys, and not of one that runs while others do. It reads its matches
+at one time, and later sends each a statement in the group where it was. A document that had left by then matched
+nothing, which looks just like one that was deleted. An independent check saw up to 239 of 3,000 skipped with `ok: 1`, and
+the test that we then wrote saw 58.
+
+- **One transaction for the whole command** would be exact, but limits it to 32 MiB a group and holds every lock to the end.
+- **Scanning again until nothing is left** suits a delete. An update cannot tell what it has already done.
+- **Sending each statement to every group** costs a statement for each group, and can meet one document in two of them.
+- **Chosen: follow only the misses.** After each round, one read at one time looks for the `_id`s that matched nothing,
+  with the same filter. What it finds gets a new statement. The old one has a receipt that says "no match", so no late
+  copy of it can apply as well. A command that meets no rival sends nothing more than before.
+
+A document keeps nothing but its `_id` when it travels, so if two matches share one, the follower could update one of
+them twice. It checks for that, now and at the time of the scan, and fails rather than guess. A delete need not care.

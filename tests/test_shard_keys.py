@@ -156,3 +156,26 @@ def test_keys_change_and_joins_hold_while_ranges_move(client, db):
             assert sorted(key for site in sites.aggregate(join) for key in ids(site["pallets"])) == list(range(SITES))
         moving.result()
     assert [key for key, _ in homes(pallets, range(SITES))] == list(range(SITES))
+
+
+def test_writes_to_many_reach_every_document_while_keys_change(pallets):
+    count = 3000
+    pallets.insert_many({"_id": key, "site": key % SITES, "n": 0} for key in range(count))
+    done = threading.Event()
+
+    def move():
+        while not done.is_set():
+            pallets.update_one({"_id": random.randrange(count)}, {"$set": {"site": random.randrange(SITES)}})
+
+    with ThreadPoolExecutor(8) as pool:
+        movers = [pool.submit(move) for _ in range(8)]
+        try:
+            for turn in range(1, 6):
+                assert pallets.update_many({}, {"$inc": {"n": 1}}).modified_count == count
+                assert pallets.count_documents({"n": turn}) == count
+            assert pallets.delete_many({}).deleted_count == count
+            assert pallets.count_documents({}) == 0
+        finally:
+            done.set()
+        for mover in movers:
+            mover.result()

@@ -1,19 +1,39 @@
 //! `updateMany` and `deleteMany`: one read of the matching `_id`s, then a statement for each, which checks the filter
-//! again. Outside a transaction each commits alone, and no document is written twice, whatever fails over.
+//! again. Outside a transaction each commits alone.
+//!
+//! Invariant: a document that matches throughout is written exactly once, whatever fails over and wherever it goes.
+//! A statement follows a range that moves, and meets its own receipt there. A document that changes its shard key is
+//! sought again by its `_id`, but only after its statement has matched nothing, which that statement's receipt makes final.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
-use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, Query, Statement, StatementResult, Yield};
+use waybill_document::{Code, field, key, trusted};
+use waybill_protocol::{Document, GroupId, Query, Statement, StatementResult, Timestamp, Yield};
 
+use super::op::id_of;
 use super::send::Round;
 use crate::error::{Cause, Fault, unexpected_reply};
+use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
 use crate::{Applied, Operation, WriteOp};
 
 const TRANSACTION_DOCUMENTS_MAX: usize = 1_000_000;
+
+/// One `updateMany` or `deleteMany` whose read has begun. From here on it must not start again, so it fails with a
+/// `Cause` and never with `Fault::Moved`.
+struct ManyWrite<'a> {
+    operation: &'a mut Operation,
+    write: &'a WriteOp,
+    route: Arc<Route>,
+    scan: Scan,
+    scanned_at: Timestamp,
+    /// To be written before the scan goes on. Each is as `Yield::Ids` gives it.
+    found: VecDeque<Document>,
+    total: Applied,
+}
 
 impl Operation {
     /// `None` if it is an upsert that matched nothing. It is then no longer `multi`, and must be run again.
@@ -29,81 +49,156 @@ impl Operation {
         }
         write.check()?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
-        let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
-
-        // A transaction sees its own writes, so a scan that was still going could meet a document again.
-        let mut found = VecDeque::new();
-        while self.transaction().is_some()
-            && let Some(id) = scan.next(self).await?
-        {
-            found.push_back(id);
-            if found.len() > TRANSACTION_DOCUMENTS_MAX {
-                let message = format!("a write in a transaction may match {TRANSACTION_DOCUMENTS_MAX} documents");
-                return Err(Cause::new(Code::TransactionTooLarge, message).into());
-            }
-        }
-
-        let (mut total, mut route) = (Applied::default(), route.clone());
-        loop {
-            let (mut ids, mut bytes) = (Vec::new(), 0);
-            while Round::has_room(ids.len(), bytes) {
-                let next = if found.is_empty() { scan.next(self).await? } else { found.pop_front() };
-                let Some((_, id)) = next else { break };
-                bytes += write.bytes() + id.len();
-                ids.push(id);
-            }
-            if ids.is_empty() {
-                break;
-            }
-            // A statement that follows its range to another group keeps its number, and so meets its receipt there.
-            let lent = self.transaction().is_none().then(|| self.worker.lend_id());
-            let mut numbers: Vec<_> = (0..ids.len() as u32).collect();
-            while !numbers.is_empty() {
-                let mut round = Round::default();
-                for number in numbers.drain(..) {
-                    let id = &ids[number as usize];
-                    let group = owner(&route, id).ok_or_else(|| scan.interrupted(self))?;
-                    round.push(group, Statement { number, change: write.change(Some(id.clone()), None) }, 0);
-                }
-                for run in self.send_round(&route, round, lent.as_ref().map(|lent| lent.id), true).await? {
-                    let Some(mut results) = run.results.map(Vec::into_iter) else {
-                        numbers.extend(run.numbers);
-                        continue;
-                    };
-                    for number in run.numbers {
-                        let result = match (results.next(), &lent) {
-                            // A change of shard key stopped the run here.
-                            (None | Some(StatementResult::SearchTooLong), Some(lent)) => {
-                                let found = (run.group, ids[number as usize].clone());
-                                Fault::unless_moved(
-                                    self.write_as_transaction(&route, write, (lent.id, number), found).await,
-                                )?
-                            }
-                            (result, _) => Some(result.ok_or_else(unexpected_reply)?),
-                        };
-                        let Some(result) = result else {
-                            numbers.push(number);
-                            continue;
-                        };
-                        let applied = Applied::from_result(result)?;
-                        total.matched += applied.matched;
-                        total.modified += applied.modified;
-                    }
-                }
-                if !numbers.is_empty() {
-                    let later = self.worker.route_after(&route).await?;
-                    route = later
-                        .filter(|later| later.entry().id == route.entry().id)
-                        .ok_or_else(|| scan.interrupted(self))?;
-                }
-            }
-        }
+        let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
+        let (route, scanned_at, found, total) = (route.clone(), self.read_time, VecDeque::new(), Applied::default());
+        let total = ManyWrite { operation: self, write, route, scan, scanned_at, found, total }.run().await?;
         if let (0, WriteOp::Update { upsert: true, multi, .. }) = (total.matched, write) {
             *multi = false;
             return Ok(None);
         }
         Ok(Some(total))
     }
+}
+
+impl ManyWrite<'_> {
+    async fn run(mut self) -> Result<Applied, Cause> {
+        let in_transaction = self.operation.transaction().is_some();
+        // A transaction sees its own writes, so a scan that was still going could meet a document again.
+        while in_transaction && let Some((_, id)) = self.scan.next(self.operation).await? {
+            self.found.push_back(id);
+            if self.found.len() > TRANSACTION_DOCUMENTS_MAX {
+                let message = format!("a write in a transaction may match {TRANSACTION_DOCUMENTS_MAX} documents");
+                return Err(Cause::new(Code::TransactionTooLarge, message));
+            }
+        }
+        loop {
+            let ids = self.next_round().await?;
+            if ids.is_empty() {
+                return Ok(self.total);
+            }
+            let missed = self.write_each(&ids).await?;
+            // To a transaction, a document that has left since its snapshot is a write conflict.
+            let may_travel = self.route.shard_key().is_some_and(|key| key.paths().any(|path| path != "_id"));
+            if may_travel && !in_transaction && !missed.is_empty() {
+                self.follow(&missed).await?;
+            }
+        }
+    }
+
+    async fn next_round(&mut self) -> Result<Vec<Document>, Cause> {
+        let (mut ids, mut bytes) = (Vec::new(), 0);
+        while Round::has_room(ids.len(), bytes) {
+            let next = match self.found.pop_front() {
+                None => self.scan.next(self.operation).await?.map(|(_, id)| id),
+                found => found,
+            };
+            let Some(id) = next else { break };
+            bytes += self.write.bytes() + id.len();
+            ids.push(id);
+        }
+        Ok(ids)
+    }
+
+    /// Returns those whose statements matched nothing.
+    async fn write_each(&mut self, ids: &[Document]) -> Result<Vec<Document>, Cause> {
+        // A statement that follows its range to another group keeps its number, and so meets its receipt there.
+        let lent = self.operation.transaction().is_none().then(|| self.operation.worker.lend_id());
+        let lent_id = lent.as_ref().map(|lent| lent.id);
+        let (mut numbers, mut missed) = (Vec::from_iter(0..ids.len() as u32), Vec::new());
+        while !numbers.is_empty() {
+            let mut round = Round::default();
+            for number in numbers.drain(..) {
+                let id = &ids[number as usize];
+                let group = owner(&self.route, id).ok_or_else(|| self.scan.interrupted(self.operation))?;
+                round.push(group, Statement { number, change: self.write.change(Some(id.clone()), None) }, 0);
+            }
+            for run in self.operation.send_round(&self.route, round, lent_id, true).await? {
+                let Some(mut results) = run.results.map(Vec::into_iter) else {
+                    numbers.extend(run.numbers);
+                    continue;
+                };
+                for number in run.numbers {
+                    let id = &ids[number as usize];
+                    let result = match (results.next(), lent_id) {
+                        // A change of shard key stopped the run here.
+                        (None | Some(StatementResult::SearchTooLong), Some(lent_id)) => {
+                            let (name, found) = ((lent_id, number), (run.group, id.clone()));
+                            let writing = self.operation.write_as_transaction(&self.route, self.write, name, found);
+                            Fault::unless_moved(writing.await)?
+                        }
+                        (result, _) => Some(result.ok_or_else(unexpected_reply)?),
+                    };
+                    match result.map(Applied::from_result).transpose()? {
+                        None => numbers.push(number),
+                        Some(Applied { matched: 0, .. }) => missed.push(id.clone()),
+                        Some(applied) => {
+                            self.total.matched += applied.matched;
+                            self.total.modified += applied.modified;
+                        }
+                    }
+                }
+            }
+            if !numbers.is_empty() {
+                self.update_route().await?;
+            }
+        }
+        Ok(missed)
+    }
+
+    /// Looks for the missed documents in every group at one time, and queues those that still match.
+    async fn follow(&mut self, missed: &[Document]) -> Result<(), Cause> {
+        let found = self.find_by_id(missed, None).await?;
+        // An `_id` is all that a document keeps when it travels. If two have it, one may have been updated already.
+        if matches!(self.write, WriteOp::Update { .. }) && !found.is_empty() {
+            let scanned = self.find_by_id(&found, Some(self.scanned_at)).await?;
+            if let Some(shared) = repeated_id(&found).or_else(|| repeated_id(&scanned)) {
+                let id = bson::Document::try_from(trusted(&id_of(shared)?)).unwrap_or_default();
+                let message = format!(
+                    "several documents have {id}, and one of them was changed or deleted during the update, \
+                     which has stopped part-way since it cannot tell which"
+                );
+                return Err(Cause::new(Code::QueryPlanKilled, message));
+            }
+        }
+        self.found.extend(found);
+        Ok(())
+    }
+
+    /// The write's matches that have one of these `_id`s, at some time or else now.
+    async fn find_by_id(&mut self, ids: &[Document], at: Option<Timestamp>) -> Result<Vec<Document>, Cause> {
+        let ids: RawArrayBuf = ids.iter().filter_map(|id| field(trusted(id), "_id")).collect();
+        let mut filter = trusted(&self.write.query().ok_or_else(unexpected_reply)?.filter).to_owned();
+        filter.append(cstr!("_id"), rawdoc! { "$in": ids });
+        let plan = ScanPlan::whole(Query { filter: filter.into_bytes().into(), sort: None, hint: None }, Yield::Ids);
+        let mut reader = self.operation.worker.operation(at.map_or(Scope::Plain, |at| Scope::Snapshot(Some(at))));
+        let mut scan = loop {
+            match Fault::unless_moved(Scan::open(&mut reader, self.route.clone(), plan.clone()).await)? {
+                Some(scan) => break scan,
+                None => self.update_route().await?,
+            }
+        };
+        let mut found = Vec::new();
+        while let Some((_, id)) = scan.next(&reader).await? {
+            found.push(id);
+        }
+        Ok(found)
+    }
+
+    async fn update_route(&mut self) -> Result<(), Cause> {
+        let later = self.operation.worker.route_after(&self.route).await?;
+        let later = later.filter(|later| later.entry().id == self.route.entry().id);
+        self.route = later.ok_or_else(|| self.scan.interrupted(self.operation))?;
+        Ok(())
+    }
+}
+
+fn repeated_id(documents: &[Document]) -> Option<&Document> {
+    let mut seen = BTreeMap::new();
+    documents.iter().find_map(|document| {
+        let mut id = Vec::new();
+        key::encode(field(trusted(document), "_id")?, &mut id);
+        seen.insert(id, document)
+    })
 }
 
 /// Unknown for a document that was found before its collection was sharded, once ranges have moved.
