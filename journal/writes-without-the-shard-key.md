@@ -33,3 +33,21 @@ index covers the filter. Upserts that name the shard key meet in one group, and 
 - When the search found nothing, the upsert's transaction was allowed to move its snapshot forward without checking the
   search again. The second of two racing upserts then failed with a duplicate key where it should have updated. Found
   on review, and shown by a test before the fix.
+
+## A job queue
+
+A sorted `findOneAndUpdate` finds the same first job for every worker. One wins, and the rest searched again, up to a
+hundred times, and then gave `WriteConflict` to a client that had no transaction to repeat. We had reasoned that a hundred
+losses meant a document under siege. With 200 workers it is an ordinary day.
+
+Now such a write tries until it wins or its `maxTimeMS` is up. That alone would leave every worker searching once for
+every job. So after its first loss a write joins a line on its router's thread, and only the first in each line tries
+(`write/rivals.rs`). Nobody waits more than 100 ms for the write ahead, which may be stuck on an election.
+
+| 200 workers, 2,000 jobs, three groups; one run each on a crowded 32-core machine | Jobs a second | Errors | p99 |
+|---|---|---|---|
+| Before | 164 | 211 | 3.7 s |
+| With lines (a development build) | 471 | 0 | 1.1 s |
+
+Letting a loser take the second job of its own search would let many proceed at once. We did not, since a more urgent job
+may have arrived since that search, and the write would no longer have taken the first.

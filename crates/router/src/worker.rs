@@ -41,6 +41,7 @@ pub(crate) struct Core {
     pub(crate) inspections: RefCell<crate::survey::Inspections>,
     /// The router's own sessions that no write is using, each with the last number that it used.
     pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
+    pub(crate) rivals: crate::write::Rivals,
     chores: RefCell<FxHashSet<Chore>>,
     random: RefCell<SmallRng>,
     pub(crate) pace: Cell<Pace>,
@@ -75,6 +76,7 @@ impl Worker {
             loads: RefCell::default(),
             inspections: RefCell::default(),
             spare_ids: RefCell::default(),
+            rivals: Default::default(),
             chores: RefCell::default(),
             object_ids: Cell::new(random.next_u64()),
             random: RefCell::new(random),

@@ -10,7 +10,9 @@ mod op;
 mod output;
 mod receipts;
 mod rekey;
+mod rivals;
 mod search;
 mod send;
 
 pub use op::{Applied, WriteOp, WriteOutcome};
+pub(crate) use rivals::Rivals;

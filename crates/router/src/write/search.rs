@@ -25,6 +25,8 @@ use crate::{Applied, Operation, WriteOp};
 
 /// Each try that fails lost to a write that succeeded, so this many mean a document under siege.
 const TRIES_MAX: u32 = 100;
+/// Each is up to a millisecond.
+const BACKOFF_STEPS_MAX: u32 = 20;
 
 /// Where a retryable statement's receipt belongs.
 #[derive(Clone, Copy)]
@@ -98,6 +100,9 @@ impl Operation {
     }
 
     /// With a `known` document, there is no search and no upsert.
+    ///
+    /// Its client has no transaction to run again, so a conflict is never its answer: it tries until it wins, or its
+    /// time is up. Each try that fails has lost to a write that succeeded, or to a range move that will end.
     async fn write_alone(
         &mut self,
         route: &Arc<Route>,
@@ -105,39 +110,25 @@ impl Operation {
         home: Option<Home<'_>>,
         known: Option<(GroupId, Document)>,
     ) -> Result<StatementResult, Fault> {
-        let (age, mut version) = (self.worker.tick(), route.entry().version);
+        let (worker, age) = (self.worker.clone(), self.worker.tick());
+        let contest = write.query().and_then(|query| Some((route.entry().id, query.sort.clone()?)));
+        let (mut tries, mut turn) = (0, None);
         loop {
-            if let Some(result) = self.persist_alone(route, write, home, known.as_ref(), age).await? {
-                return Ok(result);
+            if let Some(contest) = contest.as_ref().filter(|it| tries > 0 || worker.0.rivals.has_line(it))
+                && turn.is_none()
+            {
+                turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
             }
-            // A new shard key cannot take a document to the group that a move has copied it to, until the move ends.
-            match self.worker.load_route(&route.entry().namespace).await?.as_deref().map(Route::entry) {
-                Some(now) if now.moves.current.is_some() || now.version != version => version = now.version,
-                _ => return Err(besieged().into()),
-            }
-        }
-    }
-
-    /// `None` if every try met a conflict.
-    async fn persist_alone(
-        &mut self,
-        route: &Arc<Route>,
-        write: &WriteOp,
-        home: Option<Home<'_>>,
-        known: Option<&(GroupId, Document)>,
-        age: Timestamp,
-    ) -> Result<Option<StatementResult>, Fault> {
-        for tries in 0..TRIES_MAX {
-            let result = self.try_alone(route, write, home, known, age).await;
+            let result = self.try_alone(route, write, home, known.as_ref(), age).await;
             if let Ok(Some(done @ StatementResult::Done { .. })) = result {
-                return Ok(Some(done));
+                return Ok(done);
             }
             // Whatever went wrong may have done so because the original of this retry was applied.
             let unreachable = matches!(&result, Err(Fault::Failed(cause)) if is_outage(cause.code));
             if let Some(home) = home.filter(|_| !unreachable)
                 && let Some(original) = self.recall(home).await?
             {
-                return Ok(Some(original));
+                return Ok(original);
             }
             match result {
                 Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
@@ -149,10 +140,10 @@ impl Operation {
                     }
                 }
                 Err(Fault::Moved) => return Err(Fault::Moved),
-                _ => self.worker.sleep(Duration::from_micros(self.worker.random() % 1000) * tries).await,
+                _ => worker.sleep(Duration::from_micros(worker.random() % 1000) * tries.min(BACKOFF_STEPS_MAX)).await,
             }
+            tries += 1;
         }
-        Ok(None)
     }
 
     /// `None` if it took no effect and should be tried again.
