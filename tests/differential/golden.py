@@ -15,6 +15,7 @@ from pathlib import Path
 import pymongo
 from bson import json_util
 from bson.codec_options import DatetimeConversion
+from bson.errors import InvalidBSON
 
 from . import pipelines
 from . import queries
@@ -61,6 +62,13 @@ def updates(documents):
     return {"on": on["_id"], "update": {"q": {}, "u": whole}}
 
 
+def positions(documents):
+    on, array = random.choice(documents)["_id"], random.choice("abc")
+    if chance(0.3):
+        return {"on": on, "filter": queries.ambiguous(), "projection": {f"{array}.$": 1}}
+    return {"on": on, "update": {"q": queries.ambiguous(), "u": {"$set": {f"{array}.$": 9}}}}
+
+
 def upserts(documents):
     filter = {"_id": random.choice([7, {"$eq": 7}, {"$in": [7]}, {"x": 1}]), path(): value(), **queries.filter(1)}
     update = random.choice([queries.update(random.choice(documents))] * 4 + [{"u": fields()}, {"u": [{"$set": {"n": "$a"}}]}])
@@ -82,7 +90,7 @@ def aggregations(documents):
 # Each kind of case, with how many to record and how many documents to ask about.
 KINDS = [
     (finds, 800, 24), (schemas, 150, 24), (sorts, 60, 12), (projections, 300, 24), (updates, 700, 24),
-    (upserts, 120, 8), (indexes, 80, 24), (expressions, 1200, 8), (aggregations, 200, 6),
+    (upserts, 120, 8), (indexes, 80, 24), (expressions, 1200, 8), (aggregations, 200, 6), (positions, 400, 8),
 ]
 
 
@@ -116,7 +124,7 @@ def answer(database, case, documents):
 def record(database, make, count, size):
     for number in range(count):
         if number % 200 == 0:
-            documents = [document(id) for id in range(size)]
+            documents = [(queries.arrays if make is positions else document)(id) for id in range(size)]
             database.many.delete_many({})
             database.many.insert_many(documents)
             yield {"documents": documents}
@@ -125,6 +133,8 @@ def record(database, make, count, size):
             yield {**case, "result": answer(database, case, documents)}
         except pymongo.errors.OperationFailure as failure:
             yield {**case, "error": failure.code}
+        except InvalidBSON:
+            pass  # MongoDB has cut a character in half.
 
 
 def main():

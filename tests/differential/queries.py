@@ -117,6 +117,44 @@ def matching(document):
     return {name: {"$eq": item}}, name
 
 
+def arrays(id):
+    """A document whose arrays have many items that pass the tests of `ambiguous`."""
+    item = lambda: choice([randint(0, 4)] * 5 + ["a", "b", None, 2.0, [randint(0, 4), randint(0, 4)]])
+    pair = lambda: {name: item() for name in sample(NAMES[:2], choice([1, 2, 2]))}
+    return {"_id": id, "a": some(item, 5, 9), "b": some(item, 5, 9), "c": some(pair, 5, 9)}
+
+
+def ambiguous(depth=2):
+    """A filter with several conditions on the arrays of such a document, each of which could give `$` its meaning."""
+    near = lambda: randint(0, 4)
+    tests = {
+        **dict.fromkeys(["$eq", "$lt", "$lte", "$gt", "$gte"], near),
+        **dict.fromkeys(["$in", "$all"], lambda: some(lambda: choice([near()] * 4 + [Regex("a|b", "")]), 1, 3)),
+        **dict.fromkeys(["$bitsAllSet", "$bitsAnySet", "$bitsAllClear", "$bitsAnyClear"], lambda: randint(1, 3)),
+        "$ne": lambda: 9,
+        "$exists": lambda: True,
+        "$type": lambda: choice(["int", "string", "array"]),
+        "$mod": lambda: [2, randint(0, 1)],
+        "$regex": lambda: "a|b",
+    }
+    operators = lambda: {name: tests[name]() for name in sample(list(tests), choice([1, 1, 2]))}
+    on_item = lambda: {"$elemMatch": operators()}
+    on_pair = lambda: {"$elemMatch": {name: operators() for name in sample(NAMES[:2], randint(1, 2))}}
+    inner = lambda: ambiguous(depth - 1)
+    place = lambda: choice(["a", "a", "b", "c.a", "c.b", choice(["a.1", "c.1.a", "c.a.0", "a.0.1"])])
+    clause = lambda: pick(
+        8, lambda: {place(): operators()},
+        1, lambda: {place(): choice([near(), None, Regex("a|b", "")])},
+        1, lambda: {place(): choice([{**on_item(), **operators()}, {"$all": some(on_item, 1, 2)}])},
+        1, lambda: {"c": choice([on_pair(), {"$all": some(on_pair, 1, 2)}])},
+        1, lambda: {"$or": [{name: choice([near(), near(), Regex("a", "")])} for name in [place()] * randint(1, 3)]},
+        0.3, lambda: {place(): {"$not": {"$not": operators()}}},
+        0.3, lambda: {"$or": [choice([{"$alwaysFalse": 1}, {"a": {"$in": []}}]), {place(): operators()}]},
+        depth, lambda: {choice(["$and", "$and", "$or"]): some(inner, 1, 2)},
+    )
+    return {name: test for one in some(clause, 1, 3) for name, test in one.items()}
+
+
 def push():
     modifiers = {"$position": small(), "$slice": small(), "$sort": choice([1, -1, {path(): choice([1, -1])}])}
     return {"$each": some(operand), **dict(sample(list(modifiers.items()), randint(0, 2)))}

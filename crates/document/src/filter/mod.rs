@@ -5,6 +5,7 @@
 
 mod operators;
 mod parse;
+mod position;
 mod schema;
 mod test;
 mod walk;
@@ -15,6 +16,7 @@ use bson::{RawBsonRef, RawDocument};
 
 pub(crate) use self::{
     parse::Parser,
+    position::Positional,
     test::{Comparison, Test},
 };
 use crate::{
@@ -68,11 +70,9 @@ impl Filter {
     }
 
     /// The index of the array item that made the document match, which is what `$` stands for in a path.
-    pub(crate) fn position(&self, document: Value) -> Result<Option<usize>> {
+    pub(crate) fn position(&self, document: Value, positional: Positional) -> Result<Option<usize>> {
         let _budget = RegexBudget::open();
-        let mut position = None;
-        let matched = self.root.evaluate(&Scope::new(document, None), &mut position)?;
-        Ok(position.filter(|_| matched))
+        position::find(&self.root, &Scope::new(document, None), positional)
     }
 }
 

@@ -9,7 +9,11 @@ use crate::{
 
 /// Parses a document of operators, such as `{$gt: 1, $lt: 5}`.
 pub(super) fn parse(path: &str, operators: Value) -> Result<Condition> {
-    operators.fields().map(|(name, operand)| operator(path, name, operand, operators)).collect()
+    each(path, operators).collect()
+}
+
+pub(super) fn each(path: &str, operators: Value) -> impl Iterator<Item = Result<Condition>> {
+    operators.fields().map(move |(name, operand)| operator(path, name, operand, operators))
 }
 
 fn operator(path: &str, name: &str, operand: Value, siblings: Value) -> Result<Condition> {

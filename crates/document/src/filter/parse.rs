@@ -16,9 +16,9 @@ impl Parser {
     pub(super) const NESTED: Self = Self { refusal: Some(crate::Code::BadValue) };
 
     pub(crate) fn filter(self, filter: Value) -> Result<Condition> {
-        let mut conditions = Condition::default();
+        let mut conditions = Conjunction::default();
         for (name, operand) in filter.fields() {
-            conditions.and(match name {
+            let condition = match name {
                 "$and" => self.clauses(name, operand)?.into_iter().collect(),
                 "$or" => Condition::any_of(self.clauses(name, operand)?),
                 "$nor" => Condition::any_of(self.clauses(name, operand)?).negated(),
@@ -38,10 +38,17 @@ impl Parser {
                 "$ref" | "$id" | "$db" => operators::compare(name, Comparison::Eq, operand)?,
                 "$where" | "$text" | "$sampleRate" => return Err(Error::unsupported(name)),
                 _ if name.starts_with('$') => bail!(BadValue, "unknown top level operator: {name}"),
-                path => Self::path(path, operand)?,
-            });
+                path if operators::are_operators(operand) => {
+                    for condition in operators::each(path, operand) {
+                        conditions.push(condition?);
+                    }
+                    continue;
+                }
+                path => operators::literal(path, operand)?,
+            };
+            conditions.push(condition);
         }
-        Ok(conditions)
+        Ok(conditions.finish())
     }
 
     /// The condition that `{path: operand}` stands for.
@@ -106,7 +113,7 @@ impl Condition {
         }
     }
 
-    fn any_of(conditions: Vec<Self>) -> Self {
+    pub(super) fn any_of(conditions: Vec<Self>) -> Self {
         <[Self; 1]>::try_from(conditions).map_or_else(Self::Or, |[only]| only)
     }
 
@@ -115,11 +122,32 @@ impl Condition {
     }
 }
 
+/// Conditions that must all hold. As in MongoDB, those of a nested conjunction go last, which `position` rests on.
+#[derive(Default)]
+struct Conjunction {
+    own: Condition,
+    nested: Vec<Condition>,
+}
+
+impl Conjunction {
+    fn push(&mut self, condition: Condition) {
+        match condition {
+            Condition::And(conditions) => self.nested.extend(conditions),
+            single => self.own.and(single),
+        }
+    }
+
+    fn finish(mut self) -> Condition {
+        self.nested.into_iter().for_each(|condition| self.own.and(condition));
+        self.own
+    }
+}
+
 /// Collects a conjunction.
 impl FromIterator<Self> for Condition {
     fn from_iter<I: IntoIterator<Item = Self>>(conditions: I) -> Self {
-        let mut all = Self::default();
-        conditions.into_iter().for_each(|condition| all.and(condition));
-        all
+        let mut all = Conjunction::default();
+        conditions.into_iter().for_each(|condition| all.push(condition));
+        all.finish()
     }
 }

@@ -13,6 +13,7 @@ pub(crate) use self::parse::Dialect;
 use crate::{
     Filter, Result,
     expression::{Expression, Scope, check_size},
+    filter::Positional,
     path,
     regex::RegexBudget,
     validate::check_computed_depth,
@@ -56,6 +57,10 @@ impl Projection {
         Self::parse_as(projection.into(), Dialect::Find)
     }
 
+    pub fn is_positional(&self) -> bool {
+        self.positional.is_some()
+    }
+
     /// The filter is the query's, which a positional projection consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter) -> Result<RawDocumentBuf> {
         self.apply_in(&Scope::new(document.into(), None), filter)
@@ -67,7 +72,8 @@ impl Projection {
             .as_ref()
             .map(|path| {
                 let mut narrowed = Writer::new();
-                narrow(scope.root, path, filter.position(scope.root)?, &mut narrowed).map(|()| narrowed.finish())
+                let position = filter.position(scope.root, Positional::InProjection)?;
+                narrow(scope.root, path, position, &mut narrowed).map(|()| narrowed.finish())
             })
             .transpose()?;
         let mut selected = Writer::with_capacity(if self.keeps_others { scope.root.bytes.len() } else { 128 });
@@ -184,7 +190,7 @@ impl Rule {
             Self::Nested(level) => level.compute(name, value, scope, out)?,
             Self::Computed(expression) => out.field(name, expression.evaluate(scope)?.view()),
             Self::ItemMatch(filter) => {
-                if let Some(position) = filter.position(scope.root)? {
+                if let Some(position) = filter.position(scope.root, Positional::InProjection)? {
                     out.field(name, ValueBuf::array([scope.root.get(name).item(position)]).view());
                 }
             }

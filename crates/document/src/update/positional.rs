@@ -3,7 +3,7 @@
 
 use crate::{
     Filter, Result,
-    filter::{Condition, Parser},
+    filter::{Condition, Parser, Positional},
     path,
     value::{Value, ValueBuf},
 };
@@ -126,7 +126,8 @@ pub(super) fn expand(
                     }
                 }
             } else if name == "$" {
-                let Some(position) = filter.map(|filter| filter.position(document)).transpose()?.flatten() else {
+                let position = filter.map(|filter| filter.position(document, Positional::InUpdate));
+                let Some(position) = position.transpose()?.flatten() else {
                     bail!(BadValue, "The positional operator did not find the match needed from the query.")
                 };
                 let index = position.to_string();
