@@ -53,6 +53,9 @@ def body(*variables):
 
 N, I, S, A, D = typed(number), typed(small), one_of(*STRINGS), typed(array), one_of(*DATES)
 O, Z, U = typed(fields), one_of(*ZONES), one_of(*UNITS)
+LETTERS = "aabé😀 \0"
+TEXT, PIECE = (typed(lambda most=most: "".join(some(lambda: choice(LETTERS), 0, most))) for most in (7, 2))
+INDEX = typed(lambda: randint(-1, 6) if chance(0.85) else choice(ODD_NUMBERS))
 PLAIN = one_of(0, 1, -1, 2, 0.5, 10, 100.0, float("nan"), float("inf"))
 PAIRS = one_of([], [["a", 1], ["b", 2], ["a", 3]], [{"k": "a", "v": 1}, {"v": [], "k": "b.c"}], [["a"]], [{"k": 1, "v": 1}])
 REGEX = one_of(*queries.PATTERNS, "(a)(x)?", "", "b*", Regex("(B)", "i"))
@@ -79,17 +82,18 @@ OPERATORS = {
     "firstN lastN minN maxN": named(n=one_of(1, 2, 0, 1.5), input=typed(lambda: some(small))),
     "concat": args(S, S, S, least=0),
     "toLower toUpper strLenBytes strLenCP binarySize": args(S),
-    "strcasecmp split": args(S, S),
-    "substr substrBytes substrCP": args(S, I, I),
-    "indexOfBytes indexOfCP": args(S, one_of("", "a", "b", "1"), I, I, least=2),
-    "trim ltrim rtrim": named(input=S, chars_=S),
-    "replaceOne replaceAll": named(input=S, find=one_of("", "a", "b", " "), replacement=S),
+    "strcasecmp split": lambda: choice([args(S, S), args(TEXT, PIECE)])(),
+    "substr substrBytes": args(TEXT, *[one_of(*range(-1, 7), 2.5, 1e300, float("nan"), Int64(2**63 - 1))] * 2),
+    "substrCP": args(TEXT, INDEX, INDEX),
+    "indexOfBytes indexOfCP": args(TEXT, PIECE, INDEX, INDEX, least=2),
+    "trim ltrim rtrim": named(input=TEXT, chars_=PIECE),
+    "replaceOne replaceAll": named(input=TEXT, find=PIECE, replacement=S),
     "regexMatch regexFind regexFindAll": named(input=S, regex=REGEX, options_=one_of("i", "m", "")),
     "size first last reverseArray allElementsTrue anyElementTrue": args(A),
-    "arrayElemAt": args(A, I),
+    "arrayElemAt": args(A, INDEX),
     "in": args(anything, A),
-    "indexOfArray": args(A, N, I, I, least=2),
-    "slice": args(A, I, I, least=2),
+    "indexOfArray": args(A, N, INDEX, INDEX, least=2),
+    "slice": args(A, INDEX, INDEX, least=2),
     "concatArrays setUnion setIntersection setDifference setEquals setIsSubset": args(A, A),
     "range": args(I, I, I, least=2),
     "sortArray": named(input=A, sortBy=lambda: choice([1, -1, {"a": 1}, {"a.b": -1, "b": 1}])),

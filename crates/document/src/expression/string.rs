@@ -63,6 +63,12 @@ fn coerced(call: &Call, index: usize) -> Result<String> {
     match value.kind() {
         _ if value.view().is_nullish() => Ok(String::new()),
         Kind::Symbol | Kind::Code => Ok(String::from_utf8_lossy(value.view().text()).into_owned()),
+        // As C prints them, where `$toString` spells them out.
+        Kind::Double
+            if let Some(double) = value.view().number().map(|it| it.to_double()).filter(|it| !it.is_finite()) =>
+        {
+            Ok(double.to_string().to_ascii_lowercase())
+        }
         kind => {
             let text = if matches!(kind, Kind::Bool | Kind::ObjectId) { None } else { to_text(value.view())? };
             text.ok_or_else(|| error!(16007, "can't convert from BSON type {kind} to String"))
@@ -81,13 +87,13 @@ fn concat(call: &Call) -> Result<ValueBuf> {
 
 fn substring_by_bytes(call: &Call) -> Result<ValueBuf> {
     let text = coerced(call, 0)?;
-    let whole =
-        |value: Value, code| call.expect(value.number().filter(|number| !number.is_decimal()), "a number", value, code);
-    let (start, length) =
-        (whole(call.get(1)?.view(), 16034)?.saturated(), whole(call.get(2)?.view(), 16035)?.saturated());
-    let start =
-        usize::try_from(start).map_err(|_| error!(50752, "{}: starting index must be non-negative", call.name))?;
-    let start = start.min(text.len());
+    let number =
+        |value: Value, code| call.expect(value.number().filter(|it| !it.is_decimal()), "a number", value, code);
+    let (start, length) = (number(call.get(1)?.view(), 16034)?, number(call.get(2)?.view(), 16035)?);
+    let out_of_range = || error!(31109, "{}: can't coerce an out of range value to long", call.name);
+    let start = usize::try_from(start.truncated().ok_or_else(out_of_range)?)
+        .map_err(|_| error!(50752, "{}: starting index must be non-negative", call.name))?;
+    let (start, length) = (start.min(text.len()), length.truncated().ok_or_else(out_of_range)?);
     let end = usize::try_from(length).map_or(text.len(), |length| start.saturating_add(length).min(text.len()));
     ensure!(text.is_char_boundary(start), 28656, "{}: the starting index is a UTF-8 continuation byte", call.name);
     ensure!(text.is_char_boundary(end), 28657, "{}: the ending index is in the middle of a UTF-8 character", call.name);
@@ -119,9 +125,13 @@ fn index_of(call: &Call, by_characters: bool, codes: [i32; 2]) -> Result<ValueBu
             // Counting characters, MongoDB finds it only before one, unless there are none.
             return (start < end || start == end && (!by_characters || text.is_empty())).then_some(range.start);
         }
+        // Counting characters, a match need only begin within the range. Counting bytes, it must end there too.
+        if by_characters {
+            let found = start + text[start..].find(sought)?;
+            return (found < end).then(|| text[..found].chars().count());
+        }
         let start = text.ceil_char_boundary(start);
-        let found = start + text.get(start..text.floor_char_boundary(end))?.find(sought)?;
-        Some(if by_characters { text[..found].chars().count() } else { found })
+        Some(start + text.get(start..text.floor_char_boundary(end))?.find(sought)?)
     });
     Ok(found.map_or((-1).into(), ValueBuf::count))
 }

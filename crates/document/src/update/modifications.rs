@@ -82,7 +82,10 @@ impl Modifications {
         for (path, operation) in &self.list {
             match operation {
                 Operation::RenameFrom(source) => {
-                    edits.extend(renamed(document, source, path)?.map(|value| Edit::set(path, value)))
+                    let Some(value) = renamed(document, source, path)? else { continue };
+                    // Unlike `$set`, a rename counts as a change even if the value is the same.
+                    ensure_id_kept(!path::is_within(path, "_id") || document.get("_id").is_missing())?;
+                    edits.push(Edit::set(path, value));
                 }
                 _ if positional::is_positional(path) => {
                     expanded = true;
