@@ -53,7 +53,7 @@ impl Shard {
 
     fn weigh(&mut self, store: &dyn Store, table: Table, prefix: &[u8]) -> Result<u64, StoreError> {
         let scan = Scan { table, start: prefix, end: &prefix_end(prefix), reverse: false, one_document: false };
-        let (mut rows, mut bytes) = (store.scan(scan), 0);
+        let (mut rows, mut bytes) = (self.overlay.view(store).scan(scan), 0);
         for _ in 0..WEIGHED_ROWS_MAX {
             self.effort += 1;
             if !rows.advance()? {
