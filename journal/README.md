@@ -71,5 +71,6 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The black-box check](black-box-check.md)
 - [Checking shared increments](checking-shared-increments.md)
 - [Checking the query language against MongoDB](checking-against-mongodb.md)
+- [Answers that were silently different](same-answers.md)
 - [An independent review](independent-review.md)
 - [The last checks](final-checks.md)

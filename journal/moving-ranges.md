@@ -53,7 +53,7 @@ trip: adding a group took until the load ended. Steps now grow with the round tr
 56 s. The balancer's first version also evened out anything 6% off. That would have moved the main job's small
 collections on a new cluster, so it now works closely only after the groups change.
 
-A group counts each collection's bytes as it writes, and logs the count when it has drifted by a thousandth. So the
+A group counts each collection's bytes as it writes, and [logs the count](same-answers.md#sizes) with them. So the
 balancer scans only to choose a cut. It has no lease: the catalog's primary names one router, and two at once are harmless.
 
 ## What the tests found

@@ -128,3 +128,16 @@ def test_the_catalog_fails_over_too(cluster, db):
     with cluster.killed(cluster.primary("catalog")):
         shard(db.things).insert_many({"_id": key} for key in range(50))
     assert db.things.count_documents({}) == 50
+
+
+def test_a_large_collections_figures_outlive_a_primary(cluster, db):
+    """It is too large for `collStats` to read, and the last few writes change its size by very little."""
+    db.things.insert_many({"_id": key} for key in range(100_100))
+    for key in range(20):
+        db.things.insert_one({"_id": -1 - key})
+    db.things.delete_one({"_id": 0})
+    db.things.update_one({"_id": 1}, {"$set": {"a": 1}})
+    [group] = db.command("collStats", "things")["shards"]
+    with cluster.killed(cluster.primary(group)):
+        figures = db.command("collStats", "things")
+    assert (figures["count"], figures["size"]) == (100_119, 100_119 * 14 + 7)

@@ -82,7 +82,7 @@ pub struct Footprint {
     pub tally: Tally,
 }
 
-/// A group's running count of a collection's latest versions. An election can put it out by a thousandth.
+/// A group's running count of a collection's latest versions. It is exact, since it is logged with them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     #[serde(deserialize_with = "crate::countable")]

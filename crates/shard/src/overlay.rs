@@ -16,6 +16,7 @@ use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
 
 use crate::entries::DeadRuns;
 use crate::halt::decode_row;
+use crate::moves::SizeChanges;
 
 /// Counts the log entries of one term's primary, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +63,7 @@ struct Entry {
     batch: Option<Batch>,
     closed: bool,
     rows: Vec<(Table, Bytes)>,
+    sizes: SizeChanges,
     bytes: usize,
 }
 
@@ -93,6 +95,13 @@ impl Overlay {
 
     pub(crate) fn log_record(&mut self, key: &[u8], record: &impl Serialize) {
         self.log(Mutation::Put { table: Table::Records, key, value: &encode(record) });
+    }
+
+    /// Logged at the end of the entry that is being filled.
+    pub(crate) fn size_changes(&mut self) -> &mut SizeChanges {
+        let entry = self.open_entry();
+        entry.batch.get_or_insert_default();
+        &mut entry.sizes
     }
 
     pub(crate) fn count_operation(&mut self) {
@@ -145,7 +154,9 @@ impl Overlay {
         let number = self.next_to_take()?;
         let entry = &mut self.unapplied[(number.0 - self.applied.0 - 1) as usize];
         entry.closed = true;
-        Some((number, entry.batch.take()?.into_entry()))
+        let mut batch = entry.batch.take()?;
+        std::mem::take(&mut entry.sizes).append_to(&mut batch);
+        Some((number, batch.into_entry()))
     }
 
     pub(crate) fn handle_applied(&mut self, through: EntryNumber) {

@@ -20,6 +20,7 @@ use waybill_storage::{Store, StoreError, Table};
 
 pub(crate) use self::custody::Custody;
 use self::export::Outbound;
+pub(crate) use self::sizes::SizeChanges;
 use self::sizes::Sizes;
 use crate::collections::Collections;
 use crate::documents::DocumentScan;

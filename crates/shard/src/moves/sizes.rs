@@ -1,22 +1,22 @@
-//! How much each collection holds in this group, kept up by every write so that the balancer need scan nothing to know.
+//! How much each collection holds in this group, kept up by every write so that nobody need scan to know.
 //!
-//! A row for each write would slow them all. So a size is logged only when it has drifted from the last one logged,
-//! and an election can put it out by that much. No answer to a query rests on it.
+//! Invariant: a log entry that changes a collection's size also records the new size. So whichever entries survive an
+//! election or a restart, the stored size is that of the stored documents. It costs one row for each entry, however
+//! many writes the entry holds, and none for an update that keeps a document's length.
+
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{CollectionId, Document};
-use waybill_storage::{Mutation, Store, StoreError, Table};
+use waybill_protocol::{CollectionId, Document, encode};
+use waybill_storage::{Batch, Mutation, Store, StoreError, Table};
 
 use crate::collections::Collections;
 use crate::halt::decode_row;
 use crate::keys;
 use crate::overlay::Overlay;
 
-const DRIFT_ONE_IN: u64 = 1024;
-
-/// Each size as it is, and its bytes as last logged.
-pub(super) struct Sizes(FxHashMap<CollectionId, (Size, u64)>);
+pub(super) struct Sizes(FxHashMap<CollectionId, Size>);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Size {
@@ -24,20 +24,23 @@ pub(super) struct Size {
     pub(super) documents: u64,
 }
 
+/// The sizes that one log entry leaves, of the collections that it changes. A dropped one has none.
+#[derive(Default)]
+pub(crate) struct SizeChanges(BTreeMap<CollectionId, Option<Size>>);
+
 impl Sizes {
     pub(super) fn load(store: &dyn Store, collections: &Collections) -> Result<Self, StoreError> {
         let mut sizes = FxHashMap::default();
         for id in collections.all_live().map(|held| held.id()) {
             if let Some(row) = store.get(Table::Records, &keys::size(id))? {
-                let size: Size = decode_row(&row)?;
-                sizes.insert(id, (size, size.bytes));
+                sizes.insert(id, decode_row(&row)?);
             }
         }
         Ok(Self(sizes))
     }
 
     pub(super) fn of(&self, collection: CollectionId) -> Size {
-        self.0.get(&collection).map_or_else(Size::default, |(size, _)| *size)
+        self.0.get(&collection).copied().unwrap_or_default()
     }
 
     pub(super) fn note(
@@ -47,19 +50,31 @@ impl Sizes {
         before: Option<&Document>,
         after: Option<&Document>,
     ) {
-        let bytes = |body: Option<&Document>| body.map_or(0, |body| body.len() as u64);
-        let (size, logged) = self.0.entry(collection).or_default();
-        size.bytes = (size.bytes + bytes(after)).saturating_sub(bytes(before));
-        size.documents = (size.documents + u64::from(after.is_some())).saturating_sub(before.is_some().into());
-        if size.bytes.abs_diff(*logged) > *logged / DRIFT_ONE_IN {
-            *logged = size.bytes;
-            overlay.log_record(&keys::size(collection), size);
+        let [before, after] = [before, after].map(|body| body.map(|body| body.len() as u64));
+        if before == after {
+            return;
         }
+        let size = self.0.entry(collection).or_default();
+        size.bytes = (size.bytes + after.unwrap_or(0)).saturating_sub(before.unwrap_or(0));
+        size.documents = (size.documents + u64::from(after.is_some())).saturating_sub(before.is_some().into());
+        overlay.size_changes().0.insert(collection, Some(*size));
     }
 
     pub(super) fn forget(&mut self, overlay: &mut Overlay, collection: CollectionId) {
         if self.0.remove(&collection).is_some() {
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::size(collection) });
+            overlay.size_changes().0.insert(collection, None);
+        }
+    }
+}
+
+impl SizeChanges {
+    pub(crate) fn append_to(self, batch: &mut Batch) {
+        for (collection, size) in self.0 {
+            let (table, key) = (Table::Records, &keys::size(collection));
+            match size {
+                Some(size) => batch.push(Mutation::Put { table, key, value: &encode(&size) }),
+                None => batch.push(Mutation::Delete { table, key }),
+            }
         }
     }
 }

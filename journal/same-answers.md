@@ -1,0 +1,25 @@
+# Answers that were silently different
+
+An independent check found commands that did something other than MongoDB's and reported success, after 65,000 random
+commands had agreed. The generators were the reason. They made only well-formed commands, gave `$` a filter with one
+condition, and searched strings for one letter. So each fix began with a generator that could find the case.
+
+## The positional operator
+
+With several conditions on arrays, MongoDB's manual calls the meaning of `$` ambiguous. Its answer is still the same every
+time, and applications rest on it. We could refuse such filters, but `{a: {$gt: 1, $lt: 5}}` is ordinary. So we copy it.
+
+The last condition to run decides, and MongoDB first simplifies a filter and then sorts it by kind and path. We guessed that
+projections do the same, and 340 of 15,000 random cases differed: a projection uses the filter simplified but *not* sorted.
+Three of those were another oddity, that an `$or` of one repeated equality becomes an `$in` and stays one. Then none differed.
+
+The filter is rewritten only when a `$` asks for its position, so other requests pay nothing. The same run showed that
+`findAndModify` with a positional projection of the new document wrote first and failed afterwards. It is now refused.
+
+## Sizes
+
+A group logged a collection's size only when it had drifted by a thousandth, to save a row for each write. An election lost
+the rest, and for good: 100,119 documents became 100,074. Recounting after each election would heal that, but it reads
+every collection just when a group is weakest, and is wrong until it ends. The saving was a false choice, since writes
+share log entries. Each entry now ends with one row for each collection whose size it changed. The size is then as
+durable as the documents, and there is nothing to heal.
