@@ -33,7 +33,10 @@ impl Worker {
             }
             let target = self.load_or_vacancy(to).await?;
             let target = target.entry();
-            if !drop_target && (target.stage != Stage::Dropped || target.view().is_some()) {
+            if target.view().is_some() {
+                return Err(Cause::new(Code::NamespaceExists, format!("a view already exists with that name: {to}")));
+            }
+            if !drop_target && target.stage != Stage::Dropped {
                 return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
             }
             // The target's entry is about to be replaced, and with it the only record of who is being sent a range.
