@@ -201,3 +201,30 @@ def test_a_view_answers_every_kind_of_query_and_takes_no_writes(client, db, coll
     assert north.count_documents({}) == 3 and sorted(db.list_collection_names(filter={"type": "view"})) == ["north", "public"]
     north.drop()
     assert north.insert_one({}).acknowledged and north.count_documents({}) == 1
+
+
+def test_a_rename_does_not_replace_a_view(db):
+    db.things.insert_one({})
+    db.command("create", "view", viewOn="things", pipeline=[])
+    with fails(48):
+        db.things.rename("view", dropTarget=True)
+    assert db.list_collection_names(filter={"type": "view"}) == ["view"] and db.things.count_documents({}) == 1
+
+
+@pytest.mark.parametrize("variable", ["$$NOW", "$$CLUSTER_TIME"])
+def test_a_command_has_one_time_throughout_its_views_and_joins(db, collection, variable):
+    collection.insert_one({})
+    join = lambda name: {"$lookup": {"from": collection.name, "pipeline": [{"$set": {"t": variable}}], "as": name}}
+    db.create_collection("inner", viewOn=collection.name, pipeline=[{"$set": {"inner": variable}}, join("joined")])
+    view = db.create_collection("outer", viewOn="inner", pipeline=[{"$set": {"outer": variable}}])
+    for _ in range(30):
+        assert view.find_one({"$expr": {"$eq": ["$inner", variable]}})
+        [found] = view.aggregate([join("again"), {"$set": {"own": variable}}])
+        assert found["own"] == found["inner"] == found["outer"] == found["joined"][0]["t"] == found["again"][0]["t"]
+
+
+def test_a_positional_projection_cannot_return_the_new_document(collection):
+    collection.insert_one({"a": [1, 2]})
+    with fails(2):
+        collection.find_one_and_update({"a": 2}, {"$set": {"a.$": 3}}, {"a.$": 1}, return_document=True)
+    assert collection.find_one()["a"] == [1, 2]

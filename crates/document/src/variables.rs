@@ -1,14 +1,14 @@
-//! Variables that are given from outside an expression: a command's `let`, a `$lookup`'s, and `$$NOW`.
+//! Variables that are given from outside an expression: a command's `let`, a `$lookup`'s, and the time.
 //!
 //! Each is a constant by the time that anything uses it, so its value is written in place of its name. Groups then
 //! never hear of variables, and a comparison with one can use an index or a shard key like any other.
 
 use std::cell::Cell;
 
-use bson::{DateTime, RawDocument, RawDocumentBuf};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 
 use crate::{
-    Result,
+    Result, UpdateContext,
     expression::{Expression, Scope, check_variable_name, follow},
     path,
     validate::check_computed_depth,
@@ -19,7 +19,7 @@ use crate::{
 pub struct Variables {
     /// A later one hides an earlier one of its name. One without a value is not known yet.
     values: Vec<(Box<str>, Option<ValueBuf>)>,
-    now: Option<DateTime>,
+    time: Option<UpdateContext>,
     written: Cell<usize>,
 }
 
@@ -44,8 +44,8 @@ enum Role {
 
 impl Variables {
     /// `definitions` is a command's `let`. Each may use those before it.
-    pub fn new(definitions: Option<&RawDocument>, now: DateTime) -> Result<Self> {
-        let mut variables = Self { now: Some(now), ..Self::default() };
+    pub fn new(definitions: Option<&RawDocument>, time: UpdateContext) -> Result<Self> {
+        let mut variables = Self { time: Some(time), ..Self::default() };
         for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields()) {
             let value = variables.evaluate(definition)?.ok_or_else(|| {
                 error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
@@ -137,9 +137,11 @@ impl Variables {
 
     fn write_reference(&self, name: &str, text: &str, value: Value, hidden: &[&str], out: &mut Writer) -> Result<()> {
         let reference = text.strip_prefix("$$").map(path::split).filter(|(variable, _)| !hidden.contains(variable));
-        let now = self.now.map(|now| ValueBuf::date(now.timestamp_millis()));
+        let now = self.time.map(|time| ValueBuf::date(time.now.timestamp_millis()));
+        let cluster_time = self.time.map(|time| ValueBuf::from(RawBsonRef::Timestamp(time.timestamp)));
         let known = reference.and_then(|(variable, _)| match variable {
             "NOW" => now.as_ref().map(Some),
+            "CLUSTER_TIME" => cluster_time.as_ref().map(Some),
             _ => self.values.iter().rfind(|(known, _)| **known == *variable).map(|(_, value)| value.as_ref()),
         });
         let (Some(known), Some((_, path))) = (known, reference) else {

@@ -1,8 +1,9 @@
 //! One client command in progress: whose it is, how long it may take, and what its failure means.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
-use waybill_document::{Code, Resources};
+use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
 use crate::error::{Cause, is_outage, is_transient};
@@ -19,6 +20,7 @@ pub struct Operation {
     pub(crate) scope: Scope,
     pub(crate) limit: TimeLimit,
     pub(crate) read_time: Timestamp,
+    time: OnceCell<UpdateContext>,
     /// How many of the command's writes have been given their statement numbers.
     pub(crate) statements: u32,
     /// Nothing that it has sent could have changed anything.
@@ -120,6 +122,7 @@ impl Worker {
             scope,
             limit,
             read_time: Timestamp::ZERO,
+            time: OnceCell::new(),
             statements: 0,
             read_only: true,
             sent_after: None,
@@ -137,6 +140,15 @@ impl Operation {
         let token = transaction.token().signed(&self.worker);
         self.worker.check_in(transaction);
         Some(token)
+    }
+
+    /// `$$NOW` and `$$CLUSTER_TIME`, which are the same throughout a command and the views that it reads.
+    pub fn time(&self) -> UpdateContext {
+        *self.time.get_or_init(|| {
+            let time = self.worker.cluster_time();
+            let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
+            UpdateContext { now: self.worker.date(), timestamp }
+        })
     }
 
     /// The time that the last read was at, for a snapshot read's `atClusterTime`.

@@ -53,7 +53,9 @@ impl Parser {
             (None, "NOW") => Variable::Now,
             // A missing constant would read as an argument left out.
             (None, "REMOVE") => return Ok(Expression::Call(&REMOVE, Vec::new())),
-            (None, "CLUSTER_TIME" | "USER_ROLES" | "SEARCH_META") => {
+            // Elsewhere `Variables` has put its value in its place.
+            (None, "CLUSTER_TIME") => return Err(Error::unsupported("$$CLUSTER_TIME in a validator")),
+            (None, "USER_ROLES" | "SEARCH_META") => {
                 return Err(Error::unsupported(format_args!("$${name}")));
             }
             (None, _) => bail!(17276, "Use of undefined variable: {name}"),

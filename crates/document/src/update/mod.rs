@@ -31,7 +31,7 @@ enum Form {
     Pipeline(Vec<Reshape>),
 }
 
-/// The time, for `$currentDate` and `$$NOW`.
+/// The time, for `$currentDate`, `$$NOW` and `$$CLUSTER_TIME`.
 #[derive(Clone, Copy, Debug)]
 pub struct UpdateContext {
     pub now: bson::DateTime,

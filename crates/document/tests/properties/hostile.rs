@@ -35,7 +35,7 @@ fn use_in_every_way(spec: &RawDocument, document: &RawDocument) {
     if let Ok(stages) = spec.get_array("pipeline") {
         out.extend(crate::memory_host::aggregate(stages, &[document.to_owned()], 0).into_iter().flatten());
     }
-    let variables = Variables::new(spec.get_document("let").ok(), CONTEXT.now).unwrap_or_default();
+    let variables = Variables::new(spec.get_document("let").ok(), CONTEXT).unwrap_or_default();
     out.extend([variables.bind_filter(spec), variables.bind_update(spec)].into_iter().flatten().flatten());
     assert!(out.iter().all(|produced| validate(produced.as_bytes()).is_ok()));
 }

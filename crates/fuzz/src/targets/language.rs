@@ -50,7 +50,7 @@ fn ask(case: &RawDocument, documents: &[&RawDocument]) {
     let (projection, update) = (Projection::parse(part("projection")), Update::parse(part("update")));
     let pattern = KeyPattern::parse(part("index").get_document("key").unwrap_or(part("sort")));
     plan(&filter, sort.as_ref().ok(), index.as_ref().ok());
-    let variables = Variables::new(case.get_document("let").ok(), CONTEXT.now).unwrap_or_default();
+    let variables = Variables::new(case.get_document("let").ok(), CONTEXT).unwrap_or_default();
     let bound =
         [variables.bind_filter(part("filter")), variables.bind_update(part("update")), variables.bind_stage(case)];
     bound.into_iter().filter_map(Result::transpose).for_each(check);

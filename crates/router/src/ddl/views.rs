@@ -55,7 +55,7 @@ impl Operation {
             return Err(Cause::new(Code::OptionNotSupportedOnView, message));
         }
 
-        let (variables, mut stages) = (Variables::new(None, self.worker.date())?, RawArrayBuf::new());
+        let (variables, mut stages) = (Variables::new(None, self.time())?, RawArrayBuf::new());
         for stage in &view.stages {
             stages.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
         }

@@ -80,7 +80,7 @@ impl Operation {
         batching: Batching,
     ) -> Result<Batch, Cause> {
         let (database, collection) = namespace.split_once('.').unwrap_or((namespace, NO_COLLECTION));
-        let (variables, mut bound) = (Variables::new(None, self.worker.date())?, RawArrayBuf::new());
+        let (variables, mut bound) = (Variables::new(None, self.time())?, RawArrayBuf::new());
         for stage in stages {
             bound.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
         }

@@ -38,7 +38,7 @@ pub(super) async fn explain_aggregate(call: &mut Call<'_>, operation: &mut Opera
 
 async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistics: bool) -> Result<()> {
     let namespace = call.namespace()?;
-    let variables = variables::take(call)?;
+    let variables = variables::take(call, operation)?;
     let (mut query, skip, limit) = read_query(call, &variables)?;
     variables::bind_filter(&variables, &mut query.filter)?;
     call.finish_arguments()?;

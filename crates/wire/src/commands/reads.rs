@@ -16,7 +16,7 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     let namespace = call.namespace()?;
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     let (mut find, batching) = read_find(&mut call.arguments)?;
-    variables::bind_find(&variables::take(call)?, &mut find)?;
+    variables::bind_find(&variables::take(call, operation)?, &mut find)?;
     call.finish_arguments()?;
     let batch = if call.database == CONFIG_DATABASE {
         // Boxed, so that this rare path does not enlarge the future of every find.
@@ -52,7 +52,7 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
         return explain::explain_aggregate(call, operation).await;
     }
     let mut stages: Vec<Document> = call.arguments.required("pipeline")?;
-    variables::bind_stages(&variables::take(call)?, &mut stages)?;
+    variables::bind_stages(&variables::take(call, operation)?, &mut stages)?;
     let namespace = match call.subject {
         RawBsonRef::String(_) => call.namespace()?,
         _ if call.subject::<i64>() == Ok(1) => [call.database, ".", NO_COLLECTION].concat(),
@@ -87,7 +87,7 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
 pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
     let mut find = read_count(&mut call.arguments)?;
-    variables::bind_find(&variables::take(call)?, &mut find)?;
+    variables::bind_find(&variables::take(call, operation)?, &mut find)?;
     call.finish_arguments()?;
     let count = if call.database == CONFIG_DATABASE {
         config::find(operation, &namespace, &find).await?.len() as u64
@@ -111,7 +111,7 @@ pub(super) fn read_count(arguments: &mut Arguments) -> Result<Find, Error> {
 pub(super) async fn distinct(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
     let (path, mut query) = (call.arguments.required("key")?, unsorted_query(&mut call.arguments, "query")?);
-    variables::bind_filter(&variables::take(call)?, &mut query.filter)?;
+    variables::bind_filter(&variables::take(call, operation)?, &mut query.filter)?;
     call.finish_arguments()?;
     if call.database == CONFIG_DATABASE {
         return Err(Error::unsupported("distinct on the config database").into());

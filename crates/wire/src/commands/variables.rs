@@ -1,14 +1,14 @@
-//! A command's `let` and `$$NOW`, written into its filters, projections and pipelines before they are sent anywhere.
+//! A command's `let` and its time, written into its filters, projections and pipelines before they are sent anywhere.
 
 use bson::{RawDocument, RawDocumentBuf};
 use waybill_document::{Result, Variables, trusted};
 use waybill_protocol::Document;
-use waybill_router::{Find, WriteOp};
+use waybill_router::{Find, Operation, WriteOp};
 
 use crate::call::Call;
 
-pub(super) fn take(call: &mut Call) -> Result<Variables> {
-    Variables::new(call.arguments.optional::<&RawDocument>("let")?, call.wall_clock())
+pub(super) fn take(call: &mut Call, operation: &Operation) -> Result<Variables> {
+    Variables::new(call.arguments.optional::<&RawDocument>("let")?, operation.time())
 }
 
 pub(super) fn bind_filter(variables: &Variables, filter: &mut Document) -> Result<()> {

@@ -97,7 +97,7 @@ async fn write_batch(
     operation: &mut Operation,
     mut writes: Vec<WriteOp>,
 ) -> Result<Vec<WriteOutcome>> {
-    let variables = variables::take(call)?;
+    let variables = variables::take(call, operation)?;
     writes.iter_mut().try_for_each(|write| variables::bind_write(&variables, write))?;
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
@@ -137,7 +137,7 @@ pub(super) fn affected(applied: &Applied) -> u64 {
 
 pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
-    let variables = variables::take(call)?;
+    let variables = variables::take(call, operation)?;
     let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
     operation.unvalidated = call.bypasses_validation()?;
     call.finish_arguments()?;
@@ -181,6 +181,9 @@ pub(super) fn read_find_and_modify(
     };
     let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
     let (remove, upsert, new) = (arguments.flag("remove")?, arguments.flag("upsert")?, arguments.flag("new")?);
+    if new && projection.as_ref().is_some_and(|(projection, _)| projection.is_positional()) {
+        return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
+    }
     let mut write = match arguments.optional("update")? {
         Some(update) if !remove => {
             let image = Some(if new { Image::After } else { Image::Before });
