@@ -38,6 +38,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is recovering, and is copying nothing"}
 
+      - alert: WaybillWritesGivenUp
+        expr: waybill_given_up_histories > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds writes that may have been acknowledged, and were given up"}
+
       - alert: WaybillBackupLagging
         expr: waybill_lag_entries > 10000 and waybill_primary == 1
         for: 5m

@@ -7,6 +7,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The log's files](log-format.md)
 - [Failover, and what replication costs](failover.md)
 - [The restart gate](restart-gate.md)
+- [Writes that vouching gives up](given-up-writes.md)
 - [Resync](resync.md)
 - [Replacing a member: a new node in the same place](replacing-members.md)
 - [Restarts and handovers that clients do not notice](unnoticed-restarts.md)

@@ -3,12 +3,16 @@
 import os
 import shutil
 import signal
+import urllib.request
 from pathlib import Path
 
 import pymongo
 import pytest
-from harness import Cluster, eventually, ids
+from bson import Int64, json_util
+from harness import Cluster, eventually, ids, locate, shard
 from pymongo.errors import PyMongoError
+from raw import Connection, message, new_session
+from tools import waybill
 
 pytestmark = pytest.mark.waybill_only
 
@@ -51,15 +55,19 @@ def await_waiting_for(cluster, member, words):
     eventually(lambda: words in (cluster.process(member["name"])["waiting_for"] or ""), f"it says {words!r}")
 
 
-def put_an_old_disk_beside_a_laggard(cluster, pallets, copy, keep_mark):
-    """Leaves pallet 1 acknowledged, and held only by the member that is returned first, which is down."""
+def put_an_old_disk_beside_a_laggard(cluster, pallets, copy, keep_mark, write_and_kill=None):
+    """Leaves pallet 1, or other writes, acknowledged and held only by the member that is returned first, which is down."""
     holder, old, laggard = roles(cluster)
     kill(cluster, old)
     shutil.copytree(old["data_dir"], copy)
     start(cluster, old)
     kill(cluster, laggard)
-    pallets.insert_one({"_id": 1})
-    kill(cluster, holder)
+    if write_and_kill:
+        write_and_kill(holder)
+        await_exit(cluster, holder)
+    else:
+        pallets.insert_one({"_id": 1})
+        kill(cluster, holder)
     kill(cluster, old)
     shutil.rmtree(old["data_dir"])
     shutil.copytree(copy, old["data_dir"])
@@ -90,6 +98,77 @@ def test_vouching_for_an_old_disk_gives_up_the_write_as_it_warns(own, pallets, t
     assert ids(pallets.find()) == [0]
     shutil.rmtree(holder["data_dir"])
     start(own, holder)
+
+
+def fetch(member, path):
+    with urllib.request.urlopen(member["http"] + path, timeout=30) as response:
+        return response.read().decode()
+
+
+def given_up(member):
+    lines = waybill("given-up", member["data_dir"]).splitlines()
+    return [json_util.loads(line) for line in lines if line.startswith("{")]
+
+
+@pytest.mark.parametrize("ballast_mib", [0, 12], ids=["in the log", "in the store"])
+def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_mib):
+    with Cluster.running(groups=2, settings={"log_retention_mib": 4}) as own, own.router(0) as client:
+        pallets = shard(client.db.pallets)
+        homes = locate(pallets, ({"_id": key} for key in range(100)))
+        kept, changed, deleted, added, prepared, *_ = (key for key, group in enumerate(homes) if group == "g0")
+        elsewhere, manifest, session = homes.index("g1"), "x" * 1000, new_session()
+        pallets.insert_many({"_id": key, "n": 0, "manifest": manifest} for key in [kept, changed, deleted, prepared])
+        pallets.insert_one({"_id": elsewhere})
+        others = [process["pid"] for process in own.processes() if process.get("group") == "g1"]
+
+        def write_and_kill(holder):
+            for _ in range(2):
+                pallets.update_one({"_id": changed}, {"$inc": {"n": 1}})
+            pallets.delete_one({"_id": deleted})
+            pallets.insert_one({"_id": added})
+            # The store is flushed once the log has outgrown its retention.
+            for _ in range(ballast_mib):
+                pallets.update_one({"_id": added}, {"$set": {"ballast": os.urandom(1 << 20)}})
+            store = Path(holder["data_dir"]) / "store/live"
+            eventually(lambda: not ballast_mib or list(store.glob("*.blob")), "the store is flushed")
+            fields = {"lsid": session, "txnNumber": Int64(1), "autocommit": False}
+            updates = [{"q": {"_id": key}, "u": {"$set": {"n": 7}}} for key in (prepared, elsewhere)]
+            with Connection(own.ports[0]) as owner:
+                owner.command("db", {"update": "pallets", "updates": updates, "startTransaction": True, **fields})
+                for pid in others:
+                    os.kill(pid, signal.SIGSTOP)
+                try:
+                    owner.send(message({"commitTransaction": 1, **fields, "$db": "admin"}))
+                    eventually(lambda: json_util.loads(fetch(holder, "/status"))["prepared"], "g0 has prepared")
+                    pallets.replace_one({"_id": added}, {"n": Int64(1)})
+                    os.kill(holder["pid"], signal.SIGKILL)
+                finally:
+                    for pid in others:
+                        os.kill(pid, signal.SIGCONT)
+
+        holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", True, write_and_kill)
+        await_waiting_for(own, old, "vouch")
+        own.run("vouch", old["name"], "--accept-data-loss")
+        own.primary("g0")
+        assert pallets.find_one(added) is None
+        start(own, holder)
+
+        writes = {write["document"]["_id"]: write for write in given_up(holder)}
+        assert {write["ns"] for write in writes.values()} == {"db.pallets"}
+        assert writes[changed]["document"] == {"_id": changed, "n": 2, "manifest": manifest}
+        assert writes[added]["document"] == {"_id": added, "n": 1}
+        assert [writes[key]["op"] for key in (changed, added, deleted)] == ["put", "put", "delete"]
+        assert writes[prepared]["document"]["n"] == 7
+        assert writes[prepared]["prepared"]["sessionId"] == session["id"]
+        assert ballast_mib or kept not in writes
+        assert any("WARN" in line and "given-up" in line for line in Path(holder["log_file"]).read_text().splitlines())
+
+        # The alert outlives a restart, and ends when the operator removes what was kept.
+        kill(own, holder)
+        start(own, holder)
+        assert "waybill_given_up_histories 1" in fetch(holder, "/metrics")
+        shutil.rmtree(Path(holder["data_dir"]) / "store/given-up")
+        assert "waybill_given_up_histories 0" in fetch(holder, "/metrics")
 
 
 def test_a_failed_sync_stops_the_node_and_loses_nothing(own, pallets):

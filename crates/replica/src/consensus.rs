@@ -152,7 +152,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Carries on from a store that stands at `applied`, dropping the log if it does not lead there.
     pub(crate) fn adopt_store(&mut self, applied: LogPosition) {
         self.applier.applied = applied;
-        if applied.index > self.log().base().index && !self.log_holds(applied) {
+        // A store of a later term and yet an earlier index has replaced a history that was given up.
+        let base = self.log().base();
+        if (applied.index > base.index || applied.term > base.term) && !self.log_holds(applied) {
             self.log_mut().reset(applied);
             let log = &mut self.raft.raft_log;
             (log.committed, log.persisted, log.unstable.offset) =

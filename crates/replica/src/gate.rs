@@ -7,11 +7,12 @@
 //! 1. Its mark names a sync that the disk holds. Every promise followed a mark, so none is forgotten.
 //! 2. Every peer answers a fresh probe. A forgotten vote or acknowledgement went to one of them, so it is covered by
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
-//! 3. An operator vouches for it.
+//! 3. An operator vouches for it. That may give up acknowledged entries; see `given_up`.
 
 use waybill_protocol::{Instant, MemberId, Rule};
 use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, ReplicaStore, Standing};
 
+use crate::given_up::first_of_next_era;
 use crate::message::Report;
 use crate::{Fatal, Replica};
 
@@ -134,6 +135,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         tracing::warn!("an operator vouched for this member's disk");
         self.counters.proven_by_operator += 1;
+        self.become_follower(first_of_next_era(self.reports().map(|report| report.term).fold(self.term(), Ord::max)));
         if closed {
             // Peers that have answered are still heeded, so that no more is lost than has to be.
             let end = self.reports().map(|report| report.end).max().unwrap_or_default();

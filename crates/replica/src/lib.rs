@@ -15,6 +15,7 @@ mod donor;
 mod election;
 mod events;
 mod gate;
+mod given_up;
 mod handover;
 mod membership;
 mod message;

@@ -17,6 +17,7 @@ use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::Replica;
 use crate::consensus::raft_message;
+use crate::given_up::{Parting, was_vouched_between};
 use crate::message::{Append, Body, Health, Heartbeat};
 use crate::progress::Start;
 
@@ -53,9 +54,11 @@ pub(crate) struct Following {
     pub(crate) caught_up: bool,
     /// Present while it is catching up from the log.
     pub(crate) lagging_since: Option<Start>,
-    /// That term's primary lacks entries that are committed here. Either it has been replaced and does not know, or an
-    /// operator vouched for an old disk and those entries were given up.
+    /// That term's primary lacks entries that are committed here. Either it has been replaced and does not know, or
+    /// those entries were lost with old disks.
     pub(crate) contradicted_in: Option<Term>,
+    /// An operator gave those entries up, by vouching. A checkpoint that holds this entry must replace the store.
+    pub(crate) given_up_before: Option<LogIndex>,
 }
 
 /// No more is proposed beyond this, whether backups, the store or the primary's own disk are behind.
@@ -226,6 +229,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         if term >= self.term() && self.contradicts_committed(previous, &entries) {
             self.following.contradicted_in = Some(term);
+            if was_vouched_between(Term(self.raft.raft_log.commit_info().1), term) {
+                let target = self.following.heartbeat.filter(|beat| beat.term == term).map(|beat| beat.target);
+                self.following.given_up_before = self.following.given_up_before.or(target);
+            }
+            return;
+        }
+        if term >= self.term()
+            && self.is_believable(term)
+            && let Some(parting) = Parting::from_append(self.log(), previous, &entries)
+            && !self.set_aside_if_given_up(parting, term)
+        {
             return;
         }
         let entry =

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use waybill_protocol::{Instant, LogIndex, MemberId, Term};
 use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
 
+use crate::given_up::Parting;
 use crate::message::{Body, ChunkId, Offer};
 use crate::progress::{Progress, Start, Unit};
 use crate::{Replica, ResyncProgress};
@@ -111,7 +112,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// If a resync is needed, the least that its checkpoint must hold.
     pub(crate) fn resync_need(&self) -> Option<LogIndex> {
-        self.unreachable_base().map(|base| base.index).max(self.store_need())
+        self.unreachable_base().map(|base| base.index).max(self.store_need()).max(self.following.given_up_before)
     }
 
     /// Until an entry is known to be committed, no member may have a store to copy, and this one's log may be the only
@@ -266,6 +267,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.resync_need().is_none_or(|need| offer.applied < need) {
             return;
         }
+        let term = offer.terms.term(offer.applied).unwrap_or_default().max(self.term());
+        if Parting::from_terms(self.log(), &offer.terms).is_some_and(|it| !self.set_aside_if_given_up(it, term)) {
+            return;
+        }
         self.drop_donation();
         let installed = self.store.install(&offer.files).and_then(|()| self.store.applied());
         let applied = match installed {
@@ -297,6 +302,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.adopt_store(applied);
         self.load_roster();
         (self.following.caught_up, self.following.contradicted_in) = (false, None);
+        self.following.given_up_before = None;
     }
 }
 

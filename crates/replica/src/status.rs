@@ -64,6 +64,8 @@ pub struct Counters {
     pub replacements_refused: u64,
     pub rollbacks: u64,
     pub rolled_back_ops: u64,
+    /// Times that it kept writes which vouching had given up.
+    pub histories_set_aside: u64,
     /// Checkpoints installed.
     pub resyncs: u64,
     pub resync_bytes_copied: u64,
@@ -151,14 +153,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.gate.is_open() && self.resync_need().is_some() {
             let reason = match &self.applier.damage {
                 Some(why) => format!("its store is damaged ({why})"),
+                None if self.following.given_up_before.is_some() => "it holds writes that were given up".to_owned(),
                 None => "the log no longer reaches back to its store".to_owned(),
             };
             return Some(format!("{}, because {reason}", self.resync.waits_for()));
         }
         if self.following.contradicted_in == Some(self.term()) {
             return Some(
-                "an operator: the primary lacks writes that this member knows to be committed, as happens after \
-                vouching for an old disk; keep this data directory, and restart on an empty one"
+                "an operator: the primary lacks writes that this member knows to be committed, as happens when \
+                two disks are put back to old copies; keep this data directory, and restart on an empty one"
                     .to_owned(),
             );
         }

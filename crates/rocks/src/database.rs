@@ -35,6 +35,14 @@ impl Database {
         Ok(database)
     }
 
+    pub(crate) fn open_read_only(path: &Path) -> Result<Self, StoreError> {
+        let (background, budget) =
+            (Arc::default(), Budget { block_cache_bytes: 64 << 20, write_buffer_bytes: 4 << 20 });
+        let options = options::database(&background).map_err(store_error)?;
+        let rocks = DB::open_cf_descriptors_read_only(&options, path, options::families(budget, &background), false);
+        Ok(Self { rocks: rocks.map_err(store_error)?, background })
+    }
+
     pub(crate) fn family(&self, table: Table) -> &ColumnFamily {
         self.rocks.cf_handle(options::family_name(table)).expect("opening creates every family")
     }

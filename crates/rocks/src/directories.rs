@@ -6,6 +6,7 @@
 //! staged/          a peer's checkpoint, as it arrives
 //! next/            the successor of `live`. Making it is the moment of replacement: whoever finds it finishes the job
 //! checkpoints/N/   a frozen copy of `live`, for a peer
+//! given-up/        histories that are kept for an operator; see `given_up`
 //! ```
 
 use std::fs::{self, File};
@@ -44,6 +45,10 @@ impl Directories {
             }
         }
         File::create(self.root.join(format!("format.{known}"))).map(drop)
+    }
+
+    pub(crate) fn root(&self) -> &Path {
+        &self.root
     }
 
     pub(crate) fn live(&self) -> PathBuf {
@@ -156,6 +161,6 @@ fn file_in(directory: &Path, name: &str) -> io::Result<PathBuf> {
     }
 }
 
-fn sync(directory: &Path) -> io::Result<()> {
+pub(crate) fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }

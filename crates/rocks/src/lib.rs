@@ -8,6 +8,7 @@ mod background;
 mod by_key;
 mod database;
 mod directories;
+mod given_up;
 mod options;
 mod rows;
 mod store;
@@ -20,6 +21,7 @@ use std::io;
 use rust_rocksdb::ErrorKind;
 use waybill_storage::StoreError;
 
+pub use given_up::SetAside;
 pub use options::Budget;
 pub use store::RocksStore;
 

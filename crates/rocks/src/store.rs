@@ -7,14 +7,14 @@ use std::sync::mpsc::{self, Receiver};
 use bytes::Bytes;
 use rust_rocksdb::{Range, ReadTier, SizeApproximationFlags as Sizes};
 use waybill_protocol::LogIndex;
-use waybill_storage::{CheckpointFile, LogPosition, ReplicaStore, Rows, Scan, Store, StoreError, Table};
+use waybill_storage::{CheckpointFile, GivenUp, LogPosition, ReplicaStore, Rows, Scan, Store, StoreError, Table};
 
 use crate::database::Database;
 use crate::directories::{self, Directories};
 use crate::rows::RocksRows;
 use crate::upkeep::{Chore, Upkeep};
 use crate::writer::Writer;
-use crate::{Budget, io_error, store_error};
+use crate::{Budget, given_up, io_error, store_error};
 
 pub struct RocksStore {
     directories: Directories,
@@ -206,5 +206,13 @@ impl ReplicaStore for RocksStore {
 
     fn wipe(&mut self) -> Result<(), StoreError> {
         self.replace(Directories::replace_with_empty)
+    }
+
+    fn set_aside(
+        &mut self,
+        given_up: GivenUp,
+        entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
+    ) -> Result<(), StoreError> {
+        given_up::write(self.directories.root(), self.database().ok(), given_up, entries)
     }
 }

@@ -75,7 +75,7 @@ impl Documents {
     }
 }
 
-fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {
+pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<Version, StoreError> {
     let (start, end) = (version_key(key.bytes(), time, VersionKind::Whole), versions_end(key.bytes()));
     let mut rows =
         view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });

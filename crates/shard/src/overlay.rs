@@ -104,6 +104,11 @@ impl Overlay {
         &mut entry.sizes
     }
 
+    /// Shows a row that is in the log already.
+    pub(crate) fn replay(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        self.remember(table, Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice), Secrecy::Decided);
+    }
+
     pub(crate) fn count_operation(&mut self) {
         self.open_entry().batch.get_or_insert_default().count_operation();
     }

@@ -32,6 +32,12 @@ pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
     Ok(prepared)
 }
 
+/// What a row holds, unless its transaction has been decided.
+pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(Ballot, Timestamp, Prepare)>, StoreError> {
+    let Record { ballot, prepared_at, stage: Stage::Prepared(prepare) } = decode_row(row)? else { return Ok(None) };
+    Ok(Some((ballot, prepared_at, prepare)))
+}
+
 /// Rows are keyed by time and the scan starts at a logged mark, or it would wade through millions of deleted ones.
 fn stored_rows(store: &dyn Store) -> Result<Box<dyn Rows + '_>, StoreError> {
     let start = keys::sealed(Marks::load(store)?.sealed_from);
@@ -58,9 +64,9 @@ enum Stage {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Prepare {
-    edits: Vec<StoredEdit>,
-    increments: Vec<(DocumentKey, Increment)>,
+pub(crate) struct Prepare {
+    pub(crate) edits: Vec<StoredEdit>,
+    pub(crate) increments: Vec<(DocumentKey, Increment)>,
     /// Documents that it holds without changing them.
     pins: Vec<DocumentKey>,
     receipt: Option<Receipt>,

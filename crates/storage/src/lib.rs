@@ -18,7 +18,7 @@ pub use log::{
 };
 pub use mark::{Mark, MarkFile};
 pub use memory::MemoryStore;
-pub use replica_store::{CheckpointFile, LogPosition, ReplicaStore};
+pub use replica_store::{CheckpointFile, GivenUp, LogPosition, ReplicaStore};
 pub use retention::{
     HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key, versions_end,
 };

@@ -6,7 +6,7 @@ use waybill_protocol::{LogIndex, Term};
 
 use crate::{Store, StoreError};
 
-/// All calls come from the thread that runs the node. Only `install` and `wipe` may take long.
+/// All calls come from the thread that runs the node. Only `install`, `wipe` and `set_aside` may take long.
 ///
 /// A crash may lose any suffix of the applied entries, as long as rows and `applied` go back together. A store that is
 /// too damaged to open should be replaced with an empty one: the node then refills it from its log or its peers.
@@ -52,6 +52,22 @@ pub trait ReplicaStore: Store {
 
     /// Durably replaces a damaged store with an empty one. Staged files stay.
     fn wipe(&mut self) -> Result<(), StoreError>;
+
+    /// Durably keeps a copy of the store and these log entries, for an operator to read. Neither `install` nor `wipe`
+    /// touches it. A second call for the same history succeeds, and keeps the first copy.
+    fn set_aside(
+        &mut self,
+        given_up: GivenUp,
+        entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
+    ) -> Result<(), StoreError>;
+}
+
+/// Entries that may have been acknowledged, and that the group has gone on without.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// Unknown if the logs no longer reach back to it.
+    pub first: Option<LogIndex>,
+    pub end: LogPosition,
 }
 
 /// Names one log entry. Of two logs, the one that ends at the greater position is the more up to date.

@@ -4,6 +4,7 @@ mod allocator;
 mod certificates;
 mod cluster;
 mod demo;
+mod given_up;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,9 @@ enum Command {
     Import(waybill_backup::ImportArgs),
     /// Write collections as mongodump's files, or as JSON lines
     Export(waybill_backup::ExportArgs),
+    /// Print the writes that a member set aside, after an operator vouched for another's old disk
+    #[command(after_help = given_up::HELP)]
+    GivenUp(given_up::Args),
     /// Load any MongoDB-compatible server, check every answer, and audit the result
     Bench(waybill_bench::Args),
     /// Move pallets on a throwaway cluster, kill a primary under them, and audit
@@ -47,6 +51,7 @@ fn main() -> ExitCode {
         Command::Restore(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Import(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Export(args) => args.run().map(|()| ExitCode::SUCCESS),
+        Command::GivenUp(args) => given_up::run(args).map(|()| ExitCode::SUCCESS),
         Command::Bench(args) => bench(args),
         Command::Demo(args) => demo::run(&args),
     };

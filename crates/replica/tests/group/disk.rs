@@ -8,8 +8,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, decode, encode};
 use waybill_storage::{
-    Batch, CheckpointFile, FileNumber, LogFiles, LogPosition, Mark, MarkFile, Mutation, ReplicaStore, Rows, Scan,
-    Store, StoreError, Table,
+    Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, Mark, MarkFile, Mutation, ReplicaStore, Rows,
+    Scan, Store, StoreError, Table,
 };
 
 #[derive(Clone, Default)]
@@ -24,6 +24,8 @@ pub(crate) struct Image {
     pub(crate) flushed: Applied,
     pub(crate) checkpoint: Option<Vec<u8>>,
     pub(crate) staged: BTreeMap<String, Vec<u8>>,
+    pub(crate) set_aside: Vec<Vec<u64>>,
+    pub(crate) has_no_room_aside: bool,
     pub(crate) full: bool,
 }
 
@@ -35,6 +37,13 @@ pub(crate) fn entry(write: u64) -> Bytes {
     batch.push(Mutation::Put { table: Table::Records, key: &write.to_le_bytes(), value: &[7; 100] });
     batch.count_operation();
     batch.into_entry()
+}
+
+fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
+    Batch::mutations(entry).map(|mutation| {
+        let Ok(Mutation::Put { key, .. }) = mutation else { unreachable!() };
+        u64::from_le_bytes(key.try_into().unwrap())
+    })
 }
 
 #[derive(Clone, Default)]
@@ -116,10 +125,7 @@ impl ReplicaStore for Disk {
             return Some(Err(StoreError::Full));
         }
         assert_eq!(image.store.0.index.0 + entries.len() as u64, through.index.0, "entries are applied in order");
-        for mutation in entries.iter().flat_map(|entry| Batch::mutations(entry)) {
-            let Ok(Mutation::Put { key, .. }) = mutation else { unreachable!() };
-            image.store.1.push(u64::from_le_bytes(key.try_into().unwrap()));
-        }
+        image.store.1.extend(entries.iter().flat_map(|entry| writes_in(entry)));
         image.store.0 = through;
         Some(Ok(()))
     }
@@ -173,5 +179,23 @@ impl ReplicaStore for Disk {
 
     fn wipe(&mut self) -> Result<(), StoreError> {
         unreachable!("every copy here is good")
+    }
+
+    fn set_aside(
+        &mut self,
+        _: GivenUp,
+        entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
+    ) -> Result<(), StoreError> {
+        let entries: Vec<_> = entries.collect();
+        let mut image = self.0.borrow_mut();
+        if image.full || image.has_no_room_aside {
+            return Err(StoreError::Full);
+        }
+        let (applied, mut writes) = image.store.clone();
+        for (_, entry) in entries.into_iter().filter(|(index, _)| *index > applied.index) {
+            writes.extend(writes_in(&entry));
+        }
+        image.set_aside.push(writes);
+        Ok(())
     }
 }

@@ -189,20 +189,6 @@ fn another_members_disk_is_refused() {
 }
 
 #[test]
-fn a_member_that_holds_writes_given_up_by_vouching_keeps_them_and_says_so() {
-    let (mut group, [primary, old, _]) = old_disk_beside_a_laggard(true);
-    let kept = group.history.clone();
-    group.run(1000);
-    let now = group.now();
-    assert!(group.replica(old).vouch(now));
-    group.run_until("there is a primary", |group| group.primary().is_some());
-    group.start(primary);
-    group.run(5000);
-    waits_for(&group, primary, "the primary lacks writes");
-    assert_eq!(group.members[primary].disk.0.borrow().store.1, kept);
-}
-
-#[test]
 fn rebooted_members_do_not_wait_for_a_tail_that_its_holder_cannot_read() {
     let mut group = Group::new(9, |config| config.entry_cache_bytes = 0);
     group.write(10);

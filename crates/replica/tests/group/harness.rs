@@ -39,6 +39,8 @@ pub(crate) struct Member {
     pub(crate) disk: Disk,
     pub(crate) mark: Tmpfs,
     pub(crate) paused: bool,
+    /// It holds writes that an operator gave up, so its store is not yet compared with the history.
+    pub(crate) has_other_history: bool,
     pub(crate) sync_ms: u64,
     job: Option<(u64, LogJob)>,
     inbox: Vec<PeerMessage>,
@@ -217,7 +219,7 @@ impl Group {
         replica.advance(now);
 
         let image = member.disk.0.borrow();
-        let applied = &image.store.1;
+        let applied = if member.has_other_history { &[] } else { &image.store.1[..] };
         if replica.status().counters.resyncs > 0 && self.now_ms.is_multiple_of(100) || member.checked > applied.len() {
             member.checked = 0;
         }

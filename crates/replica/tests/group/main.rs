@@ -5,5 +5,6 @@ mod disk;
 mod disk_trouble;
 mod elections;
 mod gate;
+mod given_up;
 mod harness;
 mod resync;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use waybill_rocks::SetAside;
 
 use crate::config::NodeConfig;
 use crate::metrics::Page;
@@ -27,6 +28,9 @@ impl Vitals {
     pub(super) fn write(&self, page: &mut Page) {
         page.identity("node", self.identity.clone());
         page.add("log_write_seconds", "Time to write and sync a batch of entries", self.log_write_seconds.clone());
+        if let Ok(kept) = SetAside::list(&self.data_dir.join("store")) {
+            page.gauge("given_up_histories", "Sets of writes kept for an operator to read", kept.len() as u64);
+        }
         if let Ok(disk) = rustix::fs::statvfs(&self.data_dir) {
             page.gauge("disk_free_bytes", "Room on the data's disk", disk.f_bavail.saturating_mul(disk.f_frsize));
             page.gauge("disk_size_bytes", "The size of that disk", disk.f_blocks.saturating_mul(disk.f_frsize));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, Timestamp, decode, encode};
 use waybill_storage::{
-    Batch, CheckpointFile, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows, Scan, Store,
+    Batch, CheckpointFile, GivenUp, HORIZON_KEY, LogPosition, MemoryStore, Mutation, ReplicaStore, Rows, Scan, Store,
     StoreError, Sweeper, Table,
 };
 
@@ -216,6 +216,11 @@ impl ReplicaStore for SimulatedStore {
     fn wipe(&mut self) -> Result<(), StoreError> {
         let staged = std::mem::take(&mut self.disk.drive().contents.store.staged);
         self.replace(State::default(), staged);
+        Ok(())
+    }
+
+    /// Nobody vouches here, so only a forged term leads to this.
+    fn set_aside(&mut self, _: GivenUp, _: &mut dyn Iterator<Item = (LogIndex, Bytes)>) -> Result<(), StoreError> {
         Ok(())
     }
 }

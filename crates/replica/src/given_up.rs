@@ -1,0 +1,106 @@
+//! Writes that the group gave up when an operator vouched for an old disk.
+//!
+//! Invariant: a member sets aside every entry that may have been acknowledged before it cuts it from its log, or
+//! replaces the store that holds it.
+//!
+//! Raft never cuts an acknowledged entry, unless someone has vouched since it was written. So vouching begins a new
+//! *era* of terms, and an entry is in doubt exactly when a primary of a later era replaces it. That takes no message
+//! or record of its own, and reaches a member that was away for any number of elections. It also keeps the group from
+//! using a term a second time, which the old disk has forgotten: two different entries would then look the same.
+
+use bytes::Bytes;
+use waybill_protocol::{LogIndex, Term};
+use waybill_storage::{GivenUp, Log, LogFiles, LogPosition, MarkFile, ReplicaStore, TermHistory};
+
+use crate::Replica;
+
+/// More elections than a group will ever hold.
+const TERMS_PER_ERA: u64 = 1_000_000_000;
+const READ_BYTES: usize = 1 << 20;
+
+pub(crate) fn first_of_next_era(term: Term) -> Term {
+    Term((term.0 / TERMS_PER_ERA + 1) * TERMS_PER_ERA)
+}
+
+pub(crate) fn was_vouched_between(earlier: Term, later: Term) -> bool {
+    first_of_next_era(earlier) <= later
+}
+
+/// Where a member's history parts from the group's.
+#[derive(Clone, Copy)]
+pub(crate) enum Parting {
+    /// This is the first entry that the group lacks.
+    At(LogIndex),
+    /// The two logs do not reach back far enough to tell.
+    Unknown,
+}
+
+impl Parting {
+    /// Nothing if appending these would cut no entry.
+    pub(crate) fn from_append<F: LogFiles>(
+        log: &Log<F>,
+        previous: LogPosition,
+        entries: &[(Term, Bytes)],
+    ) -> Option<Self> {
+        let mut overlap = (previous.index.0 + 1..=log.end().index.0).map(LogIndex).zip(entries);
+        let (first, _) = overlap.find(|(index, (term, _))| log.term(*index).is_some_and(|own| own != *term))?;
+        (log.term(previous.index) == Some(previous.term)).then_some(Self::At(first))
+    }
+
+    /// Nothing if the other log holds all of this one.
+    pub(crate) fn from_terms<F: LogFiles>(log: &Log<F>, others: &TermHistory) -> Option<Self> {
+        let (base, end) = (log.base().index.0, log.end().index.0);
+        let agrees = |index: &u64| *index == 0 || others.term(LogIndex(*index)) == log.term(LogIndex(*index));
+        match (base..=end).rfind(agrees) {
+            Some(last) => (last < end).then_some(Self::At(LogIndex(last + 1))),
+            None => Some(Self::Unknown),
+        }
+    }
+}
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// Says whether the history from `parting` on may now be replaced with that of `term`. If not, the disk is full or
+    /// failing, and the caller's work comes round again.
+    pub(crate) fn set_aside_if_given_up(&mut self, parting: Parting, term: Term) -> bool {
+        let log = &self.raft.store().log;
+        let (base, end) = (log.base(), log.end());
+        let first = match parting {
+            Parting::At(first) => Some(first),
+            Parting::Unknown => None,
+        };
+        if !was_vouched_between(first.and_then(|first| log.term(first)).unwrap_or(base.term), term) {
+            return true;
+        }
+        if self.applier.full {
+            return false;
+        }
+        // Deltas rest on earlier entries, so those that the store lacks go too.
+        let unapplied = LogIndex(self.applier.applied.index.0 + 1);
+        let from = first.unwrap_or(unapplied).min(unapplied).max(LogIndex(base.index.0 + 1));
+        let given_up = GivenUp { first, end };
+        let kept = self.store.set_aside(given_up, &mut readable_entries(log, from));
+        if self.check(kept).is_none() {
+            return false;
+        }
+        tracing::warn!(
+            first = first.map(|first| first.0),
+            last = end.index.0,
+            "this member holds writes that the group gave up when an operator vouched for a disk. They may have been \
+             acknowledged, and have been set aside: read them with `waybill given-up`"
+        );
+        self.counters.histories_set_aside += 1;
+        true
+    }
+}
+
+/// Passes over any that are damaged.
+fn readable_entries<F: LogFiles>(log: &Log<F>, mut next: LogIndex) -> impl Iterator<Item = (LogIndex, Bytes)> {
+    let last = log.end().index;
+    let slices = std::iter::from_fn(move || {
+        let first = Some(next).filter(|next| *next <= last)?;
+        let entries = log.read(first, last, READ_BYTES).unwrap_or_default();
+        next.0 += entries.len().max(1) as u64;
+        Some((first.0..).map(LogIndex).zip(entries))
+    });
+    slices.flatten()
+}

@@ -1,0 +1,91 @@
+//! What becomes of acknowledged writes after an operator has vouched for a disk that lacks them.
+
+use waybill_storage::ReplicaStore;
+
+use crate::harness::Group;
+
+/// The member that is returned is down, and holds the only copy of some of the writes that are returned with it.
+fn vouched_for_an_old_disk(seed: u64, retention_bytes: u64, is_in_store: bool) -> (Group, usize, Vec<u64>) {
+    let mut group = Group::new(seed, |config| config.log_retention_bytes = retention_bytes);
+    group.write(10);
+    group.settle();
+    let [holder, old, laggard] = group.roles();
+    let (image, shared) = (group.members[old].disk.0.borrow().clone(), group.history.len());
+    let earlier_store = group.members[holder].disk.0.borrow().store.clone();
+    group.isolate(laggard);
+    group.write(if is_in_store { 200 } else { 5 });
+    group.members[holder].disk.request_flush().unwrap();
+    group.crash(holder);
+    if !is_in_store {
+        let mut disk = group.members[holder].disk.0.borrow_mut();
+        (disk.store, disk.flushed) = (earlier_store.clone(), earlier_store);
+    }
+    group.crash(old);
+    group.members[old].disk.0.replace(image);
+    let acknowledged = group.history.clone();
+    group.history.truncate(shared);
+    group.heal();
+    group.start(old);
+    group.run(1000);
+    let now = group.now();
+    assert!(group.replica(old).vouch(now));
+    group.members[holder].has_other_history = true;
+    (group, holder, acknowledged)
+}
+
+fn rejoin(group: &mut Group, holder: usize) {
+    let has_rejoined = |group: &Group| group.members[holder].disk.0.borrow().store.1 == group.history;
+    group.run_until("it has the group's history", has_rejoined);
+    group.members[holder].has_other_history = false;
+    group.write(10);
+    group.settle();
+}
+
+#[test]
+fn they_are_set_aside_whether_in_the_log_or_the_store_and_however_far_the_group_has_gone() {
+    for seed in 0..5 {
+        for (retention_bytes, is_in_store) in [(1 << 30, false), (1 << 30, true), (4 << 10, false), (4 << 10, true)] {
+            for later_writes in [1, 500] {
+                let (mut group, holder, acknowledged) = vouched_for_an_old_disk(seed, retention_bytes, is_in_store);
+                group.write(later_writes);
+                group.run(1000);
+                group.start(holder);
+                rejoin(&mut group, holder);
+                assert_eq!(group.members[holder].disk.0.borrow().set_aside, [acknowledged]);
+                group.crash(holder);
+                group.start(holder);
+                group.settle();
+            }
+        }
+    }
+}
+
+#[test]
+fn nothing_is_cut_while_there_is_no_room_to_keep_it() {
+    let (mut group, holder, acknowledged) = vouched_for_an_old_disk(1, 1 << 30, false);
+    group.write(10);
+    group.members[holder].disk.0.borrow_mut().has_no_room_aside = true;
+    group.start(holder);
+    group.run(5000);
+    assert_eq!(group.status(holder).counters.rollbacks, 0);
+    group.members[holder].disk.0.borrow_mut().has_no_room_aside = false;
+    rejoin(&mut group, holder);
+    assert_eq!(group.members[holder].disk.0.borrow().set_aside, [acknowledged]);
+}
+
+#[test]
+fn an_ordinary_rollback_sets_nothing_aside_even_after_vouching() {
+    let (mut group, holder, _) = vouched_for_an_old_disk(1, 1 << 30, false);
+    group.write(10);
+    group.start(holder);
+    rejoin(&mut group, holder);
+    let [primary, ..] = group.roles();
+    let before = group.status(primary).counters;
+    group.isolate(primary);
+    group.propose(primary);
+    group.write(10);
+    group.heal();
+    group.settle();
+    let after = group.status(primary).counters;
+    assert_eq!((after.rollbacks, after.histories_set_aside), (before.rollbacks + 1, before.histories_set_aside));
+}

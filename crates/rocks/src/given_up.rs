@@ -1,0 +1,131 @@
+//! A history that the group gave up, kept for an operator to read. Only an operator removes one.
+//!
+//! ```text
+//! given-up/TERM-INDEX/   named after its last entry
+//!     store/             a checkpoint of the store, unless that was too damaged to make one
+//!     entries            records, each `length u32 | checksum u32 | payload`: a header, then numbered log entries
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use rust_rocksdb::checkpoint::Checkpoint;
+use waybill_protocol::{FORMAT_VERSION, LogIndex, decode, encode, unknown_format};
+use waybill_storage::{GivenUp, MemoryStore, Rows, Scan, Store, StoreError, Table};
+
+use crate::database::Database;
+use crate::directories::{remove, sync};
+use crate::rows::RocksRows;
+use crate::{io_error, store_error};
+
+const DIRECTORY: &str = "given-up";
+/// Renamed once it is whole and durable.
+const UNFINISHED: &str = "given-up.unfinished";
+
+/// One such history, opened for reading. Its `Store` is the member's as it was, without `entries` applied.
+pub struct SetAside {
+    pub given_up: GivenUp,
+    /// From the first that was given up, or that the store lacks, whichever is earlier.
+    pub entries: Vec<(LogIndex, Bytes)>,
+    database: Option<Database>,
+    empty: MemoryStore,
+}
+
+impl SetAside {
+    /// Those of the store in this directory, which may be running.
+    pub fn list(store: &Path) -> io::Result<Vec<PathBuf>> {
+        let found = match fs::read_dir(store.join(DIRECTORY)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            found => found?,
+        };
+        let mut paths = found.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        paths.sort();
+        Ok(paths)
+    }
+
+    /// Changes nothing on the disk.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let damaged = |_| StoreError::Damaged(format!("the entries in {}", path.display()));
+        let mut file = Bytes::from(fs::read(path.join("entries")).map_err(io_error)?);
+        let header = take_record(&mut file).unwrap_or_default();
+        let version: u32 = decode(&header).map_err(damaged)?;
+        if version != FORMAT_VERSION {
+            return Err(StoreError::Failed(unknown_format(path.display(), version, FORMAT_VERSION)));
+        }
+        let (_, given_up): (u32, GivenUp) = decode(&header).map_err(damaged)?;
+        let mut entries = Vec::new();
+        while !file.is_empty() {
+            entries.push(decode(&take_record(&mut file).unwrap_or_default()).map_err(damaged)?);
+        }
+        let store = path.join("store");
+        let database = store.exists().then(|| Database::open_read_only(&store)).transpose()?;
+        Ok(Self { given_up, entries, database, empty: MemoryStore::default() })
+    }
+}
+
+impl Store for SetAside {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        let Some(database) = &self.database else { return Ok(None) };
+        database.rocks.get_cf(database.family(table), key).map_err(store_error)
+    }
+
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        match &self.database {
+            Some(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
+            None => self.empty.scan(scan),
+        }
+    }
+}
+
+pub(crate) fn write(
+    root: &Path,
+    database: Option<&Database>,
+    given_up: GivenUp,
+    entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
+) -> Result<(), StoreError> {
+    let (directory, unfinished) = (root.join(DIRECTORY), root.join(UNFINISHED));
+    let path = directory.join(format!("{}-{}", given_up.end.term, given_up.end.index));
+    if !path.exists() {
+        remove(&unfinished).and_then(|()| fs::create_dir(&unfinished)).map_err(io_error)?;
+        match database.map_or(Ok(()), |database| checkpoint(database, &unfinished.join("store"))) {
+            Err(StoreError::Damaged(why)) => tracing::error!("only the log can be set aside, and not the store: {why}"),
+            made => made?,
+        }
+        write_entries(&unfinished.join("entries"), given_up, entries).map_err(io_error)?;
+        sync(&unfinished).and_then(|()| fs::create_dir_all(&directory)).map_err(io_error)?;
+        fs::rename(&unfinished, &path).map_err(io_error)?;
+    }
+    sync(&directory).and_then(|()| sync(root)).map_err(io_error)
+}
+
+/// Its files are hard links, so it takes room only as the store moves on.
+fn checkpoint(database: &Database, path: &Path) -> Result<(), StoreError> {
+    database.background.check()?;
+    if database.background.is_full() {
+        // Making one waits for a flush.
+        return Err(StoreError::Full);
+    }
+    Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(store_error)
+}
+
+fn write_entries(
+    path: &Path,
+    given_up: GivenUp,
+    entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
+) -> io::Result<()> {
+    let mut file = BufWriter::new(File::create(path)?);
+    for payload in [encode(&(FORMAT_VERSION, given_up))].into_iter().chain(entries.map(|entry| encode(&entry))) {
+        file.write_all(&u32::try_from(payload.len()).map_err(io::Error::other)?.to_le_bytes())?;
+        file.write_all(&crc32c::crc32c(&payload).to_le_bytes())?;
+        file.write_all(&payload)?;
+    }
+    file.into_inner()?.sync_all()
+}
+
+fn take_record(file: &mut Bytes) -> Option<Bytes> {
+    let (length, checksum) = (bytes::Buf::try_get_u32_le(file).ok()?, bytes::Buf::try_get_u32_le(file).ok()?);
+    let payload = (length as usize <= file.len()).then(|| file.split_to(length as usize))?;
+    (crc32c::crc32c(&payload) == checksum).then_some(payload)
+}
