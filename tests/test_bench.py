@@ -182,3 +182,30 @@ def test_damage_to_one_generators_part_fails_the_whole_report(uri, db):
         assert db.customs.delete_one({"_id": Int64(1 << 40)}).deleted_count == 1
         second.finish(1)
         assert first.finish(1)["audit"]["violations"]["counts"] == {"missing_document": 1}
+
+
+WIDE_READS = {"customer_page", "depot_page", "list", "lists_in_transaction"}
+
+
+@pytest.mark.parametrize("by_key", [False, True])
+def test_generators_share_the_wide_schema(uri, db, by_key):
+    job = ["--wide", *["--reads-by-key"] * by_key, "--rate", 400, "--seconds", 3, "--generator"]
+    with bench(uri, db, *job, "1/2") as first, bench(uri, db, *job, "2/2") as second:
+        second.finish(0)
+        report = first.finish(0)
+    assert (report["failures"], report["wrong_answers"]) == (0, 0)
+    assert WIDE_READS & set(report["operations"]) == (set() if by_key else WIDE_READS)
+
+
+@pytest.mark.parametrize(
+    ("collection", "field", "complaint"),
+    [("shipments", "bookedAt", "Customer("), ("shipments", "depot", "Depot("), ("invoices", "shipment", "list")],
+)
+def test_a_wrong_page_or_list_is_noticed(uri, db, collection, field, complaint):
+    with bench(uri, db, "--wide", "--rate", 200, "--seconds", 60) as running:
+        running.wait_for("Running")
+        db[collection].update_many({}, {"$unset": {field: 1}})
+        running.wait_for("WRONG")
+        running.process.send_signal(signal.SIGINT)
+        report = running.finish(1)
+    assert complaint in str(report["violations"]["examples"])

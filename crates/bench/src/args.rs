@@ -22,6 +22,12 @@ pub struct Args {
     pub near: Option<String>,
     #[arg(long, value_enum, default_value_t = Workload::Peak)]
     pub workload: Workload,
+    /// Shards every collection by hashed _id, so that no read by secondary index has the shard key
+    #[arg(long)]
+    pub wide: bool,
+    /// Makes a read by key in place of each read by secondary index, to show what those cost. The indexes stay
+    #[arg(long)]
+    pub reads_by_key: bool,
     /// Writes a second, arriving at random whatever the server does; 0 runs flat out
     #[arg(long, default_value_t = 1000)]
     pub rate: u32,
@@ -86,6 +92,7 @@ pub enum Workload {
 
 /// Under half of what a thread can do, so that operations do not queue inside the generator.
 const WRITES_PER_THREAD: u32 = 12_000;
+const FLAT_OUT_RATE_MAX: u64 = 100_000;
 
 impl Args {
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
@@ -106,11 +113,11 @@ impl Args {
 
     /// What generators that share a job must agree on.
     pub(crate) fn describe_job(&self) -> String {
-        let Self { rate, seconds, docs, seed, burst, timeout, .. } = self;
+        let Self { rate, seconds, docs, seed, burst, timeout, wide, reads_by_key, .. } = self;
         let (count, clients) = (self.generator.count, self.all_clients());
         format!(
             "{count} generators, rate {rate}, {seconds} s, {docs} documents, {clients} clients, seed {seed}, \
-             burst {burst:?}, timeout {timeout}"
+             burst {burst:?}, timeout {timeout}, wide {wide}, reads by key {reads_by_key}"
         )
     }
 
@@ -120,6 +127,13 @@ impl Args {
 
     pub(crate) fn burst_window(&self) -> Option<Range<Duration>> {
         self.burst.map(|at| Duration::from_secs(at.into())).map(|start| start..start + BURST_LENGTH)
+    }
+
+    /// More writes than this generator is likely to make.
+    pub(crate) fn writes_max(&self) -> u64 {
+        let rate = if self.rate == 0 { FLAT_OUT_RATE_MAX } else { self.generator.of(self.rate.into()) };
+        let burst_s = if self.burst.is_some() { BURST_LENGTH.as_secs() } else { 0 };
+        rate * (u64::from(self.seconds) + burst_s) * 11 / 10 + 5000
     }
 
     /// This generator's.

@@ -6,8 +6,10 @@ use bson::{RawArray, RawBsonRef, RawDocument};
 
 use crate::client::Sequence;
 use crate::failure::{Violation, ViolationKind, require};
+use crate::job::network::item_and_warehouse;
 use crate::job::pallet_move::InvoiceLine;
 use crate::job::schema::{Collection, DocumentId, Schema};
+use crate::ledger::Floor;
 
 /// The fields that are checked, taken from a document in one pass.
 #[derive(Clone, Copy)]
@@ -19,7 +21,9 @@ pub(crate) struct Observed<'a> {
     pub(crate) units: Option<i64>,
     customer: Option<i64>,
     total_cents: Option<i64>,
-    scanned_at: Option<bson::DateTime>,
+    pub(crate) depot: Option<i64>,
+    pub(crate) booked_at: Option<bson::DateTime>,
+    pub(crate) scanned_at: Option<bson::DateTime>,
     moves: Option<&'a RawArray>,
     contents: Option<&'a RawArray>,
 }
@@ -31,7 +35,7 @@ impl<'a> Observed<'a> {
             detail: format!("a document in {} has no proper {what}", collection.name()),
         };
         let [mut number, mut revision, mut proof, mut warehouse, mut units, mut customer, mut total_cents] = [None; 7];
-        let (mut scanned_at, mut moves, mut contents) = (None, None, None);
+        let (mut depot, mut booked_at, mut scanned_at, mut moves, mut contents) = (None, None, None, None, None);
         for field in value.as_document().ok_or_else(|| damaged("fields"))? {
             let (key, value) = field?;
             match key.as_str() {
@@ -42,6 +46,8 @@ impl<'a> Observed<'a> {
                 "units" => units = integer(value),
                 "customer" => customer = integer(value),
                 "totalCents" => total_cents = integer(value),
+                "depot" => depot = integer(value),
+                "bookedAt" => booked_at = value.as_datetime(),
                 "scannedAt" => scanned_at = value.as_datetime(),
                 "moves" => moves = value.as_array(),
                 "contents" => contents = value.as_array(),
@@ -56,6 +62,8 @@ impl<'a> Observed<'a> {
             units,
             customer,
             total_cents,
+            depot,
+            booked_at,
             scanned_at,
             moves,
             contents,
@@ -118,13 +126,16 @@ pub(crate) fn only_document(reply: &RawDocument, id: DocumentId) -> Result<Obser
     Ok(found)
 }
 
-/// The parts of a document that hold at any moment: its shard key, its contents, and an invoice's arithmetic.
+/// The parts of a document that hold at any moment: its customer or warehouse, its contents, and an invoice's arithmetic.
 pub(crate) fn whole_document(schema: &Schema, found: &Observed) -> Result<(), Violation> {
     thread_local!(static EXPECTED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
     let id = found.id;
-    let shard_key = if id.collection == Collection::Stock { found.warehouse } else { found.customer };
-    let has_its_key = id.collection == Collection::Pallets || shard_key == Some(schema.shard_key_of(id) as i64);
-    require!(has_its_key, DamagedDocument, "{id} has the shard key {shard_key:?}");
+    let has_its_owner = match id.collection {
+        Collection::Stock => found.warehouse == Some(item_and_warehouse(id).1.into()),
+        Collection::Pallets => true,
+        _ => found.customer == Some(schema.customer_of(id) as i64),
+    };
+    require!(has_its_owner, DamagedDocument, "{id} has another customer or warehouse than it was given");
     if id.collection.has_contents() {
         let is_intact = EXPECTED.with_borrow_mut(|expected| {
             expected.clear();
@@ -161,6 +172,24 @@ pub(crate) fn latest_scans(
     require!(found.iter().all(is_theirs), UnexpectedDocument, "customer {customer} was shown another's shipment");
     require!(is_in_order, WrongOrder, "the shipments of customer {customer} are not newest first");
     require!(is_complete, MissingDocument, "{known} is not among the shipments of customer {customer}");
+    Ok(())
+}
+
+/// The invoices or customs documents of one shipment, which must include those that were `certain` beforehand.
+pub(crate) fn list(
+    schema: &Schema,
+    found: &[Observed],
+    shipment: DocumentId,
+    certain: &[(DocumentId, Floor)],
+) -> Result<(), Violation> {
+    for paper in found {
+        let is_its = schema.papers_of(shipment, paper.id.collection).any(|id| id == paper.id);
+        require!(is_its, UnexpectedDocument, "{} is not of {shipment}", paper.id);
+        whole_document(schema, paper)?;
+    }
+    for (id, _) in certain {
+        require!(found.iter().any(|paper| paper.id == *id), MissingDocument, "the list for {shipment} lacks {id}");
+    }
     Ok(())
 }
 

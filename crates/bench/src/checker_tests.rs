@@ -9,6 +9,7 @@ use crate::check::{self, Observed};
 use crate::client::{ClusterTime, Sequence};
 use crate::failure::Violation;
 use crate::job::network::{self, units_on};
+use crate::job::pages::{Page, Pages};
 use crate::job::pallet_move::{InvoiceLine, Move};
 use crate::job::schema::Collection::{self, *};
 use crate::job::schema::{DocumentId, Schema};
@@ -26,7 +27,28 @@ const NOW: ClusterTime = ClusterTime(1);
 
 impl Books {
     fn loaded() -> Self {
-        let schema = Schema::new(Workload::Peak, 1, 100, 1, crate::Part::WHOLE);
+        Self::of(Schema::new(Workload::Peak, 1, 100, 1, crate::Part::WHOLE))
+    }
+
+    fn wide() -> Self {
+        Self::of(Schema::new(Workload::Peak, 1, 2000, 1, crate::Part::WHOLE).widened(true))
+    }
+
+    /// All the shipments that belong on a page and the pages after it, as they were loaded.
+    fn shipments_of(&self, page: Page) -> Vec<DocumentId> {
+        let belongs = |&id: &DocumentId| match page {
+            Page::Customer(customer) => self.schema.customer_of(id) == customer,
+            Page::Depot(depot) => self.schema.first_depot(id) == depot,
+        };
+        self.schema.loaded(Shipments).rev().map(|number| Shipments.document(number)).filter(belongs).collect()
+    }
+
+    fn check_page(&mut self, pages: &Pages, page: Page, rows: &[DocumentId]) -> Option<ViolationKind> {
+        let reply = self.reply(rows.iter().copied());
+        kind(page.check(&self.schema, &self.ledger, &pages.witnesses(page), &observed(&reply, Shipments)))
+    }
+
+    fn of(schema: Schema) -> Self {
         let mut books = Self { ledger: Ledger::new(&schema), schema, collections: Default::default() };
         let levels = books.schema.network.stock_levels(|pallet| books.ledger.warehouse_of(pallet));
         for collection in Collection::ALL {
@@ -278,4 +300,49 @@ fn replies_must_hold_and_count_what_was_asked_for() {
     assert_eq!(kind(check::write_count(&rawdoc! {"n": 1, "nModified": 1}, 1, SHIPMENT)), None);
     assert_eq!(kind(check::write_count(&rawdoc! {"n": 0, "nModified": 0}, 1, SHIPMENT)), Some(WrongCount));
     assert_eq!(kind(check::write_count(&rawdoc! {"n": 1, "nModified": 0}, 1, SHIPMENT)), Some(WrongCount));
+}
+
+#[test]
+fn a_page_must_be_the_newest_rows_of_its_value_in_order() {
+    let mut books = Books::wide();
+    let pages = Pages::after_loading(&books.schema);
+    for (page, another) in [(Page::Customer(0), Page::Customer(1)), (Page::Depot(0), Page::Depot(1))] {
+        let (all, foreign) = (books.shipments_of(page), books.shipments_of(another)[0]);
+        let mut check = |rows: &[DocumentId]| books.check_page(&pages, page, rows);
+        assert_eq!(check(&all[..20]), None);
+        assert_eq!(check(&all[..19]), Some(MissingDocument));
+        assert_eq!(check(&all[1..21]), Some(MissingDocument));
+        assert_eq!(check(&[&all[..19], &all[20..21]].concat()), Some(MissingDocument));
+        assert_eq!(check(&[&[all[1], all[0]], &all[2..20]].concat()), Some(WrongOrder));
+        assert_eq!(check(&all[..21]), Some(UnexpectedDocument));
+        assert_eq!(check(&[&[foreign], &all[..19]].concat()), Some(UnexpectedDocument));
+    }
+}
+
+#[test]
+fn a_shipment_may_leave_a_depots_page_once_a_scan_begins_and_must_be_on_the_next_once_it_is_acknowledged() {
+    let mut books = Books::wide();
+    let pages = Pages::after_loading(&books.schema);
+    let (here, there) = (books.shipments_of(Page::Depot(0)), books.shipments_of(Page::Depot(1)));
+    let floor = books.ledger.begin_write(here[0]);
+    assert_eq!(books.check_page(&pages, Page::Depot(0), &here[..20]), None);
+    assert_eq!(books.check_page(&pages, Page::Depot(0), &here[1..21]), None);
+    assert_eq!(books.check_page(&pages, Page::Depot(1), &there[..20]), None);
+    pages.note_scan(here[0], floor, 1, u64::MAX >> 16, NOW);
+    assert_eq!(books.check_page(&pages, Page::Depot(1), &there[..20]), Some(MissingDocument));
+}
+
+#[test]
+fn a_list_must_have_all_its_shipments_papers_and_no_others() {
+    let mut books = Books::wide();
+    let shipment = books.schema.shipment_of(Invoices.document(0));
+    let all: Vec<_> = books.schema.papers_of(shipment, Invoices).collect();
+    let certain: Vec<_> = all.iter().map(|&id| (id, Floor::default())).collect();
+    let mut list = |ids: &[DocumentId]| {
+        let reply = books.reply(ids.iter().copied());
+        kind(check::list(&books.schema, &observed(&reply, Invoices), shipment, &certain))
+    };
+    assert_eq!(list(&all), None);
+    assert_eq!(list(&all[1..]), Some(MissingDocument));
+    assert_eq!(list(&[&all[..], &[Invoices.document(100)]].concat()), Some(UnexpectedDocument));
 }

@@ -33,7 +33,7 @@ pub(crate) struct Ledger {
 /// The least revision that a session may see once it has advanced to `time`.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Floor {
-    revision: u32,
+    pub(crate) revision: u32,
     pub(crate) time: ClusterTime,
 }
 
@@ -102,6 +102,10 @@ impl Ledger {
 
     pub(crate) fn floor(&self, id: DocumentId) -> Floor {
         self.tally(id).floor
+    }
+
+    pub(crate) fn writes_begun(&self, id: DocumentId) -> u32 {
+        self.tally(id).begun
     }
 
     pub(crate) fn begin_write(&self, id: DocumentId) -> Floor {

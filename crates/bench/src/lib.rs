@@ -31,7 +31,7 @@ pub use client::{Caller, Deployment};
 pub use failure::{Violation, ViolationKind, Violations};
 pub use part::Part;
 pub use record::ErrorCount;
-pub use report::{BurstReport, GroupReport, OutageReport, Report, SecondReport};
+pub use report::{BurstReport, GroupReport, OperationReport, OutageReport, Report, SecondReport};
 
 /// Runs the benchmark, with progress on standard error.
 ///

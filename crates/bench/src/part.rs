@@ -1,6 +1,6 @@
 //! One generator's part of a job that several share.
 //!
-//! Invariant: every document belongs to exactly one generator, which alone reads, writes and audits it. So each keeps
+//! Invariant: every document belongs to exactly one generator, which alone writes and audits it. So each keeps
 //! its own ledger and every check stays exact. They share the collections, and divide the items and the customers by
 //! turns, so that the hottest document is nearly as hot as under one generator at the whole rate.
 
@@ -30,6 +30,11 @@ impl Part {
 
     pub(crate) fn owns_item(self, item: u32) -> bool {
         item % self.count == self.index
+    }
+
+    /// Whether a shipment, invoice or customs document is this generator's. A stray one is the last generator's.
+    pub(crate) fn owns_number(self, number: u64) -> bool {
+        (number >> SPAN_BITS).min((self.count - 1).into()) == u64::from(self.index)
     }
 
     /// This generator's share of `total`. The shares add up to it.

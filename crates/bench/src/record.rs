@@ -18,15 +18,17 @@ pub(crate) struct Record {
     pub(crate) seconds: Vec<Second>,
     /// Each move is kept, so that percentiles can be taken afterwards over any time and any groups.
     pub(crate) moves: Vec<MoveSample>,
-    /// Of updates and inserts.
-    #[serde(with = "counts")]
-    pub(crate) write_latency_us: Histogram<u64>,
-    #[serde(with = "counts")]
-    pub(crate) read_latency_us: Histogram<u64>,
+    pub(crate) latencies: BTreeMap<Operation, Latencies>,
     pub(crate) move_retries: u64,
     pub(crate) move_attempts_max: u32,
     pub(crate) errors: BTreeMap<String, ErrorCount>,
     pub(crate) violations: Violations,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Latencies {
+    #[serde(with = "counts")]
+    microseconds: Histogram<u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -73,8 +75,7 @@ impl Record {
             timeout,
             seconds: Vec::new(),
             moves: Vec::new(),
-            write_latency_us: histogram(),
-            read_latency_us: histogram(),
+            latencies: BTreeMap::new(),
             move_retries: 0,
             move_attempts_max: 0,
             errors: BTreeMap::new(),
@@ -89,14 +90,11 @@ impl Record {
             latency = latency.max(self.timeout);
         }
         let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
-        match operation {
-            Operation::Move => {
-                self.moves.push(MoveSample { due_ms: due.as_millis() as u32, latency_us, groups });
-                self.move_retries += u64::from(attempts.saturating_sub(1));
-                self.move_attempts_max = self.move_attempts_max.max(attempts);
-            }
-            Operation::Read => self.read_latency_us += u64::from(latency_us),
-            Operation::Update | Operation::Insert => self.write_latency_us += u64::from(latency_us),
+        self.latencies.entry(operation).or_default().microseconds += u64::from(latency_us);
+        if operation == Operation::Move {
+            self.moves.push(MoveSample { due_ms: due.as_millis() as u32, latency_us, groups });
+            self.move_retries += u64::from(attempts.saturating_sub(1));
+            self.move_attempts_max = self.move_attempts_max.max(attempts);
         }
         let cleared_at = &mut self.second(due).cleared_at;
         *cleared_at = at.max(*cleared_at);
@@ -105,7 +103,7 @@ impl Record {
             Ending::Acknowledged if at >= run_end => {}
             Ending::Acknowledged => {
                 let second = self.second(at);
-                *(if operation == Operation::Read { &mut second.reads } else { &mut second.writes }) += 1;
+                *(if operation.is_read() { &mut second.reads } else { &mut second.writes }) += 1;
                 second.moves += u64::from(operation == Operation::Move);
             }
             Ending::Failed(Failure::Wrong(violation)) => self.violations.add(violation),
@@ -127,13 +125,22 @@ impl Record {
         &mut self.seconds[index]
     }
 
+    pub(crate) fn latencies_of(&self, wanted: impl Fn(Operation) -> bool) -> Latencies {
+        let mut all = Latencies::default();
+        for (_, latencies) in self.latencies.iter().filter(|(operation, _)| wanted(**operation)) {
+            all.microseconds += &latencies.microseconds;
+        }
+        all
+    }
+
     pub(crate) fn merge(&mut self, other: Record) {
         for (index, second) in other.seconds.iter().enumerate() {
             self.second(Duration::from_secs(index as u64)).merge(second);
         }
         self.moves.extend(other.moves);
-        self.write_latency_us += other.write_latency_us;
-        self.read_latency_us += other.read_latency_us;
+        for (operation, latencies) in other.latencies {
+            self.latencies.entry(operation).or_default().microseconds += latencies.microseconds;
+        }
         self.move_retries += other.move_retries;
         self.move_attempts_max = self.move_attempts_max.max(other.move_attempts_max);
         for (cause, error) in other.errors {
@@ -150,6 +157,22 @@ impl Second {
         self.reads += other.reads;
         self.failures += other.failures;
         self.cleared_at = self.cleared_at.max(other.cleared_at);
+    }
+}
+
+impl Latencies {
+    pub(crate) fn count(&self) -> u64 {
+        self.microseconds.len()
+    }
+
+    pub(crate) fn percentile_ms(&self, fraction: f64) -> f64 {
+        self.microseconds.value_at_quantile(fraction) as f64 / 1000.0
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self { microseconds: histogram() }
     }
 }
 

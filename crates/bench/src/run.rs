@@ -16,6 +16,7 @@ use crate::audit::{Audit, audit};
 use crate::client::{ClusterTime, Pool, Session, Topology, block_on};
 use crate::cpu::CpuMeter;
 use crate::job::load::{self, Loader, SETUP_TIMEOUT};
+use crate::job::pages::Pages;
 use crate::job::placement::Placement;
 use crate::job::schema::Schema;
 use crate::job::{Job, scramble, unix_ms};
@@ -85,18 +86,20 @@ impl Run<'_> {
         let (args, began) = (self.args, Instant::now());
         (self.observer)(Phase::Loading);
         self.progress.say(format_args!("Loading {} documents into {}", args.docs, self.database));
-        let schema = Schema::new(args.workload, args.seed, args.docs, args.all_clients(), args.generator);
+        let schema =
+            Schema::new(args.workload, args.seed, args.docs, args.all_clients(), args.generator).widened(args.wide);
         if args.generator.is_first() {
-            load::create_collections(&mut self.session(), &self.database, self.topology.is_sharded).await?;
+            load::create_collections(&mut self.session(), &self.database, &schema, self.topology.is_sharded).await?;
         }
         self.team.agree(&args.describe_job())?;
         let loaded_at = self.load(&schema)?;
-        let placement = Placement::ask(&mut self.session(), &schema).await?;
+        let placement = Placement::ask(&mut self.session(), &schema, args.writes_max()).await?;
         let load_time = began.elapsed();
 
         let (ledger, silences) = (Ledger::new(&schema), Silences::new(placement.group_count()));
         let (database, timeout) = (self.database.clone(), Duration::from_secs(args.timeout.into()));
-        let job = Job { workload: args.workload, database, timeout, schema, placement, ledger, loaded_at };
+        let (workload, reads_by_key, pages) = (args.workload, args.reads_by_key, Pages::after_loading(&schema));
+        let job = Job { workload, reads_by_key, database, timeout, schema, placement, ledger, pages, loaded_at };
         let stage = Arc::new(Stage { job, clock: OnceLock::new(), silences });
         let (mut findings, latest) = self.time(&stage, load_time)?;
 

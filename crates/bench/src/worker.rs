@@ -158,7 +158,7 @@ impl Worker {
         let result = match operation {
             Operation::Update => clerk.update(job).await.map(&mut locate),
             Operation::Insert => clerk.insert(job).await.map(&mut locate),
-            Operation::Read => clerk.read(job).await,
+            Operation::Read(read) => clerk.read(job, read).await,
             Operation::Move => {
                 let attempted = clerk.move_pallet(job).await;
                 (groups, attempts) = (attempted.groups, attempted.attempts);

@@ -33,25 +33,39 @@ pub(crate) async fn ensure_unused(session: &mut Session, database: &str) -> anyh
     Ok(())
 }
 
-pub(crate) async fn create_collections(session: &mut Session, database: &str, is_sharded: bool) -> anyhow::Result<()> {
+pub(crate) async fn create_collections(
+    session: &mut Session,
+    database: &str,
+    schema: &Schema,
+    is_sharded: bool,
+) -> anyhow::Result<()> {
     if is_sharded {
         let enable = rawdoc! {"enableSharding": database};
         session.begin_operation(SETUP_TIMEOUT).run_on_admin(&enable).await.context("enableSharding failed")?;
         for collection in Collection::ALL {
             let namespace = format!("{database}.{}", collection.name());
-            let field: &bson::raw::CStr = collection.shard_key().try_into()?;
+            let field: &bson::raw::CStr = schema.shard_key(collection).try_into()?;
             let shard = rawdoc! {"shardCollection": namespace, "key": {field: "hashed"}};
             session.begin_operation(SETUP_TIMEOUT).run_on_admin(&shard).await.context("shardCollection failed")?;
         }
     }
-    let indexes = rawdoc! {
-        "createIndexes": Collection::Shipments.name(),
-        "indexes": [
-            {"key": {"tracking": 1}, "name": "tracking"},
-            {"key": {"customer": 1, "scannedAt": -1}, "name": "latest_scans"},
-        ],
+    let indexes = if schema.is_wide {
+        vec![
+            (Collection::Shipments, "latest_bookings", rawdoc! {"customer": 1, "bookedAt": -1}),
+            (Collection::Shipments, "latest_scans", rawdoc! {"depot": 1, "scannedAt": -1}),
+            (Collection::Invoices, "shipment", rawdoc! {"shipment": 1}),
+            (Collection::Customs, "shipment", rawdoc! {"shipment": 1}),
+        ]
+    } else {
+        vec![
+            (Collection::Shipments, "tracking", rawdoc! {"tracking": 1}),
+            (Collection::Shipments, "latest_scans", rawdoc! {"customer": 1, "scannedAt": -1}),
+        ]
     };
-    session.begin_operation(SETUP_TIMEOUT).run(&indexes).await.context("createIndexes failed")?;
+    for (collection, name, key) in indexes {
+        let create = rawdoc! {"createIndexes": collection.name(), "indexes": [{"key": key, "name": name}]};
+        session.begin_operation(SETUP_TIMEOUT).run(&create).await.context("createIndexes failed")?;
+    }
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod load;
 pub(crate) mod network;
+pub(crate) mod pages;
 pub(crate) mod pallet_move;
 pub(crate) mod placement;
 pub(crate) mod read;
@@ -15,8 +16,11 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 
+use self::pages::Pages;
 use self::placement::Placement;
+use self::read::Read;
 use self::schema::{Collection, DocumentId, Schema};
 use crate::Workload;
 use crate::client::{ClusterTime, Pool, Session};
@@ -25,11 +29,13 @@ use crate::ledger::Ledger;
 /// What every thread shares during a run.
 pub(crate) struct Job {
     pub(crate) workload: Workload,
+    pub(crate) reads_by_key: bool,
     pub(crate) database: Arc<str>,
     pub(crate) timeout: Duration,
     pub(crate) schema: Schema,
     pub(crate) placement: Placement,
     pub(crate) ledger: Ledger,
+    pub(crate) pages: Pages,
     /// When loading ended. Every session starts from here.
     pub(crate) loaded_at: ClusterTime,
 }
@@ -41,12 +47,35 @@ pub(crate) struct Clerk {
     last_written: Option<DocumentId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Operation {
     Update,
     Insert,
     Move,
-    Read,
+    Read(Read),
+}
+
+impl Operation {
+    /// As the report calls it.
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::Update => "update",
+            Self::Insert => "insert",
+            Self::Move => "move",
+            Self::Read(Read::Key) => "read_by_key",
+            Self::Read(Read::StockSnapshot) => "stock_snapshot",
+            Self::Read(Read::LatestScans) => "latest_scans",
+            Self::Read(Read::Tracking) => "tracking",
+            Self::Read(Read::CustomerPage) => "customer_page",
+            Self::Read(Read::DepotPage) => "depot_page",
+            Self::Read(Read::List) => "list",
+            Self::Read(Read::ListsInTransaction) => "lists_in_transaction",
+        }
+    }
+
+    pub(crate) fn is_read(self) -> bool {
+        matches!(self, Self::Read(_))
+    }
 }
 
 /// A document this many places from the newest is half as busy as the newest.
@@ -75,7 +104,7 @@ impl Job {
             0..65 => Operation::Update,
             65..85 => Operation::Insert,
             85..100 => Operation::Move,
-            _ => Operation::Read,
+            _ => Operation::Read(Read::draw(self, random)),
         }
     }
 

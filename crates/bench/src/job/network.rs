@@ -90,6 +90,11 @@ impl Network {
     }
 }
 
+/// The warehouse for a random number: a hub, two times in five.
+pub(crate) fn busy_warehouse(random: u32) -> u32 {
+    if random % 5 < 2 { random / 5 % HUBS } else { HUBS + random / 5 % (WAREHOUSES - HUBS) }
+}
+
 pub(crate) fn units_on(pallet: u64) -> i64 {
     1 + (scramble(pallet) % 48) as i64
 }

@@ -64,11 +64,16 @@ impl Clerk {
         let floors = job.ledger.begin_move(&plan);
         floors.iter().for_each(|floor| self.session.advance_to(floor.time));
 
-        let body = async |session: &mut Session| plan.run(job, session, shape, &floors).await;
+        let now = unix_ms();
+        let body = async |session: &mut Session| plan.run(job, session, shape, &floors, now).await;
         let (outcome, attempts) = self.session.with_transaction(body).await;
         let result = match outcome {
             Outcome::Committed => {
-                job.ledger.commit_move(&plan, &floors, self.session.operation_time());
+                let time = self.session.operation_time();
+                job.ledger.commit_move(&plan, &floors, time);
+                if let Some(shipment) = plan.shipment {
+                    job.pages.note_scan(shipment, floors[4], job.schema.depot(plan.token()), now, time);
+                }
                 self.last_written = plan.documents().nth(self.random.random_range(0..4));
                 Ok(())
             }
@@ -162,7 +167,14 @@ impl Move {
     }
 
     /// The transaction's body. `floors` are in the order of [`Self::documents`].
-    async fn run(&self, job: &Job, session: &mut Session, shape: Shape, floors: &[Floor; 5]) -> Result<(), Failure> {
+    async fn run(
+        &self,
+        job: &Job,
+        session: &mut Session,
+        shape: Shape,
+        floors: &[Floor; 5],
+        now_unix_ms: u64,
+    ) -> Result<(), Failure> {
         let InvoiceLine { from, to, .. } = self.line;
         let (pallet, token) = (self.pallet(), self.token());
         if shape.reads_pallet {
@@ -205,7 +217,7 @@ impl Move {
         if let Some(shipment) = self.shipment {
             let scan = |w: &mut Writer| {
                 w.document("q", |w| job.schema.write_key(w, shipment));
-                w.document("u", |w| write_small_change(w, shipment.collection, token, unix_ms()));
+                w.document("u", |w| write_small_change(w, &job.schema, shipment.collection, token, now_unix_ms));
             };
             update(session, shipment, &[&scan]).await?;
         }

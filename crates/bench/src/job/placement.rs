@@ -3,6 +3,8 @@
 //! Every shard key is known in advance, so nothing is asked while the clock runs. A range that moves during the run
 //! is still reported under its old group. A server without the `locate` command is reported as one group.
 
+use std::ops::Range;
+
 use anyhow::{Context, ensure};
 use bson::{RawArrayBuf, rawdoc};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,8 @@ pub(crate) struct Placement {
     names: Vec<String>,
     /// For each collection, the group of each value of its shard key.
     groups: [Vec<u16>; 5],
+    /// The value that each of those lists begins with.
+    first_values: [u64; 5],
 }
 
 /// The distinct groups of one operation.
@@ -29,17 +33,22 @@ pub(crate) struct Groups {
 const KEYS_PER_REQUEST: u64 = 10_000;
 
 impl Placement {
-    pub(crate) async fn ask(session: &mut Session, schema: &Schema) -> anyhow::Result<Self> {
+    /// Where `_id` is the shard key, it also asks about the documents that `writes_max` writes would insert.
+    pub(crate) async fn ask(session: &mut Session, schema: &Schema, writes_max: u64) -> anyhow::Result<Self> {
         let mut placement = Self::default();
         for collection in Collection::ALL {
-            let count = match collection {
-                Collection::Stock => WAREHOUSES.into(),
-                Collection::Pallets => schema.network.pallets,
-                _ => schema.customers,
+            let loaded = schema.loaded(collection);
+            let Range { start, end } = match collection {
+                // A tenth of all writes insert a shipment, and fewer insert anything else.
+                _ if schema.is_wide && collection.has_contents() => loaded.start..loaded.end + writes_max / 10,
+                _ if schema.shard_key(collection) == "_id" => loaded,
+                Collection::Stock => 0..WAREHOUSES.into(),
+                _ => 0..schema.customers,
             };
-            let field: &bson::raw::CStr = collection.shard_key().try_into()?;
-            for first in (0..count).step_by(KEYS_PER_REQUEST as usize) {
-                let values = first..count.min(first + KEYS_PER_REQUEST);
+            placement.first_values[collection as usize] = start;
+            let field: &bson::raw::CStr = schema.shard_key(collection).try_into()?;
+            for first in (start..end).step_by(KEYS_PER_REQUEST as usize) {
+                let values = first..end.min(first + KEYS_PER_REQUEST);
                 let keys: RawArrayBuf = values.map(|value| rawdoc! {field: value as i64}).collect();
                 let command = rawdoc! {"locate": collection.name(), "keys": keys};
                 let reply = match session.begin_operation(SETUP_TIMEOUT).run(&command).await {
@@ -51,7 +60,10 @@ impl Placement {
                     placement.groups[collection as usize].push(group);
                 }
             }
-            ensure!(placement.groups[collection as usize].len() as u64 == count, "locate did not answer for every key");
+            ensure!(
+                placement.groups[collection as usize].len() as u64 == end - start,
+                "locate did not answer for every key"
+            );
         }
         Ok(placement)
     }
@@ -76,11 +88,13 @@ impl Placement {
         self.names.get(group).map_or("all", String::as_str)
     }
 
-    /// Of at most five documents.
+    /// Of at most five documents. One that was not asked about is left out.
     pub(crate) fn groups_of(&self, schema: &Schema, documents: impl IntoIterator<Item = DocumentId>) -> Groups {
         let mut found = Groups::default();
         for id in documents {
-            let group = self.groups[id.collection as usize].get(schema.shard_key_of(id) as usize).map_or(0, |g| *g);
+            let place = schema.shard_key_of(id) - self.first_values[id.collection as usize];
+            let known = self.groups[id.collection as usize].get(place as usize).copied();
+            let Some(group) = known.or((!self.is_known()).then_some(0)) else { continue };
             if !found.as_slice().contains(&group) {
                 found.groups[usize::from(found.count)] = group;
                 found.count += 1;

@@ -10,12 +10,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 use super::network::{self, Network};
-use super::scramble;
+use super::{scramble, zipf};
 use crate::client::Writer;
 use crate::{Part, Workload};
 
 pub(crate) struct Schema {
     seed: u64,
+    /// Sharded by `_id`, so that reads by secondary index lack the shard key.
+    pub(crate) is_wide: bool,
     pub(crate) part: Part,
     /// This generator's.
     docs: u64,
@@ -42,26 +44,22 @@ pub(crate) struct DocumentId {
 pub(crate) const STATUSES: [&str; 6] = ["booked", "collected", "at depot", "in transit", "in customs", "delivered"];
 /// No warehouse ever fills, so a guard against this always holds.
 pub(crate) const CAPACITY_UNITS: i64 = 1 << 40;
-/// 2027-01-01, the date of everything that has not been scanned yet.
+/// 2027-01-01, the date of the first document that is loaded.
 const BOOKED_AT_UNIX_MS: u64 = 1_798_761_600_000;
 /// Sizes follow an exponential distribution, which with the other fields averages 3.3 KB.
 const CONTENTS_BYTES_MEAN: f64 = 3100.0;
 const CONTENTS_BYTES_MAX: f64 = 30_000.0;
+/// Gives the wide schema's largest customer about 3% of the shipments.
+const CUSTOMER_SCALE: f64 = 3.0;
+/// In the wide schema, each batch of 20 shipments has 14 invoices and 6 customs documents, which name its first five.
+const BATCH: [u64; 3] = [20, 14, 6];
+const NAMED_IN_BATCH: u64 = 5;
 
 impl Collection {
     pub(crate) const ALL: [Self; 5] = [Self::Shipments, Self::Invoices, Self::Customs, Self::Stock, Self::Pallets];
 
     pub(crate) fn name(self) -> &'static str {
         ["shipments", "invoices", "customs", "stock", "pallets"][self as usize]
-    }
-
-    /// The field whose hash decides a document's group.
-    pub(crate) fn shard_key(self) -> &'static str {
-        match self {
-            Self::Shipments | Self::Invoices | Self::Customs => "customer",
-            Self::Stock => "warehouse",
-            Self::Pallets => "_id",
-        }
     }
 
     pub(crate) fn has_contents(self) -> bool {
@@ -93,7 +91,21 @@ impl Schema {
         // A pallet is in one move at a time, so there must be plenty for every client.
         let pallets = (docs / 10).max(20_000).max(2 * clients as u64);
         let (customers, network) = ((docs / 4).clamp(1000, 200_000), Network::new(workload, pallets));
-        Self { seed, part, docs: part.of(docs), customers, network }
+        Self { seed, is_wide: false, part, docs: part.of(docs), customers, network }
+    }
+
+    pub(crate) fn widened(self, is_wide: bool) -> Self {
+        Self { is_wide, ..self }
+    }
+
+    /// The field whose hash decides a document's group.
+    pub(crate) fn shard_key(&self, collection: Collection) -> &'static str {
+        match collection {
+            _ if self.is_wide => "_id",
+            Collection::Shipments | Collection::Invoices | Collection::Customs => "customer",
+            Collection::Stock => "warehouse",
+            Collection::Pallets => "_id",
+        }
     }
 
     /// The numbers that are loaded, except that `stock` and `pallets` use only some of them.
@@ -147,20 +159,56 @@ impl Schema {
 
     pub(crate) fn shard_key_of(&self, id: DocumentId) -> u64 {
         match id.collection {
+            _ if self.is_wide => id.number,
             Collection::Stock => network::item_and_warehouse(id).1.into(),
             Collection::Pallets => id.number,
-            _ => {
-                let turn = self.fingerprint(id) % self.part.of(self.customers);
-                turn * u64::from(self.part.count) + u64::from(self.part.index)
-            }
+            _ => self.customer_of(id),
         }
+    }
+
+    /// In the wide schema a few customers are large, and all generators share them.
+    pub(crate) fn customer_of(&self, id: DocumentId) -> u64 {
+        if self.is_wide {
+            return zipf(self.fingerprint(id) as f64 / u64::MAX as f64, self.customers, CUSTOMER_SCALE);
+        }
+        let turn = self.fingerprint(id) % self.part.of(self.customers);
+        turn * u64::from(self.part.count) + u64::from(self.part.index)
+    }
+
+    /// The depot for a random number. In the wide schema, the hubs make 40% of scans.
+    pub(crate) fn depot(&self, random: u32) -> u32 {
+        if self.is_wide { network::busy_warehouse(random) } else { random % network::WAREHOUSES }
+    }
+
+    pub(crate) fn first_depot(&self, id: DocumentId) -> u32 {
+        self.depot(scramble(self.fingerprint(id)) as u32)
+    }
+
+    /// The shipment that an invoice or a customs document names. It may not have been inserted yet.
+    pub(crate) fn shipment_of(&self, id: DocumentId) -> DocumentId {
+        let (Range { start, end }, choice) = (self.loaded(Collection::Shipments), scramble(self.fingerprint(id)));
+        let offset = if self.is_wide {
+            let batch = (id.number - start) / BATCH[id.collection as usize];
+            batch * BATCH[Collection::Shipments as usize] + choice % NAMED_IN_BATCH
+        } else {
+            choice % (end - start)
+        };
+        Collection::Shipments.document(start + offset)
+    }
+
+    /// In the wide schema, every invoice or customs document that names the shipment, or will once it is inserted.
+    pub(crate) fn papers_of(&self, shipment: DocumentId, collection: Collection) -> impl Iterator<Item = DocumentId> {
+        let (start, size) = (self.part.first_number(), BATCH[collection as usize]);
+        let first = start + (shipment.number - start) / BATCH[Collection::Shipments as usize] * size;
+        let batch = (first..first + size).map(move |number| collection.document(number));
+        batch.filter(move |&paper| self.shipment_of(paper) == shipment)
     }
 
     /// The fields that find one document, on one group.
     pub(crate) fn write_key(&self, w: &mut Writer, id: DocumentId) {
         w.long("_id", id.number as i64);
-        if id.collection != Collection::Pallets {
-            w.long(id.collection.shard_key(), self.shard_key_of(id) as i64);
+        if self.shard_key(id.collection) != "_id" {
+            w.long(self.shard_key(id.collection), self.shard_key_of(id) as i64);
         }
     }
 
@@ -174,25 +222,42 @@ impl Schema {
         (self.fingerprint(invoice) >> 44) as i64
     }
 
-    /// A document as it is inserted. `stock_levels` is needed only for stock.
+    /// The date on a document that is loaded before the run.
+    pub(crate) fn loaded_at_unix_ms(&self, id: DocumentId) -> u64 {
+        BOOKED_AT_UNIX_MS + id.number.saturating_sub(self.part.first_number())
+    }
+
+    /// A document as it is loaded. `stock_levels` is needed only for stock.
     pub(crate) fn write_document(&self, w: &mut Writer, id: DocumentId, stock_levels: &[i64]) {
-        self.write_key(w, id);
+        self.write_dated_document(w, id, self.loaded_at_unix_ms(id), stock_levels);
+    }
+
+    pub(crate) fn write_dated_document(&self, w: &mut Writer, id: DocumentId, booked_at: u64, stock_levels: &[i64]) {
+        w.long("_id", id.number as i64);
+        match id.collection {
+            Collection::Stock => _ = w.long("warehouse", network::item_and_warehouse(id).1.into()),
+            Collection::Pallets => {}
+            _ => _ = w.long("customer", self.customer_of(id) as i64),
+        }
         w.long("revision", 0).long("proof", 0);
-        let choice = scramble(self.fingerprint(id));
-        let booked_at = BOOKED_AT_UNIX_MS + id.number.saturating_sub(self.part.first_number());
-        let depot = (choice % u64::from(network::WAREHOUSES)) as i32;
+        let depot = self.first_depot(id) as i32;
         match id.collection {
             Collection::Shipments => {
                 self.write_tracking(w, id);
                 w.str("status", STATUSES[0]).int("depot", depot).date("scannedAt", booked_at);
+                if self.is_wide {
+                    w.date("bookedAt", booked_at);
+                }
             }
             Collection::Invoices => {
                 w.str("currency", "EUR").long("totalCents", self.base_cents(id)).long("paidCents", 0);
                 w.array("moves", |_| {});
+                if self.is_wide {
+                    w.long("shipment", self.shipment_of(id).number as i64);
+                }
             }
             Collection::Customs => {
-                let Range { start, end } = self.loaded(Collection::Shipments);
-                w.long("shipment", (start + choice % (end - start)) as i64).int("office", depot);
+                w.long("shipment", self.shipment_of(id).number as i64).int("office", depot);
                 w.str("procedure", "export").date("declaredAt", booked_at);
             }
             Collection::Stock => {

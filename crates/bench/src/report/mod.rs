@@ -21,6 +21,8 @@ use crate::record::ErrorCount;
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub workload: Workload,
+    pub wide: bool,
+    pub reads_by_key: bool,
     pub database: String,
     pub seed: u64,
     pub docs: u64,
@@ -55,6 +57,8 @@ pub struct Report {
     pub write_p99_ms: f64,
     pub read_p50_ms: f64,
     pub read_p99_ms: f64,
+    /// Each kind of write and read.
+    pub operations: BTreeMap<&'static str, OperationReport>,
 
     /// Operations that ended in an error or never started.
     pub failures: u64,
@@ -80,6 +84,14 @@ pub struct Report {
     pub timeline: Vec<SecondReport>,
     /// Whole minutes only.
     pub minutes: Vec<MinuteReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct OperationReport {
+    pub count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
 }
 
 #[derive(Debug, Serialize)]

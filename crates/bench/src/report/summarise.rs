@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{BurstReport, Findings, GroupReport, MinuteReport, OutageReport, Report, SecondReport};
+use super::{BurstReport, Findings, GroupReport, MinuteReport, OperationReport, OutageReport, Report, SecondReport};
 use crate::Args;
+use crate::job::Operation;
 use crate::record::{MoveSample, Record, Second, percentile_ms};
 use crate::silence::{self, Silence};
 
@@ -24,10 +25,12 @@ impl Report {
         record.seconds.iter().for_each(|second| total.merge(second));
 
         let txn_ms = |fraction| percentile_ms(&record.moves, fraction).unwrap_or(0.0);
-        let write_ms = |fraction| record.write_latency_us.value_at_quantile(fraction) as f64 / 1000.0;
-        let read_ms = |fraction| record.read_latency_us.value_at_quantile(fraction) as f64 / 1000.0;
+        let writes = record.latencies_of(|operation| matches!(operation, Operation::Update | Operation::Insert));
+        let reads = record.latencies_of(Operation::is_read);
         Self {
             workload: args.workload,
+            wide: args.wide,
+            reads_by_key: args.reads_by_key,
             database: database.to_owned(),
             seed: args.seed,
             docs: args.docs,
@@ -50,10 +53,11 @@ impl Report {
             txn_retries: record.move_retries,
             txn_attempts_max: record.move_attempts_max,
             txn_spread: findings.is_placement_known.then(|| spread(&record.moves)),
-            write_p50_ms: write_ms(0.5),
-            write_p99_ms: write_ms(0.99),
-            read_p50_ms: read_ms(0.5),
-            read_p99_ms: read_ms(0.99),
+            write_p50_ms: writes.percentile_ms(0.5),
+            write_p99_ms: writes.percentile_ms(0.99),
+            read_p50_ms: reads.percentile_ms(0.5),
+            read_p99_ms: reads.percentile_ms(0.99),
+            operations: operations(&record),
             failures: total.failures,
             wrong_answers: record.violations.total() + audit.violations.total(),
             audit,
@@ -86,6 +90,14 @@ fn due_in_second(moves: &[MoveSample], second: u64) -> &[MoveSample] {
 
 fn milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
+}
+
+fn operations(record: &Record) -> BTreeMap<&'static str, OperationReport> {
+    let reports = record.latencies.iter().map(|(operation, latencies)| {
+        let [p50_ms, p99_ms, p999_ms] = [0.5, 0.99, 0.999].map(|fraction| latencies.percentile_ms(fraction));
+        (operation.name(), OperationReport { count: latencies.count(), p50_ms, p99_ms, p999_ms })
+    });
+    reports.collect()
 }
 
 fn spread(moves: &[MoveSample]) -> BTreeMap<usize, f64> {
@@ -203,7 +215,6 @@ fn minutes(moves: &[MoveSample], run_end: Duration) -> Vec<MinuteReport> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::job::Operation;
     use crate::record::{Ending, Finished};
 
     /// A burst from second 10 to 20 in a run of 30, with one move a second.

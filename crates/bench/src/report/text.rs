@@ -29,8 +29,10 @@ impl Report {
             writeln!(f, "            groups touched: {}", shares.join(", "))?;
         }
         if self.reads_per_s > 0.0 {
-            writeln!(f, "Writes      p50 {:.1} ms, p99 {:.1} ms", self.write_p50_ms, self.write_p99_ms)?;
-            writeln!(f, "Reads       p50 {:.1} ms, p99 {:.1} ms", self.read_p50_ms, self.read_p99_ms)?;
+            writeln!(f, "{:32} {:>9} {:>9} {:>9}", "Operations", "count", "p50 ms", "p99 ms")?;
+            for (name, it) in &self.operations {
+                writeln!(f, "            {name:20} {:9} {:9.1} {:9.1}", it.count, it.p50_ms, it.p99_ms)?;
+            }
         }
         if let Some(group) = self.groups.iter().max_by(|a, b| a.longest_gap_ms.total_cmp(&b.longest_gap_ms)) {
             write!(f, "Longest gap {:.0} ms without a write to {}", group.longest_gap_ms, group.name)?;
