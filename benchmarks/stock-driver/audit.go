@@ -4,73 +4,100 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"golang.org/x/sync/errgroup"
 )
 
-// audit checks that each acknowledged write is there once, that stock matches the pallets, and invoices the moves.
+// audit checks this generator's documents: that each acknowledged write is there once, that stock matches the pallets,
+// and that invoices and movements match the moves.
 func (c *company) audit(ctx context.Context) error {
-	linesOfPallet := map[int]int{}
-	for _, cabinet := range []*cabinet{c.shipments, c.invoices, c.customs} {
-		if err := cabinet.audit(ctx, linesOfPallet); err != nil {
-			return err
-		}
-	}
-	yard, yardErr := findAll[Pallet](ctx, c.pallets, bson.M{}, options.Find())
-	stock, stockErr := findAll[Stock](ctx, c.stock, bson.M{}, options.Find())
-	if err := errors.Join(yardErr, stockErr); err != nil {
+	lines, recordedLines, movements := map[int]int{}, map[int]int{}, map[int]int{}
+	var auditors errgroup.Group
+	auditors.Go(func() error { return c.shipments.audit(ctx, func(Line) {}) })
+	auditors.Go(func() error { return c.customs.audit(ctx, func(Line) {}) })
+	auditors.Go(func() error {
+		return c.invoices.audit(ctx, func(line Line) {
+			lines[line.Pallet]++
+			if line.Recorded {
+				recordedLines[line.Pallet]++
+			}
+		})
+	})
+	auditors.Go(func() error {
+		return forEach(ctx, c.movements, generator.ownIDs(), func(found Movement) error { movements[found.Pallet]++; return nil })
+	})
+	if err := auditors.Wait(); err != nil {
 		return err
 	}
-	units := map[shelf]int{}
-	for _, pallet := range yard {
-		units[shelf{pallet.Warehouse, pallet.Item}] += pallet.Units
-		known, lines := &c.yard[pallet.ID], linesOfPallet[pallet.ID]
-		if pallet.Moves != lines || pallet != known.Pallet && !known.claimed.Load() {
-			return expect(false, "pallet %+v is on %d invoice lines, and should be %+v", pallet, lines, known.Pallet)
-		}
+
+	unseen, units := map[int]*knownPallet{}, map[shelf]int{}
+	for _, known := range c.yard.all {
+		unseen[known.ID] = known
 	}
-	for _, found := range stock {
+	err := forEach(ctx, c.pallets, generator.ownItems(), func(found Pallet) error {
+		id, known := found.ID, unseen[found.ID]
+		delete(unseen, id)
+		units[shelf{found.Warehouse, found.Item}] += found.Units
+		return expect(known != nil && (found == known.Pallet || known.claimed) && found.Moves == lines[id] && movements[id] == recordedLines[id],
+			"pallet %+v should be %+v; it is on %d invoice lines, %d of them recorded, and has %d movements",
+			found, known, lines[id], recordedLines[id], movements[id])
+	})
+	if err != nil {
+		return err
+	}
+	shelves := 0
+	err = forEach(ctx, c.stock, generator.ownItems(), func(found Stock) error {
 		at := shelf{found.Warehouse, found.Item}
 		counts := c.stockCounts[at]
-		if counts == nil || found.Units != units[at] || !counts.allows(found.Counts, counts.acknowledged.Load()) {
-			return expect(false, "stock is %+v, and its pallets hold %d", found, units[at])
-		}
+		shelves++
+		return expect(counts != nil && found.Units == units[at] && counts.allows(found.Counts, counts.acknowledged.Load()),
+			"stock is %+v, and its pallets hold %d", found, units[at])
+	})
+	if err != nil {
+		return err
 	}
-	return expect(len(yard) == pallets && len(stock) == len(c.stockCounts), "%d pallets, %d of stock", len(yard), len(stock))
+	return expect(len(unseen) == 0 && shelves == len(c.shelves), "%d pallets are lost, and there are %d of stock", len(unseen), shelves)
 }
 
-func (c *cabinet) audit(ctx context.Context, linesOfPallet map[int]int) error {
-	cursor, err := c.Find(ctx, bson.M{})
+func (c *cabinet) audit(ctx context.Context, countLine func(Line)) error {
+	first, seen := generator.firstID(), make([]bool, c.count.Load())
+	err := forEach(ctx, c.Collection, generator.ownIDs(), func(paper Paper) error {
+		if !c.wasAllocated(paper.ID) || seen[paper.ID-first] {
+			return wrong("%s %d is there twice, or was never sent", c.Name(), paper.ID)
+		}
+		seen[paper.ID-first] = true
+		for _, line := range paper.Lines {
+			countLine(line)
+		}
+		return c.check(paper, c.revisions(paper.ID).acknowledged.Load())
+	})
+	if err != nil {
+		return err
+	}
+	for i, there := range seen {
+		if !there && c.revisions(first+i).acknowledged.Load() > 0 {
+			return wrong("%s %d is lost", c.Name(), first+i)
+		}
+	}
+	return nil
+}
+
+func forEach[T any](ctx context.Context, in *mongo.Collection, filter bson.M, visit func(T) error) error {
+	cursor, err := in.Find(ctx, filter)
 	if err != nil {
 		return err
 	}
 	defer cursor.Close(ctx)
-	seen := make([]bool, c.count.Load())
 	for cursor.Next(ctx) {
-		var paper Paper
-		if err := cursor.Decode(&paper); err != nil {
+		var found T
+		if err := cursor.Decode(&found); err != nil {
 			return err
 		}
-		if paper.ID >= len(seen) || seen[paper.ID] {
-			return expect(false, "%s %d is there twice, or was never sent", c.Name(), paper.ID)
-		}
-		seen[paper.ID] = true
-		if err := c.check(paper, c.revisions[paper.ID].acknowledged.Load()); err != nil {
+		if err := visit(found); err != nil {
 			return err
 		}
-		for _, line := range paper.Lines {
-			linesOfPallet[line.Pallet]++
-		}
 	}
-	if err := cursor.Err(); err != nil {
-		return err
-	}
-	for id, there := range seen {
-		if !there && c.revisions[id].acknowledged.Load() > 0 {
-			return expect(false, "%s %d is lost", c.Name(), id)
-		}
-	}
-	return nil
+	return cursor.Err()
 }

@@ -26,7 +26,13 @@ func TestTheAuditFindsDamage(t *testing.T) {
 	*docs = 100
 	c := newCompany(client.Database(fmt.Sprintf("audited_%d", time.Now().UnixNano())))
 	defer c.db.Drop(ctx)
+	check(nil, c.createCollections(ctx))
 	check(nil, c.load(ctx))
+	session, err := client.StartSession()
+	check(nil, err)
+	for range 100 {
+		check(c.movePallet(mongo.NewSessionContext(ctx, session), 0))
+	}
 
 	add := func(field string, amount int) bson.M { return bson.M{"$inc": bson.M{field: amount}} }
 	for _, damage := range []struct {
@@ -40,6 +46,7 @@ func TestTheAuditFindsDamage(t *testing.T) {
 		{"an update made twice", c.shipments.Collection, add("revision", 1)},
 		{"stock that is not conserved", c.stock, add("units", 1)},
 		{"a move with no invoice line", c.pallets, add("moves", 1)},
+		{"a lost record of a move", c.movements, nil},
 		{"an invoice line with no move", c.invoices.Collection, bson.M{"$push": bson.M{"lines": Line{Pallet: 1}}}},
 	} {
 		whole, err := damage.collection.FindOne(ctx, bson.M{}).Raw()

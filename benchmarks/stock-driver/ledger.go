@@ -5,9 +5,9 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 )
@@ -18,6 +18,10 @@ func expect(holds bool, format string, arguments ...any) error {
 	if holds {
 		return nil
 	}
+	return wrong(format, arguments...)
+}
+
+func wrong(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", errWrongAnswer, fmt.Sprintf(format, arguments...))
 }
 
@@ -40,45 +44,101 @@ func (t *tally) allows(found, acknowledgedBefore int32) bool {
 // Over half an hour of the full peak. Memory is touched only as it is used.
 const papersMax = 16 << 20
 
-// A cabinet is a collection of papers, numbered from 0.
+// A cabinet is this generator's papers in one collection, numbered from the start of its span.
 type cabinet struct {
 	*mongo.Collection
-	count     atomic.Int64
-	revisions *[papersMax]tally
+	inBatch int
+	count   atomic.Int64
+	tallies *[papersMax]tally
 }
 
-func newCabinet(collection *mongo.Collection) *cabinet {
-	return &cabinet{Collection: collection, revisions: new([papersMax]tally)}
+func newCabinet(collection *mongo.Collection, inBatch int) *cabinet {
+	return &cabinet{Collection: collection, inBatch: inBatch, tallies: new([papersMax]tally)}
 }
 
-func (c *cabinet) allocate() int {
-	id := int(c.count.Add(1) - 1)
-	c.revisions[id].sent.Add(1)
-	return id
+func (c *company) cabinets() []*cabinet { return []*cabinet{c.shipments, c.invoices, c.customs} }
+
+func (c *cabinet) revisions(id int) *tally { return &c.tallies[id-generator.firstID()] }
+
+func (c *cabinet) wasAllocated(id int) bool {
+	return generator.firstID() <= id && id < generator.firstID()+int(c.count.Load())
 }
 
-// recent picks a paper that exists, with a chance of one over (1,000 + the number of newer ones).
+// allocate returns the first of some new papers' numbers, and counts their inserts as sent.
+func (c *cabinet) allocate(papers int) int {
+	first := generator.firstID() + int(c.count.Add(int64(papers))) - papers
+	for id := first; id < first+papers; id++ {
+		c.revisions(id).sent.Add(1)
+	}
+	return first
+}
+
+// recent picks a paper that exists, with a chance of one over (1,000 + the number of newer ones of all generators).
 func (c *cabinet) recent() int {
 	for {
 		count := int(c.count.Load())
-		age := int(1000 * (math.Pow(1+float64(count)/1000, rand.Float64()) - 1))
-		if id := count - 1 - age; id >= 0 && c.revisions[id].acknowledged.Load() > 0 {
+		age := zipf(rand.Float64(), count, 1000/float64(generator.count))
+		if id := generator.firstID() + count - 1 - age; age < count && c.revisions(id).acknowledged.Load() > 0 {
 			return id
 		}
 	}
 }
 
+// check takes a whole paper, and how many of its writes had been acknowledged before the read began.
+func (c *cabinet) check(paper Paper, acknowledged int32) error {
+	fees := 0
+	for _, line := range paper.Lines {
+		fees += line.FeeCents
+	}
+	whole := len(paper.Attachment) == attachmentBytes(paper.ID) && fees == paper.TotalCents
+	if whole && c.revisions(paper.ID).allows(paper.Revision, acknowledged) {
+		return nil
+	}
+	return wrong("%s %d: revision %d after %d were acknowledged; whole: %t", c.Name(), paper.ID, paper.Revision, acknowledged, whole)
+}
+
 // A knownPallet is in one move at a time. If that move fails it stays claimed, since nobody knows where it is.
 type knownPallet struct {
 	Pallet
-	claimed atomic.Bool
+	claimed bool
 }
 
-func (c *company) claimPallet() (*knownPallet, error) {
-	for range pallets {
-		if pallet := &c.yard[rand.IntN(pallets)]; pallet.claimed.CompareAndSwap(false, true) {
-			return pallet, nil
-		}
+// A yard holds this generator's pallets.
+type yard struct {
+	all  []*knownPallet
+	free [items]chan *knownPallet
+}
+
+func newYard(pallets []Pallet) *yard {
+	y, counts := &yard{}, map[int]int{}
+	for _, pallet := range pallets {
+		y.all = append(y.all, &knownPallet{Pallet: pallet})
+		counts[pallet.Item]++
 	}
-	return nil, errors.New("every pallet is in a move that failed")
+	for item, count := range counts {
+		y.free[item] = make(chan *knownPallet, count)
+	}
+	for _, i := range rand.Perm(len(y.all)) {
+		y.release(y.all[i])
+	}
+	return y
+}
+
+// drawItem picks an item as often as it has pallets.
+func (y *yard) drawItem() int { return pick(y.all).Item }
+
+// claim waits for a pallet of this very item. To take another's would spare an item that had fallen behind.
+func (y *yard) claim(item int) (*knownPallet, error) {
+	select {
+	case pallet := <-y.free[item]:
+		pallet.claimed = true
+		return pallet, nil
+	case <-time.After(failedLatency):
+		return nil, fmt.Errorf("no pallet of item %d came free", item)
+	}
+}
+
+func (y *yard) release(pallet *knownPallet) {
+	pallet.claimed = false
+	y.free[pallet.Item] <- pallet
 }

@@ -1,10 +1,14 @@
 // A move: one transaction that takes a pallet to another warehouse, and updates both inventories and an invoice.
+//
+// Its statements vary as applications' do, so that a server cannot do well by knowing one sequence.
 
 package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -14,39 +18,97 @@ import (
 
 type move struct {
 	*company
-	pallet            Pallet
-	to                int
-	invoice, shipment int
-	// From three to seven, in the proportions that `waybill bench` uses.
-	statements int
+	shape
+	id, to, invoice int
+	pallet          Pallet
 }
 
-var snapshotIsolation = options.Transaction().SetReadConcern(readconcern.Snapshot())
+// A shape is a move's choice of statements.
+type shape struct {
+	readsPallet, readsStock bool
+	// Both stock documents are read with one $in, and both are written back with $set.
+	readsBothStocks bool
+	// Both stock updates go in one bulkWrite.
+	batchesStock bool
+	// The pallet, or the stock that is taken, is changed with findOneAndUpdate.
+	findsAndUpdatesPallet, findsAndUpdatesStock bool
+	// Reads ask only for the fields that they need.
+	projects bool
+	// The last statement is one of these, or else the invoice's update.
+	scansShipment, insertsMovement bool
+}
+
+var (
+	snapshotIsolation = options.Transaction().SetReadConcern(readconcern.Snapshot())
+	palletFields      = doc("warehouse", 1, "moves", 1)
+	stockFields       = doc("warehouse", 1, "units", 1)
+)
+
+// drawShape gives three to seven statements, in the proportions that `waybill bench` uses.
+func drawShape() shape {
+	var statements int
+	switch share := rand.IntN(100); {
+	case *workload == "contended":
+		statements = 6
+	case share < 15:
+		statements = 3
+	case share < 40:
+		statements = 4
+	case share < 65 || *workload == "hot":
+		statements = 5
+	case share < 85:
+		statements = 6
+	default:
+		statements = 7
+	}
+	s := shape{readsPallet: statements >= 5, readsStock: statements >= 6}
+	if *workload == "peak" && !*plainMoves {
+		s.readsBothStocks, s.projects = s.readsStock && oneIn(2), oneIn(2)
+		s.findsAndUpdatesPallet, s.findsAndUpdatesStock = oneIn(3), oneIn(3)
+		s.insertsMovement = statements > 3 && oneIn(3)
+	}
+	// The movement takes the place of another statement, so that their number stays as drawn.
+	s.batchesStock = statements == 3 || s.insertsMovement && statements < 7
+	s.scansShipment = statements == 7 && !s.insertsMovement
+	return s
+}
 
 // movePallet also says how many times the transaction's body ran.
-func (c *company) movePallet(ctx context.Context) (attempts int, err error) {
-	known, err := c.claimPallet()
+func (c *company) movePallet(ctx context.Context, item int) (attempts int, err error) {
+	known, err := c.yard.claim(item)
 	if err != nil {
 		return 0, err
 	}
-	m := move{c, known.Pallet, c.destination(known.Pallet), c.invoices.recent(), c.shipments.recent(), drawStatements()}
-	commit := func() error {
+	id := generator.firstID() + int(c.movesBegun.Add(1))
+	m := move{c, drawShape(), id, c.destination(known.Pallet), c.invoices.recent(), known.Pallet}
+	commit := func(last func(context.Context) error) error {
 		_, err := mongo.SessionFromContext(ctx).WithTransaction(ctx, func(ctx context.Context) (any, error) {
 			attempts++
-			return nil, m.run(ctx)
+			if err := m.run(ctx); err != nil {
+				return nil, err
+			}
+			return nil, last(ctx)
 		}, snapshotIsolation)
 		return err
 	}
-	err = c.invoices.revisions[m.invoice].write(func() error {
-		if m.statements == 7 {
-			return c.shipments.revisions[m.shipment].write(commit)
+	err = c.invoices.revisions(m.invoice).write(func() error {
+		if !m.scansShipment {
+			return commit(m.record)
 		}
-		return commit()
+		shipment := c.shipments.recent()
+		return c.scan(shipment, func(change bson.D) error {
+			return commit(func(ctx context.Context) error {
+				return updateOne(ctx, c.shipments.Collection, keyOf(shipment), change)
+			})
+		})
 	})
+	if errors.Is(err, mongo.ErrNoDocuments) {
+		return attempts, wrong("a move of %+v did not find it, or its stock", m.pallet)
+	}
 	if err == nil {
 		known.Warehouse = m.to
 		known.Moves++
-		known.claimed.Store(false)
+		c.yard.release(known)
 	}
 	return attempts, err
 }
@@ -62,80 +124,120 @@ func (c *company) destination(pallet Pallet) int {
 	}
 }
 
-func drawStatements() int {
-	switch share := rand.IntN(100); {
-	case *workload == "contended":
-		return 6
-	case share < 15:
-		return 3
-	case share < 40:
-		return 4
-	case share < 65 || *workload == "hot":
-		return 5
-	case share < 85:
-		return 6
-	default:
-		return 7
-	}
-}
-
 func (m move) run(ctx context.Context) error {
-	if m.statements >= 5 {
-		var found Pallet
-		if err := m.pallets.FindOne(ctx, bson.M{"_id": m.pallet.ID}).Decode(&found); err != nil {
-			return err
-		}
-		if found != m.pallet {
-			return expect(false, "pallet is %+v, not %+v", found, m.pallet)
-		}
-	}
-	relocate := bson.M{"$set": bson.M{"warehouse": m.to}, "$inc": bson.M{"moves": 1}}
-	if err := updateOne(ctx, m.pallets, bson.M{"_id": m.pallet.ID, "warehouse": m.pallet.Warehouse}, relocate); err != nil {
+	if err := m.relocatePallet(ctx); err != nil {
 		return err
 	}
 	if err := m.transferStock(ctx); err != nil {
 		return err
 	}
-	line := Line{Pallet: m.pallet.ID, FeeCents: 500 + 25*m.pallet.Units}
-	charge := bson.M{"$inc": bson.M{"totalCents": line.FeeCents, "revision": 1}, "$push": bson.M{"lines": line}}
-	if err := updateOne(ctx, m.invoices.Collection, keyOf(m.invoice), charge); err != nil {
+	line := Line{Pallet: m.pallet.ID, FeeCents: 500 + 25*m.pallet.Units, Recorded: m.insertsMovement}
+	charge := doc("$inc", doc("totalCents", line.FeeCents, "revision", 1), "$push", doc("lines", line))
+	return updateOne(ctx, m.invoices.Collection, keyOf(m.invoice), charge)
+}
+
+func (m move) record(ctx context.Context) (err error) {
+	if m.insertsMovement {
+		_, err = m.movements.InsertOne(ctx, Movement{m.id, m.pallet.ID, m.pallet.Warehouse, m.to, time.Now()})
+	}
+	return err
+}
+
+func (m move) relocatePallet(ctx context.Context) error {
+	if m.readsPallet {
+		found := m.pallets.FindOne(ctx, doc("_id", m.pallet.ID), options.FindOne().SetProjection(m.only(palletFields)))
+		if err := m.checkPallet(found); err != nil {
+			return err
+		}
+	}
+	where, relocate := doc("_id", m.pallet.ID, "warehouse", m.pallet.Warehouse), doc("$set", doc("warehouse", m.to), "$inc", doc("moves", 1))
+	if m.findsAndUpdatesPallet {
+		return m.checkPallet(m.pallets.FindOneAndUpdate(ctx, where, relocate, options.FindOneAndUpdate().SetProjection(m.only(palletFields))))
+	}
+	return updateOne(ctx, m.pallets, where, relocate)
+}
+
+func (m move) checkPallet(result *mongo.SingleResult) error {
+	var found Pallet
+	if err := result.Decode(&found); err != nil {
 		return err
 	}
-	if m.statements == 7 {
-		return updateOne(ctx, m.shipments.Collection, keyOf(m.shipment), scan())
+	expected := m.pallet
+	if m.projects {
+		expected.Item, expected.Units = 0, 0
+	}
+	return expect(found == expected, "pallet is %+v, not %+v", found, expected)
+}
+
+// only is the projection for a read that needs these fields, or nil.
+func (m move) only(fields bson.D) any {
+	if m.projects {
+		return fields
 	}
 	return nil
 }
 
 func (m move) transferStock(ctx context.Context) error {
 	from, to, units := shelf{m.pallet.Warehouse, m.pallet.Item}, shelf{m.to, m.pallet.Item}, m.pallet.Units
-	enough := bson.M{"warehouse": from.warehouse, "item": from.item, "units": bson.M{"$gte": units}}
-	take, put := bson.M{"$inc": bson.M{"units": -units}}, bson.M{"$inc": bson.M{"units": units}}
+	source := append(from.filter(), bson.E{Key: "units", Value: doc("$gte", units)})
+	take, put := doc("$inc", doc("units", -units)), doc("$inc", doc("units", units))
+	levels, err := m.readStock(ctx, from, to)
+	if err != nil {
+		return err
+	}
+	// The application works out the new levels itself, so only isolation keeps stock from being lost.
+	for _, level := range levels {
+		if level.Warehouse == from.warehouse {
+			take = doc("$set", doc("units", level.Units-units))
+		} else {
+			put = doc("$set", doc("units", level.Units+units))
+		}
+	}
+	if m.readsBothStocks {
+		source = from.filter()
+	}
 
-	if m.statements == 3 {
+	switch {
+	case m.batchesStock:
 		result, err := m.stock.BulkWrite(ctx, []mongo.WriteModel{
-			mongo.NewUpdateOneModel().SetFilter(enough).SetUpdate(take),
+			mongo.NewUpdateOneModel().SetFilter(source).SetUpdate(take),
 			mongo.NewUpdateOneModel().SetFilter(to.filter()).SetUpdate(put),
 		})
 		if err != nil {
 			return err
 		}
 		return expect(result.ModifiedCount == 2, "a transfer changed %d stock documents", result.ModifiedCount)
-	}
-	if m.statements >= 6 {
-		// The application works out the new level itself, so only isolation keeps stock from being lost.
-		read, update, change := from, &take, -units
-		if *workload == "contended" && m.to == hub {
-			read, update, change = to, &put, units
+	case m.findsAndUpdatesStock:
+		var left Stock
+		after := options.FindOneAndUpdate().SetReturnDocument(options.After).SetProjection(m.only(stockFields))
+		if err = m.stock.FindOneAndUpdate(ctx, source, take, after).Decode(&left); err == nil {
+			err = expect(left.Warehouse == from.warehouse && left.Units >= 0, "taking from %+v left %+v", from, left)
 		}
-		var stock Stock
-		if err := m.stock.FindOne(ctx, read.filter()).Decode(&stock); err != nil {
-			return err
-		}
-		*update = bson.M{"$set": bson.M{"units": stock.Units + change}}
+	default:
+		err = updateOne(ctx, m.stock, source, take)
 	}
-	if err := updateOne(ctx, m.stock, enough, take); err != nil {
+	if err != nil {
 		return err
 	}
 	return updateOne(ctx, m.stock, to.filter(), put)
+}
+
+func (m move) readStock(ctx context.Context, from, to shelf) ([]Stock, error) {
+	switch {
+	case m.readsBothStocks:
+		both := shelvesFilter(from.item, from.warehouse, to.warehouse)
+		found, err := findAll[Stock](ctx, m.stock, both, options.Find().SetProjection(m.only(stockFields)))
+		if err != nil {
+			return nil, err
+		}
+		return found, expect(len(found) == 2 && found[0].Warehouse != found[1].Warehouse, "%v found %+v", both, found)
+	case m.readsStock:
+		read, found := from, make([]Stock, 1)
+		if *workload == "contended" && to.warehouse == hub {
+			read = to
+		}
+		err := m.stock.FindOne(ctx, read.filter(), options.FindOne().SetProjection(m.only(stockFields))).Decode(&found[0])
+		return found, err
+	}
+	return nil, nil
 }

@@ -5,14 +5,8 @@ package main
 import (
 	"context"
 	"errors"
-	"log"
-	"math"
 	"math/rand/v2"
-	"os"
 	"runtime"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -20,152 +14,184 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 )
 
-// The latency given to a move that failed, or had not started five seconds after the end.
-const failedMs = 120_000
+const (
+	// The latency given to work that failed or never started.
+	failedLatency = 120 * time.Second
+	// How long after the end a backlog may still be started.
+	grace = 5 * time.Second
+)
 
-type report struct {
-	Clients             int     `json:"clients"`
-	WritesPerS          float64 `json:"writes_per_s"`
-	WritesPerServerCPUS float64 `json:"writes_per_server_cpu_s"`
-	TxnP50Ms            float64 `json:"txn_p50_ms"`
-	TxnP99Ms            float64 `json:"txn_p99_ms"`
-	TxnMaxMs            float64 `json:"txn_max_ms"`
-	TxnRetries          int     `json:"txn_retries"`
-	TxnAttemptsMax      int     `json:"txn_attempts_max"`
-	Failures            int     `json:"failures"`
-	WrongAnswers        int     `json:"wrong_answers"`
-	Audit               struct {
-		Error string `json:"error,omitempty"`
-	} `json:"audit"`
-
-	mutex  sync.Mutex
-	writes int
-	moveMs []float64
+// An operation is one kind of write or read.
+type operation struct {
+	name string
+	// How many come with each 100 writes of the whole job.
+	weight float64
+	// Nil for a move.
+	do     func(*company, context.Context) error
+	isRead bool
 }
 
-func run(ctx context.Context, c *company) *report {
-	r := &report{Clients: *clients}
-	cpuBefore := serverCPUSeconds()
-	end := time.Now().Add(time.Duration(*seconds) * time.Second)
-	next := func() (time.Time, bool) { return time.Now(), time.Now().Before(end) }
+type mix struct {
+	operations []operation
+	weight     float64
+}
+
+// newMix gives each generator moves in proportion to its pallets, so that dividing the items makes none less busy.
+func newMix(c *company) mix {
+	m := mix{}
+	add := func(name string, weight float64, do func(*company, context.Context) error, isRead bool) {
+		m.operations, m.weight = append(m.operations, operation{name, weight, do, isRead}), m.weight+weight
+	}
+	if *workload != "peak" {
+		add("move", 100, nil, false)
+		return m
+	}
+	share := 1 / float64(generator.count)
+	add("move", movesPercent*float64(len(c.yard.all))/float64(allPallets()), nil, false)
+	add("update", 65*share, (*company).update, false)
+	add("insert", 20*share, (*company).insert, false)
+	add("read_by_key", 80*share, (*company).readByKey, true)
+	add("stock_snapshot", 3*share, (*company).stockSnapshot, true)
+	switch {
+	case *readsByKey:
+		add("read_by_key", 15*share, (*company).readByKey, true)
+		add("stock_snapshot", 2*share, (*company).stockSnapshot, true)
+	case *wide:
+		add("customer_page", 6*share, (*company).customerPage, true)
+		add("depot_page", 4*share, (*company).depotPage, true)
+		add("list", 5*share, (*company).readList, true)
+		add("lists_in_transaction", 2*share, (*company).readListsInTransaction, true)
+	default:
+		add("latest_scans", 10*share, (*company).latestScans, true)
+		add("tracking", 5*share, (*company).track, true)
+		add("stock_snapshot", 2*share, (*company).stockSnapshot, true)
+	}
+	return m
+}
+
+func (m mix) draw() operation {
+	left := rand.Float64() * m.weight
+	for _, op := range m.operations[1:] {
+		if left -= op.weight; left < 0 {
+			return op
+		}
+	}
+	return m.operations[0]
+}
+
+// A shift is one timed run.
+type shift struct {
+	company *company
+	mix     mix
+	record  *recorder
+	end     time.Time
+	working sync.WaitGroup
+
+	// Holds one token for each busy clerk.
+	busy  chan struct{}
+	mutex sync.Mutex
+	// Last in, first out, so that only as many sessions are used as the load needs.
+	idle []chan time.Time
+}
+
+func run(ctx context.Context, c *company, record *recorder) *report {
+	servers, own := newCPUMeter(*pids), newCPUMeter("self")
+	start := record.begin()
+	s := &shift{company: c, mix: newMix(c), record: record, end: start.Add(time.Duration(*seconds) * time.Second)}
+	s.busy = make(chan struct{}, clerksMax())
 	if *rate > 0 {
-		arrivals := arrive(end)
-		next = func() (time.Time, bool) { due, more := <-arrivals; return due, more }
+		s.working.Go(func() { s.offer(ctx, start) })
+	} else {
+		for range cap(s.busy) {
+			s.working.Go(func() {
+				ctx := s.withSession(ctx)
+				for now := time.Now(); now.Before(s.end); now = time.Now() {
+					s.work(ctx, now)
+				}
+			})
+		}
 	}
+	for second := 1; second <= *seconds; second++ {
+		time.Sleep(time.Until(start.Add(time.Duration(second) * time.Second)))
+		servers.sample()
+		own.sample()
+	}
+	s.working.Wait()
 
-	var clerks sync.WaitGroup
-	for range *clients {
-		clerks.Go(func() {
-			session, err := c.db.Client().StartSession()
-			must("start a session", err)
-			defer session.EndSession(ctx)
-			ctx := mongo.NewSessionContext(ctx, session)
-			for due, more := next(); more; due, more = next() {
-				r.work(ctx, c, due, end)
-			}
-		})
-	}
-	time.Sleep(time.Until(end))
-	cpu := serverCPUSeconds() - cpuBefore
-	clerks.Wait()
-
-	r.WritesPerS = float64(r.writes) / float64(*seconds)
-	if cpu > 0 {
-		r.WritesPerServerCPUS = float64(r.writes) / cpu
-	}
-	slices.Sort(r.moveMs)
-	r.TxnP50Ms, r.TxnP99Ms, r.TxnMaxMs = quantile(r.moveMs, 0.5), quantile(r.moveMs, 0.99), quantile(r.moveMs, 1)
+	r := record.end()
+	r.Job, r.Generators, r.Parts, r.Clients = describeJob(), generator.count, []int{generator.index + 1}, cap(s.busy)
+	r.Rate, r.Docs, r.Seconds, r.StartedUnixMs = *rate, *docs, *seconds, start.UnixMilli()
+	r.ServerCPUS, r.PidsExited, r.GeneratorCPUS = servers.seconds(), servers.exited(), own.seconds()
 	return r
 }
 
-// arrive yields the times at which writes fall due, whether or not earlier ones have ended.
-func arrive(end time.Time) <-chan time.Time {
-	arrivals := make(chan time.Time, 2**rate**seconds+100)
+// offer starts each operation when it is due, whether or not earlier ones have ended, or as soon as a clerk is free.
+func (s *shift) offer(ctx context.Context, start time.Time) {
+	runtime.LockOSThread()
+	perSecond := float64(*rate) * s.mix.weight / 100
+	var lastFull time.Time
+	for due := start; due.Before(s.end); due = due.Add(time.Duration(rand.ExpFloat64() * 1e9 / perSecond)) {
+		// time.Sleep rounds up to a millisecond, which would be charged to the server.
+		for wait := time.Until(due); wait > 0; wait = time.Until(due) {
+			pause := syscall.NsecToTimespec(wait.Nanoseconds())
+			syscall.Nanosleep(&pause, nil)
+		}
+		select {
+		case s.busy <- struct{}{}:
+		default:
+			s.busy <- struct{}{}
+			lastFull = time.Now()
+		}
+		if due.Before(lastFull) {
+			s.record.noteClientWait(due)
+		}
+		s.working.Add(1)
+		s.hire(ctx) <- due
+	}
+}
+
+// hire returns the inbox of an idle clerk, or of a new one.
+func (s *shift) hire(ctx context.Context) chan<- time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.idle) - 1; last >= 0 {
+		inbox := s.idle[last]
+		s.idle = s.idle[:last]
+		return inbox
+	}
+	inbox := make(chan time.Time, 1)
 	go func() {
-		defer close(arrivals)
-		runtime.LockOSThread()
-		for due := time.Now(); due.Before(end); due = due.Add(time.Duration(rand.ExpFloat64() * 1e9 / float64(*rate))) {
-			// time.Sleep rounds up to a millisecond, which would be charged to the server.
-			for wait := time.Until(due); wait > 0; wait = time.Until(due) {
-				pause := syscall.NsecToTimespec(wait.Nanoseconds())
-				syscall.Nanosleep(&pause, nil)
-			}
-			arrivals <- due
+		ctx := s.withSession(ctx)
+		for due := range inbox {
+			s.work(ctx, due)
+			s.mutex.Lock()
+			s.idle = append(s.idle, inbox)
+			s.mutex.Unlock()
+			<-s.busy
+			s.working.Done()
 		}
 	}()
-	return arrivals
+	return inbox
 }
 
-// work makes one write and, in the main job, the read that comes with it.
-func (r *report) work(ctx context.Context, c *company, due, end time.Time) {
-	share := rand.IntN(100)
-	isMove := share < 15 || *workload != "peak"
-	var attempts int
-	var err error
+func (s *shift) withSession(ctx context.Context) context.Context {
+	session, err := s.company.db.Client().StartSession()
+	must("start a session", err)
+	return mongo.NewSessionContext(ctx, session)
+}
+
+func (s *shift) work(ctx context.Context, due time.Time) {
+	done, item := outcome{operation: s.mix.draw(), due: due}, s.company.yard.drawItem()
+	done.isBusiestItem = done.isMove() && item == 0
 	switch {
-	case time.Since(end) > 5*time.Second:
-		err = errors.New("never started")
-	case isMove:
-		attempts, err = c.movePallet(ctx)
-	case share < 35:
-		err = c.insert(ctx)
+	case time.Since(s.end) > grace:
+		done.err = errors.New("never started")
+	case done.isMove():
+		done.attempts, done.err = s.company.movePallet(ctx, item)
 	default:
-		err = c.update(ctx)
+		done.err = done.do(s.company, ctx)
 	}
-	ended := time.Now()
-
-	r.mutex.Lock()
-	if err == nil && ended.Before(end) {
-		r.writes++
-	}
-	if isMove && err == nil {
-		r.moveMs = append(r.moveMs, ended.Sub(due).Seconds()*1000)
-	} else if isMove {
-		r.moveMs = append(r.moveMs, failedMs)
-	}
-	r.TxnRetries += max(attempts-1, 0)
-	r.TxnAttemptsMax = max(r.TxnAttemptsMax, attempts)
-	r.mutex.Unlock()
-
-	if err == nil && *workload == "peak" {
-		err = c.read(ctx)
-	}
-	if err != nil {
-		r.count(err)
-	}
+	s.record.note(done, time.Now())
 }
 
-func (r *report) count(err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if errors.Is(err, errWrongAnswer) {
-		r.WrongAnswers++
-	} else {
-		r.Failures++
-	}
-	if r.WrongAnswers+r.Failures <= 5 {
-		log.Print(err)
-	}
-}
-
-func quantile(sorted []float64, q float64) float64 {
-	if len(sorted) == 0 {
-		return 0
-	}
-	return sorted[int(math.Ceil(q*float64(len(sorted))))-1]
-}
-
-// serverCPUSeconds adds up user and system time, which /proc gives in hundredths of a second.
-func serverCPUSeconds() (total float64) {
-	for pid := range strings.FieldsFuncSeq(*pids, func(r rune) bool { return r == ',' }) {
-		stat, err := os.ReadFile("/proc/" + pid + "/stat")
-		must("read CPU time", err)
-		afterName := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
-		for _, field := range afterName[11:13] {
-			ticks, err := strconv.ParseFloat(field, 64)
-			must("read CPU time", err)
-			total += ticks / 100
-		}
-	}
-	return total
-}
+func (op operation) isMove() bool { return op.do == nil }
