@@ -103,6 +103,23 @@ def test_one_user_may_open_half_of_the_cursors(strict, admin):
         open_cursor(admin)
 
 
+def test_a_users_idle_cursors_leave_memory_for_others():
+    with contextlib.ExitStack() as stack:
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+            cluster = stack.enter_context(Cluster.running(groups=1, settings={"auth": "true", "query_memory_mib": 64}))
+        admin = stack.enter_context(cluster.router(0, username="admin", password=PASSWORD))
+        admin.db.things.insert_many({"text": "x" * 5000} for _ in range(500))
+        admin.db.command("createUser", "nobody", pwd=PASSWORD, roles=[])
+        nobody = stack.enter_context(cluster.router(0, username="nobody", password=PASSWORD, authSource="db"))
+        held = []
+        for size in (1 << 20, 30_000, 10):
+            with fails(146):
+                while True:
+                    held.append(nobody.db.aggregate([{"$documents": [{"a": "x" * size}] * 2}], batchSize=0))
+        cursors = [admin.db.things.find(batch_size=10, sort=[("text", 1)], limit=50), admin.db.things.find()]
+        assert [len(list(cursor)) for cursor in cursors] == [50, 500]
+
+
 def test_an_old_transaction_is_aborted_and_frees_its_locks(admin):
     admin.db.locks.insert_one({"_id": 1})
     with admin.start_session() as session:

@@ -1,10 +1,13 @@
 """Queries that need more memory or time than a router has to give."""
 
+import contextlib
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+import raw
 from harness import Cluster, eventually, fails, shard
 
 pytestmark = pytest.mark.waybill_only
@@ -102,12 +105,58 @@ def test_the_disk_is_limited_and_can_be_forbidden(large):
         next(large.find(sort=[("n", 1)], allow_disk_use=False))
 
 
+@pytest.mark.parametrize("sort", [None, [("_id", 1)]], ids=["unsorted", "merged"])
+def test_idle_cursors_go_to_the_disk_and_lose_nothing(large, sort):
+    cursors = [large.find(batch_size=70, sort=sort) for _ in range(40)]
+    firsts = [next(cursor) for cursor in cursors]
+    found = [firsts[-1], *cursors[-1]]
+    assert all(document["text"] == f"{document['_id']:0{BYTES}}" for document in found)
+    keys = [document["_id"] for document in found]
+    assert (keys if sort else sorted(keys)) == list(range(COUNT))
+    for cursor in cursors:
+        cursor.close()
+
+
+def test_a_crowd_of_large_finds_waits_for_memory(small, large):
+    def read(_):
+        with large.find({"_id": {"$lt": 200}}, batch_size=150) as cursor:
+            return len({document["_id"] for document in cursor})
+
+    take_peak_bytes(small)
+    before = take_peak_bytes(small)
+    with ThreadPoolExecutor(100) as threads:
+        assert list(threads.map(read, range(100))) == [200] * 100
+    assert take_peak_bytes(small) - before < 200 << 20, "they read 400 MB"
+
+
+def test_a_single_batch_is_never_cut_short(large):
+    def read(_):
+        reply = large.database.command("find", large.name, batchSize=500, singleBatch=True)
+        return len(reply["cursor"]["firstBatch"])
+
+    with ThreadPoolExecutor(10) as threads:
+        assert list(threads.map(read, range(10))) == [500] * 10
+
+
+def test_unread_replies_count_and_their_clients_are_closed(small, large):
+    take_peak_bytes(small)
+    before = take_peak_bytes(small)
+    with contextlib.ExitStack() as stack:
+        for _ in range(50):
+            find = {"find": large.name, "batchSize": 1000, "singleBatch": True, "$db": "limits"}
+            stack.enter_context(raw.Connection(small.ports[0])).send(raw.message(find))
+        log = Path(small.process("router-0")["log_file"])
+        eventually(lambda: "left a reply unread" in log.read_text(), "one is closed")
+        assert large.find_one({"_id": 1}, {"_id": 1})
+    assert take_peak_bytes(small) - before < 200 << 20, "they asked for 800 MB"
+    assert sum(1 for _ in large.find()) == COUNT
+
+
 def test_cursors_are_refused_until_others_close(large):
     cursors = []
     with fails(146, mentioning="cursors"):
         for _ in range(100):
-            cursors.append(large.find(batch_size=100))
-            next(cursors[-1])
+            cursors.append(large.aggregate([{"$limit": 40}, {"$set": {"seen": True}}], batchSize=30))
     assert large.find_one({"_id": 1}) and large.count_documents({}) == COUNT
     for cursor in cursors:
         cursor.close()

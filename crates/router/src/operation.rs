@@ -7,9 +7,10 @@ use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
 use crate::error::{Cause, is_outage, is_transient};
+use crate::memory::{Borrower, Loan};
 use crate::runtime::TimeLimit;
 use crate::transaction::Transaction;
-use crate::{Advice, Error, RecoveryToken, Result, Worker};
+use crate::{Advice, Error, RecoveryToken, ReplyMemory, Result, Tenant, Worker};
 
 /// One command in progress. A `namespace` is `database.collection`.
 ///
@@ -33,6 +34,11 @@ pub struct Operation {
     pub unvalidated: bool,
     /// `allowDiskUse`.
     pub may_spill: bool,
+    /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
+    pub tenant: Option<Tenant>,
+    pub(crate) borrower: OnceCell<Borrower>,
+    /// For the documents that it has gathered for its reply.
+    pub(crate) batch_loan: Loan,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -129,6 +135,9 @@ impl Worker {
             needs_same_definition: false,
             unvalidated: false,
             may_spill: true,
+            tenant: None,
+            borrower: OnceCell::new(),
+            batch_loan: Loan::default(),
         }
     }
 }
@@ -156,9 +165,34 @@ impl Operation {
         self.read_time
     }
 
+    /// Gives back the memory that it has borrowed, and counts its reply instead, unless that is small.
+    pub fn hold_reply(&mut self, bytes: usize) -> Option<ReplyMemory> {
+        if Loan::default().covers(bytes) {
+            return None;
+        }
+        self.borrower()?;
+        self.borrower.take().map(|borrower| borrower.into_reply(bytes))
+    }
+
     pub(crate) fn resources(&self) -> Resources {
-        let resources = self.worker.process().config.resources.clone();
-        if self.may_spill { resources } else { resources.without_disk() }
+        if self.may_spill { self.share() } else { self.share().without_disk() }
+    }
+
+    pub(crate) fn share(&self) -> Resources {
+        let (shares, all) = (&self.worker.process().shares, &self.worker.process().config.resources);
+        self.tenant.map_or_else(|| all.clone(), |tenant| shares.of(tenant, all))
+    }
+
+    pub(crate) fn borrower(&self) -> Option<&Borrower> {
+        self.tenant.map(|tenant| self.borrower.get_or_init(|| self.worker.process().transit.open(tenant)))
+    }
+
+    /// For a part of this command that reads at a time of its own.
+    pub(crate) fn reading_at(&self, time: Timestamp) -> Self {
+        let mut part = self.worker.operation(Scope::Snapshot(Some(time)));
+        (part.may_spill, part.tenant) = (self.may_spill, self.tenant);
+        part.borrower = self.borrower().cloned().map(OnceCell::from).unwrap_or_default();
+        part
     }
 
     pub(crate) fn transaction(&self) -> Option<&Transaction> {

@@ -11,6 +11,7 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
+use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, Pins};
 use crate::routing::{Directory, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
@@ -33,7 +34,7 @@ pub struct Config {
     /// How long a request waits for a group that has no primary.
     pub election_wait: Duration,
     pub transaction_lifetime: Duration,
-    /// With authentication, one user may have half.
+    /// One tenant may have half.
     pub cursors_max: usize,
     pub cursor_idle_limit: Duration,
     pub session_idle_limit: Duration,
@@ -41,6 +42,8 @@ pub struct Config {
     pub sightings_from_groups: usize,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
+    /// The memory for pages, batches and replies on their way to clients.
+    pub transit_bytes_max: usize,
     /// How long a driver may go on retrying a write.
     pub retry_window: Duration,
     /// With more sessions than this, an idle one is remembered only for `transaction_lifetime`.
@@ -53,6 +56,8 @@ pub struct Stats {
     pub open_transactions: u64,
     pub open_cursors: u64,
     pub cached_routes: u64,
+    /// Kept by queries, or in transit to clients.
+    pub query_bytes: u64,
     pub transactions_committed: u64,
     pub transactions_aborted: u64,
     pub snapshots_advanced: u64,
@@ -72,6 +77,8 @@ pub(crate) struct Process {
     pub(crate) routes: Routes,
     pub(crate) sessions: Sessions,
     pub(crate) cursors: Cursors,
+    pub(crate) shares: Shares,
+    pub(crate) transit: Transit,
     pub(crate) pins: Pins,
     pub(crate) forgetting: crate::ddl::Forgetting,
     pub(crate) holds: Holds,
@@ -104,6 +111,7 @@ impl Config {
             sightings_from_groups: 8,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
+            transit_bytes_max: 256 << 20,
             retry_window: Duration::from_secs(30 * 60),
             sessions_ample: 50_000,
         }
@@ -116,6 +124,8 @@ impl Router {
         let mut seeds = SmallRng::seed_from_u64(seed);
         Self(Arc::new(Process {
             id: RouterId(seeds.next_u64()),
+            shares: Shares::default(),
+            transit: Transit::new(config.transit_bytes_max),
             config,
             clock: SharedClock::default(),
             secrets: Secrets::default(),
@@ -159,6 +169,11 @@ impl Router {
         &self.0.config
     }
 
+    /// How many reads are waiting for other clients to take their replies.
+    pub fn memory_waiters(&self) -> usize {
+        self.0.transit.waiters()
+    }
+
     pub fn stats(&self) -> Stats {
         let (sessions, open_transactions) = self.0.sessions.count();
         Stats {
@@ -166,6 +181,7 @@ impl Router {
             open_transactions,
             open_cursors: self.0.cursors.count(),
             cached_routes: self.0.routes.count(),
+            query_bytes: (self.0.config.resources.used_bytes() + self.0.transit.lent_bytes()) as u64,
             transactions_committed: self.0.committed.get(),
             transactions_aborted: self.0.aborted.get(),
             snapshots_advanced: self.0.advanced.get(),

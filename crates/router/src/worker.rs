@@ -250,6 +250,7 @@ impl Worker {
         self.forget_dropped_if_due();
         self.spread_primaries();
         process.cursors.expire(now, &process.config);
+        process.shares.forget_unused();
         let mut expiry_due = lock(&process.expiry_due);
         if now >= *expiry_due {
             *expiry_due = now + EXPIRY_INTERVAL;

@@ -3,11 +3,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
 use bytes::Bytes;
 use waybill_protocol::Timestamp;
+use waybill_router::ReplyMemory;
 
 use crate::access::Login;
 use crate::activity::Tracker;
@@ -30,6 +32,9 @@ pub(crate) struct Connection {
     id: ConnectionId,
     /// The `connectionId` that the client sees, which is unique in the process.
     pub(crate) serial: u64,
+    pub(crate) address: IpAddr,
+    /// Counts the reply that is being made.
+    pub(crate) reply_memory: Cell<Option<ReplyMemory>>,
     pub(crate) tracker: Tracker,
     /// The cluster time in the last reply.
     pub(crate) time_shown: Cell<Timestamp>,
@@ -53,10 +58,24 @@ struct Inbox {
 }
 
 impl Connection {
-    pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64) -> Self {
+    pub(crate) fn new(host: Rc<Host>, id: ConnectionId, serial: u64, address: IpAddr) -> Self {
         let (tracker, time_shown, login, is_working, inbox, owes_reply, last_reply_id) = Default::default();
         let outcome = Cell::new(Outcome::Succeeded);
-        Self { host, id, serial, tracker, outcome, time_shown, login, is_working, inbox, owes_reply, last_reply_id }
+        Self {
+            host,
+            id,
+            serial,
+            address,
+            reply_memory: Cell::default(),
+            tracker,
+            outcome,
+            time_shown,
+            login,
+            is_working,
+            inbox,
+            owes_reply,
+            last_reply_id,
+        }
     }
 
     /// Whether there is room for more.
@@ -128,6 +147,7 @@ impl Connection {
             envelope.start_reply(&mut reply);
             let mut reply = Writer::open(reply);
             let answer = dispatch::answer(self, running.message(), envelope.legacy, is_repeat, &mut reply).await;
+            let memory = self.reply_memory.take();
             if answer == Answer::HangUp {
                 return Err(None);
             }
@@ -138,7 +158,7 @@ impl Connection {
             let reply_id = self.last_reply_id.get().wrapping_add(1);
             self.last_reply_id.set(reply_id);
             let frame = envelope.finish_reply(reply.close(), reply_id, more_to_come);
-            self.emit(Effect::Send { connection: self.id, frame });
+            self.emit(Effect::Send { connection: self.id, frame, memory });
             if !more_to_come {
                 return Ok(());
             }

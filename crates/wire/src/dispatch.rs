@@ -183,7 +183,9 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
         Handler::Operation(handler) => {
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
+            operation.tenant = Some(call.connection.tenant());
             handler(call, &mut operation).await?;
+            call.connection.reply_memory.set(operation.hold_reply(call.reply.written_bytes()));
             let token = operation.succeed();
             if let (Some(token), Mode::Transaction { .. }) = (token, context.mode) {
                 call.reply.document("recoveryToken", token.to_document().as_bytes());

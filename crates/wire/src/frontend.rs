@@ -1,13 +1,14 @@
 //! What a server or a simulator drives: frames from clients go in, and frames for clients come out.
 
 use std::cell::{Cell, RefCell};
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use waybill_router::{TaskId, Worker};
+use waybill_router::{ReplyMemory, TaskId, Worker};
 
 use crate::activity::{Activities, Review};
 use crate::connection::Connection;
@@ -51,7 +52,8 @@ pub struct ConnectionId(pub u64);
 #[derive(Debug)]
 pub enum Effect {
     /// Write this whole frame, after those before it. Do not read from a client that leaves much of it unread.
-    Send { connection: ConnectionId, frame: Vec<u8> },
+    /// Keep `memory` until the frame has been written.
+    Send { connection: ConnectionId, frame: Vec<u8>, memory: Option<ReplyMemory> },
     /// Read from this connection again, after `handle_frame` said to stop.
     Resume { connection: ConnectionId },
     /// Close the socket, and call `handle_closed`. There is no `cause` when a fail point asked for it.
@@ -100,10 +102,10 @@ impl Frontend {
         Self { host: Rc::new(host), review: Review::default(), connections: FxHashMap::default() }
     }
 
-    pub fn handle_opened(&mut self, id: ConnectionId) {
+    pub fn handle_opened(&mut self, id: ConnectionId, address: IpAddr) {
         self.host.shared.connections_open.fetch_add(1, Ordering::Relaxed);
         let serial = self.host.shared.connections_opened.fetch_add(1, Ordering::Relaxed) + 1;
-        let connection = Rc::new(Connection::new(self.host.clone(), id, serial));
+        let connection = Rc::new(Connection::new(self.host.clone(), id, serial, address));
         self.host.shared.activities.open(&connection);
         let task = self.host.worker.spawn(connection.clone().serve());
         let earlier = self.connections.insert(id, (connection, task));
@@ -113,6 +115,11 @@ impl Frontend {
     /// Whether the connection must log in, and has not.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|(connection, _)| connection.is_stranger())
+    }
+
+    /// Whether reads are waiting for the memory that unsent replies hold.
+    pub fn is_short_of_memory(&self) -> bool {
+        self.host.worker.router().memory_waiters() > 0
     }
 
     /// Why a frame of this length should be answered without being kept, if it should.

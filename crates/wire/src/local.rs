@@ -1,5 +1,6 @@
 //! Commands from inside the router's own process, such as the console's. They pass every check that a driver's do.
 
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use bson::RawDocumentBuf;
@@ -19,7 +20,7 @@ impl Frontend {
         command: RawDocumentBuf,
         reply: impl FnOnce(Vec<u8>) + 'static,
     ) {
-        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0);
+        let connection = Connection::new(self.host.clone(), ConnectionId(0), 0, Ipv4Addr::UNSPECIFIED.into());
         connection.login.borrow_mut().account = caller;
         self.host.worker.spawn(async move {
             let message = Ok(Message { body: command.into_bytes().into(), sequences: Default::default() });

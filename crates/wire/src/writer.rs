@@ -56,6 +56,10 @@ impl Writer {
         self.bytes.reserve(additional + 384);
     }
 
+    pub(crate) fn written_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub(crate) fn int(&mut self, name: impl Name, value: i32) -> &mut Self {
         self.element(ElementType::Int32, name, &value.to_le_bytes())
     }

@@ -25,7 +25,7 @@ impl Rig {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
         let worker = Router::new(Config::new(vec!["catalog:1".into()]), 1).worker(now);
         let mut frontend = Frontend::new(&Service::default(), worker.clone());
-        frontend.handle_opened(CLIENT);
+        frontend.handle_opened(CLIENT, std::net::Ipv4Addr::LOCALHOST.into());
         Self { worker, frontend, now }
     }
 
@@ -175,7 +175,7 @@ proptest! {
             *place.get_mut(&mut frame) = byte;
         }
         let mut rig = Rig::new();
-        rig.frontend.handle_opened(ConnectionId(2));
+        rig.frontend.handle_opened(ConnectionId(2), std::net::Ipv4Addr::LOCALHOST.into());
         let _ = rig.frontend.handle_frame(ConnectionId(2), frame.into());
         prop_assert!(rig.run_for(Duration::from_secs(600)).len() <= 1);
         prop_assert_eq!(rig.command(&rawdoc! { "ping": 1, "$db": "admin" }).get_f64("ok").unwrap(), 1.0);

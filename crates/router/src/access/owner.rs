@@ -36,9 +36,9 @@ impl Owner {
         session.0.starts_with(&self.tag)
     }
 
-    /// Whether one user owns both.
-    pub(crate) fn is_same(one: SessionId, other: SessionId) -> bool {
-        one.0[..TAG_BYTES] == other.0[..TAG_BYTES]
+    /// Tells users apart.
+    pub(crate) fn number(&self) -> u64 {
+        self.tag.iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
     }
 }
 

@@ -186,8 +186,7 @@ impl Host for Reader<'_> {
             let Source { filter, sort, skip, limit, projection, partial, .. } = source.clone();
             let query = Query { filter: shared(filter), sort: sort.map(shared), hint: self.hint.take() };
             let find = Find { query, projection: projection.map(shared), skip, limit };
-            let mut fixed = self.time.map(|time| self.operation.worker.operation(Scope::Snapshot(Some(time))));
-            fixed.iter_mut().for_each(|fixed| fixed.may_spill = self.operation.may_spill);
+            let mut fixed = self.time.map(|time| self.operation.reading_at(time));
             let operation = fixed.as_mut().unwrap_or(self.operation);
             let mut found =
                 operation.found(namespace, find, partial.map(shared), Batching::default().first_size()).await?;

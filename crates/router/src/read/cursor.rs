@@ -8,7 +8,7 @@ use super::results::Results;
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::runtime::Sharded;
-use crate::{Config, Operation, Owner, Result, Worker};
+use crate::{Config, Operation, Owner, Result, Tenant, Worker};
 
 const FIRST_BATCH_DOCUMENTS: u32 = 101;
 
@@ -37,6 +37,7 @@ pub(crate) struct Cursors(Sharded<CursorId, Cursor>);
 
 struct Cursor {
     namespace: String,
+    tenant: Option<Tenant>,
     session: Option<SessionId>,
     attempt: Option<Attempt>,
     keep_when_idle: bool,
@@ -74,15 +75,18 @@ impl Cursors {
         }
     }
 
-    fn check_room(&self, session: Option<SessionId>, config: &Config) -> Result<(), Cause> {
+    fn check_room(&self, tenant: Option<Tenant>, config: &Config) -> Result<(), Cause> {
         let (count, share) = (self.count() as usize, config.cursors_max / 2);
-        let owned_with = |session| {
-            let is_alike = |cursor: &&Cursor| cursor.session.is_some_and(|other| Owner::is_same(session, other));
-            self.0.shards().map(|shard| shard.values().filter(is_alike).count()).sum::<usize>()
-        };
-        let holder = match session {
+        let owned = || self.0.shards().map(|shard| shard.values().filter(|it| it.tenant == tenant).count());
+        let holder = match tenant {
             _ if count >= config.cursors_max => "router",
-            Some(session) if config.access.is_enforced && count >= share && owned_with(session) >= share => "user",
+            Some(_) if count >= share && owned().sum::<usize>() >= share => {
+                if config.access.is_enforced {
+                    "user"
+                } else {
+                    "client"
+                }
+            }
             _ => return Ok(()),
         };
         let message = format!("this {holder} has too many open cursors; close some, or see the setting cursors_max");
@@ -133,13 +137,14 @@ impl Operation {
         mut results: Results,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        let documents = results.batch(self, batching.first_size() as usize).await?;
+        let documents = results.batch(self, batching.first_size() as usize, !batching.single_batch).await?;
         if batching.single_batch || results.is_exhausted() {
             return Ok(Batch { documents, cursor: None });
         }
-        self.worker.process().cursors.check_room(self.session, &self.worker.process().config)?;
+        self.worker.process().cursors.check_room(self.tenant, &self.worker.process().config)?;
         let cursor = Cursor {
             namespace: namespace.to_owned(),
+            tenant: self.tenant,
             session: self.session,
             attempt: self.transaction().map(|transaction| transaction.attempt()),
             keep_when_idle: batching.keep_when_idle,
@@ -162,10 +167,12 @@ impl Operation {
     ) -> Result<Batch, Cause> {
         let worker = self.worker.clone();
         let cursors = &worker.process().cursors;
-        let mut results = self.check_out_cursor(namespace, id)?;
+        let (mut results, memory) = self.check_out_cursor(namespace, id)?;
         let mut checked_out = CheckedOut(&worker, Some(id));
         let size = size.filter(|&size| size > 0).map_or(usize::MAX, |size| size as usize);
-        let documents = results.batch(self, size).await?;
+        let documents = results.batch(self, size, true).await?;
+        // Not before, since the batch may wait for memory with all that the cursor holds.
+        drop(memory);
         if results.is_exhausted() {
             drop(checked_out);
             if let Some(transaction) = self.transaction_mut() {
@@ -181,12 +188,16 @@ impl Operation {
         Ok(Batch { documents, cursor: Some(id) })
     }
 
-    fn put_aside(&self, results: Box<Results>) -> Result<(Box<Results>, Reservation), Cause> {
-        let memory = self.worker.process().config.resources.reserve_idle(results.bytes())?;
+    fn put_aside(&self, mut results: Box<Results>) -> Result<(Box<Results>, Reservation), Cause> {
+        let share = self.share();
+        if share.is_tight(results.bytes()) {
+            results.spill(&share);
+        }
+        let memory = share.reserve_idle(results.bytes())?;
         Ok((results, memory))
     }
 
-    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<Box<Results>, Cause> {
+    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Reservation), Cause> {
         let refuse = |code, problem: &str| Cause::new(code, format!("cursor id {} {problem}", id.0));
         let mut shard = self.worker.process().cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| refuse(Code::CursorNotFound, "not found"))?;
@@ -199,7 +210,7 @@ impl Operation {
         if cursor.attempt != self.transaction().map(|transaction| transaction.attempt()) {
             return Err(refuse(Code(50741), "must be read in the transaction that opened it, and only there"));
         }
-        cursor.results.take().map(|(results, _)| results).ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))
+        cursor.results.take().ok_or_else(|| refuse(Code::CursorInUse, "is already in use"))
     }
 }
 

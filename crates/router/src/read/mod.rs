@@ -19,6 +19,7 @@ macro_rules! perform_read {
 }
 
 mod aggregate;
+mod buffer;
 mod commands;
 mod cursor;
 mod lookup;

@@ -1,12 +1,11 @@
 //! What a cursor hands out, one batch at a time: a scan's documents, a pipeline's, or a list.
 
-use std::collections::VecDeque;
-
 use bson::RawDocumentBuf;
 use waybill_document::{DOCUMENT_BYTES_MAX, Filter, Projection, Reservation, Resources, trusted};
 use waybill_protocol::Document;
 
 use super::aggregate::Aggregation;
+use super::buffer::Buffer;
 use super::scan::{Next, Scan};
 use crate::Operation;
 use crate::error::Cause;
@@ -14,10 +13,12 @@ use crate::runtime::Pacer;
 
 /// A document's type and index in the reply's array.
 const ELEMENT_BYTES: usize = 10;
+/// A batch borrows in steps of this, and is not cut short before it has filled one.
+const LOAN_STEP_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Results {
-    ready: VecDeque<Document>,
+    ready: Buffer,
     found: Found,
     /// Absent once it has finished.
     aggregation: Option<Box<Aggregation>>,
@@ -49,10 +50,16 @@ impl Results {
         Self { aggregation: Some(Box::new(aggregation)), ..Self::default() }
     }
 
-    pub(super) async fn batch(&mut self, operation: &mut Operation, size: usize) -> Result<Vec<Document>, Cause> {
+    /// If it `may_end_early`, a large batch does so when memory is short.
+    pub(super) async fn batch(
+        &mut self,
+        operation: &mut Operation,
+        size: usize,
+        may_end_early: bool,
+    ) -> Result<Vec<Document>, Cause> {
         let (mut documents, mut bytes, mut pacer) = (Vec::new(), 0, operation.worker.pacer());
         while documents.len() < size {
-            let next = match (self.ready.pop_front(), &mut self.aggregation) {
+            let next = match (self.ready.pop()?, &mut self.aggregation) {
                 (Some(ready), _) => Some(ready),
                 (None, Some(aggregation)) => Box::pin(aggregation.next(operation, &mut pacer)).await?,
                 (None, None) => self.found.next(operation, &mut pacer).await?,
@@ -61,14 +68,48 @@ impl Results {
                 self.aggregation = None;
                 break;
             };
+            let may_stop = may_end_early && bytes >= LOAN_STEP_BYTES / 2;
             bytes += document.len() + ELEMENT_BYTES;
-            if bytes > DOCUMENT_BYTES_MAX && !documents.is_empty() {
-                self.ready.push_front(document);
+            let is_full = bytes > DOCUMENT_BYTES_MAX && !documents.is_empty();
+            if is_full
+                || !operation.batch_loan.covers(bytes)
+                    && !Box::pin(self.borrow(operation, bytes, &document, may_stop)).await?
+            {
+                self.ready.put_back(document);
                 break;
             }
             documents.push(document);
         }
         Ok(documents)
+    }
+
+    /// Makes room for a batch of `bytes` that ends with `next`, unless it is short and the batch `may_stop`.
+    async fn borrow(
+        &self,
+        operation: &mut Operation,
+        bytes: usize,
+        next: &Document,
+        may_stop: bool,
+    ) -> Result<bool, Cause> {
+        let Some(borrower) = operation.borrower().cloned() else { return Ok(true) };
+        let bytes = bytes.next_power_of_two().min(bytes.next_multiple_of(LOAN_STEP_BYTES));
+        if may_stop {
+            return Ok(borrower.try_grow(&mut operation.batch_loan, bytes));
+        }
+        if !borrower.grow_now(&mut operation.batch_loan, bytes) {
+            // A scan's document is counted with its page. One that was made here is counted nowhere yet.
+            let mut made = operation.share().reserve();
+            if self.aggregation.is_some() || self.found.projection.is_some() {
+                made.resize(next.len())?;
+            }
+            borrower.grow(&mut operation.batch_loan, bytes, &operation.worker).await;
+        }
+        Ok(true)
+    }
+
+    pub(super) fn spill(&mut self, resources: &Resources) {
+        self.ready.spill(resources);
+        self.found.scan.iter_mut().for_each(|scan| scan.spill(resources));
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
@@ -77,8 +118,7 @@ impl Results {
 
     /// All that it holds which is not counted already, as a pipeline's and a sort's memory are.
     pub(super) fn bytes(&self) -> usize {
-        let ready: usize = self.ready.iter().map(|document| document.len() + size_of::<Document>()).sum();
-        size_of::<Self>() + ready + self.found.scan.as_ref().map_or(0, Scan::bytes)
+        size_of::<Self>() + self.ready.memory_bytes() + self.found.scan.as_ref().map_or(0, Scan::bytes)
     }
 }
 

@@ -4,19 +4,20 @@
 //! those is the scan's time. A page read at or after it is good as it is; only a group that read earlier is asked
 //! again.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
-use waybill_document::{Code, Sort, Sorter, trusted};
+use waybill_document::{Code, Resources, Sort, Sorter, trusted};
 use waybill_protocol::{Document, GroupId, IndexId, Page, Query, Read, ReadTime, SightingKey, Timestamp, Yield};
 
+use super::buffer::Buffer;
 use super::pins::Pin;
 use crate::Operation;
 use crate::error::{Cause, Fault};
+use crate::memory::Loan;
 use crate::operation::Scope;
 use crate::transaction::Limit;
 
@@ -48,7 +49,10 @@ pub(crate) struct ScanPlan {
 /// One group's part.
 pub(super) struct Stream {
     pub(super) group: GroupId,
-    documents: VecDeque<Document>,
+    documents: Buffer,
+    loan: Loan,
+    /// The size of its latest page, which is the best guess at the next.
+    page_bytes: usize,
     /// The sort key of the first of them, once it has been needed.
     head: Option<Vec<u8>>,
     resume: Option<Bytes>,
@@ -64,7 +68,13 @@ pub(super) enum Next {
     End,
 }
 
-type Pages = SmallVec<[Page; 1]>;
+struct Fetched {
+    page: Page,
+    bytes: usize,
+    loan: Loan,
+}
+
+type Pages = SmallVec<[Fetched; 1]>;
 
 impl ScanPlan {
     pub(crate) fn whole(query: Query, yields: Yield) -> Self {
@@ -117,12 +127,13 @@ impl Scan {
         let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
         let mut scan = Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, _pin: None };
         let mut pages = scan.first_pages(operation).await?;
-        if matches!(&pages[..], [page] if page.contended) && operation.transaction().is_some_and(|it| it.may_advance())
+        if matches!(&pages[..], [only] if only.page.contended)
+            && operation.transaction().is_some_and(|it| it.may_advance())
         {
             Box::pin(scan.lock_and_read_again(operation, &mut pages)).await?;
         }
         let pin = match &mut pages[..] {
-            [page] => page.pin.take(),
+            [only] => only.page.pin.take(),
             _ => None,
         };
         scan.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
@@ -166,14 +177,17 @@ impl Scan {
 
     /// What its pages and its query take up.
     pub(super) fn bytes(&self) -> usize {
-        let documents = self.streams.iter().flat_map(|stream| &stream.documents);
         let shape = match &self.plan.yields {
             Yield::Projected(shape) | Yield::Partial(shape) => shape.len(),
             _ => 0,
         };
         self.plan.query.filter.len()
             + shape
-            + documents.map(|document| document.len() + size_of::<Document>()).sum::<usize>()
+            + self.streams.iter().map(|stream| stream.documents.memory_bytes()).sum::<usize>()
+    }
+
+    pub(super) fn spill(&mut self, resources: &Resources) {
+        self.streams.iter_mut().for_each(|stream| stream.documents.spill(resources));
     }
 
     pub(super) fn pop(&mut self) -> Result<Next, Cause> {
@@ -186,19 +200,20 @@ impl Scan {
             Some(_) if self.streams.iter().any(Stream::needs_page) => None,
             Some(sort) if self.streams.len() > 1 => {
                 for stream in self.streams.iter_mut().filter(|stream| stream.head.is_none()) {
-                    stream.head = stream.documents.front().map(|document| sort.key(trusted(document))).transpose()?;
+                    stream.head = stream.documents.front()?.map(|document| sort.key(trusted(document))).transpose()?;
                 }
                 let heads = self.streams.iter().enumerate();
                 heads.filter_map(|(place, stream)| Some((stream.head.as_ref()?, place))).min().map(|(_, place)| place)
             }
             _ => self.streams.iter().position(|stream| !stream.documents.is_empty()),
         };
-        let popped = place.and_then(|place| {
-            let stream = &mut self.streams[place];
+        if let Some(stream) = place.map(|place| &mut self.streams[place])
+            && let Some(document) = stream.documents.pop()?
+        {
             stream.head = None;
-            Some(Next::Document(stream.group, stream.documents.pop_front()?))
-        });
-        Ok(popped.unwrap_or_else(|| if self.is_exhausted() { Next::End } else { Next::NeedsPages }))
+            return Ok(Next::Document(stream.group, document));
+        }
+        Ok(if self.is_exhausted() { Next::End } else { Next::NeedsPages })
     }
 
     pub(super) async fn fetch(&mut self, operation: &Operation) -> Result<(), Cause> {
@@ -240,9 +255,9 @@ impl Scan {
         };
         self.time = match time {
             ReadTime::At(time) => time,
-            ReadTime::Fresh { floor } => pages.iter().map(|page| page.unchanged_since).fold(floor, Timestamp::max),
+            ReadTime::Fresh { floor } => pages.iter().map(|it| it.page.unchanged_since).fold(floor, Timestamp::max),
         };
-        let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].time < self.time).collect();
+        let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].page.time < self.time).collect();
         if !early.is_empty() {
             let again = self.read_each(operation, &early, ReadTime::At(self.time)).await?;
             early.into_iter().zip(again).for_each(|(place, page)| pages[place] = page);
@@ -251,17 +266,39 @@ impl Scan {
     }
 
     async fn fetch_for(&mut self, operation: &Operation, places: &[usize]) -> Result<(), Cause> {
+        places.iter().for_each(|&place| self.streams[place].loan = Loan::default());
         let pages = Fault::unless_moved(self.read_each(operation, places, ReadTime::At(self.time)).await)?;
         let pages = pages.ok_or_else(|| self.interrupted(operation))?;
         places.iter().zip(pages).for_each(|(&place, page)| self.streams[place].take(page));
         Ok(())
     }
 
-    async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Page>, Fault> {
+    async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Fetched>, Fault> {
         try_join_all(places.iter().map(|&place| self.read(operation, place, time))).await
     }
 
-    fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
+    /// Most first pages are small, so none is paid for in advance. One that proves too large for the memory that is free
+    /// is dropped, and read again when there is room.
+    async fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
+        // A write keeps its IDs while it waits for locks, so a lock's holder must not come to wait for their memory.
+        let borrower = || operation.borrower().filter(|_| !matches!(self.plan.yields, Yield::Ids));
+        let (mut loan, mut bytes) = (Loan::default(), self.streams[place].page_bytes);
+        loop {
+            if !loan.covers(bytes)
+                && let Some(borrower) = borrower()
+            {
+                // With a margin, or every page that is a little larger than the last would be read twice.
+                Box::pin(borrower.grow(&mut loan, bytes + bytes / 8, &operation.worker)).await;
+            }
+            let page = self.ask(operation, place, time).await?;
+            bytes = page.documents.iter().map(Document::len).sum();
+            if loan.covers(bytes) || borrower().is_none_or(|borrower| borrower.grow_now(&mut loan, bytes)) {
+                return Ok(Fetched { page, bytes, loan });
+            }
+        }
+    }
+
+    fn ask(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
         let stream = &self.streams[place];
         let page_documents_max = match (&self.plan.yields, &stream.resume) {
             (Yield::Count | Yield::Partial(_), _) => u32::MAX,
@@ -305,8 +342,19 @@ impl Scan {
 
 impl Stream {
     fn new(group: GroupId, limit: Option<u64>) -> Self {
-        let documents = VecDeque::new();
-        Self { group, documents, head: None, resume: None, limit, ordered: true, matched: 0, index: None }
+        let (documents, loan, page_bytes) = Default::default();
+        Self {
+            group,
+            documents,
+            loan,
+            page_bytes,
+            head: None,
+            resume: None,
+            limit,
+            ordered: true,
+            matched: 0,
+            index: None,
+        }
     }
 
     fn needs_page(&self) -> bool {
@@ -314,7 +362,8 @@ impl Stream {
     }
 
     /// Only when the last page has been used up.
-    fn take(&mut self, page: Page) {
+    fn take(&mut self, Fetched { page, bytes, loan }: Fetched) {
+        (self.loan, self.page_bytes) = (loan, bytes);
         if page.ordered {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
         }

@@ -46,8 +46,8 @@ impl Admin {
                 page.gauge("sessions", "Sessions that this router remembers", stats.sessions);
                 page.gauge("open_transactions", "Transactions that have not ended", stats.open_transactions);
                 page.gauge("open_cursors", "Cursors with more to return", stats.open_cursors);
-                let query_bytes = self.router.config().resources.used_bytes() as u64;
-                page.gauge("query_memory_bytes", "Held by sorts, pipelines and cursors", query_bytes);
+                page.gauge("query_memory_bytes", "Held by queries, cursors and unsent results", stats.query_bytes);
+                page.gauge("query_memory_waiters", "Reads that wait for it", self.router.memory_waiters() as u64);
                 page.gauge("cached_routes", "Collections whose routes it holds", stats.cached_routes);
                 page.counter("transactions_committed", "Transactions committed", stats.transactions_committed);
                 page.counter("transactions_aborted", "Transactions aborted", stats.transactions_aborted);

@@ -16,6 +16,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const BYTES_PER_SECOND_MIN: usize = 256 << 10;
 /// Drivers' monitors never log in, and are heard from every ten seconds unless an application says otherwise.
 const STRANGER_TIMEOUTS: u32 = 5;
+/// How long a client may take none of a large reply, while other reads wait for its memory.
+const STALL_MAX: Duration = Duration::from_secs(5);
 /// Small holders are never closed for memory's sake: all together they hold little.
 const SMALL_BYTES: usize = 16 << 10;
 
@@ -38,7 +40,7 @@ pub(super) struct Usage {
     /// Its last whole message in either direction, or when it began to hold something.
     waited_from: Instant,
     has_new_message: bool,
-    has_moved: bool,
+    moved_at: Instant,
     stage: Stage,
 }
 
@@ -70,7 +72,7 @@ impl Allowance {
 
     pub(super) fn admit(&self, is_turned_away: bool) -> Usage {
         let stage = if is_turned_away { Stage::TurnedAway } else { Stage::Unheard };
-        Usage { held: 0, peak: 0, waited_from: self.now, has_new_message: false, has_moved: true, stage }
+        Usage { held: 0, peak: 0, waited_from: self.now, has_new_message: false, moved_at: self.now, stage }
     }
 
     /// Whether `review` is due.
@@ -88,23 +90,24 @@ impl Allowance {
             let change = held.wrapping_sub(usage.held);
             self.held_here = self.held_here.wrapping_add(change);
             self.held_by_all.fetch_add(change, Relaxed);
-            (usage.held, usage.peak, usage.has_moved) = (held, usage.peak.max(held), true);
+            (usage.held, usage.peak, usage.moved_at) = (held, usage.peak.max(held), self.now);
         }
     }
 
-    /// The clients to close, each with the reason.
+    /// The clients to close, each with the reason. A client comes with whether its reply is using the queries' memory.
     pub(super) fn review<'a>(
         &mut self,
-        clients: impl Iterator<Item = (ConnectionId, &'a mut Usage)>,
+        clients: impl Iterator<Item = (ConnectionId, &'a Usage, bool)>,
+        are_reads_waiting: bool,
         is_stranger: impl Fn(ConnectionId) -> bool,
     ) -> Vec<(ConnectionId, &'static str)> {
         let is_regular = self.now >= self.review_at;
         let is_tight = is_regular && self.is_beyond(self.bytes_max / 4);
         let (mut closed, mut holders) = (Vec::new(), Vec::new());
-        for (id, usage) in clients {
+        for (id, usage, has_borrowed) in clients {
             let waited = self.now - usage.waited_from;
             let allowed = self.timeout + Duration::from_secs((usage.peak / BYTES_PER_SECOND_MIN) as u64);
-            let has_stalled = is_regular && !std::mem::take(&mut usage.has_moved);
+            let stalled_for = self.now - usage.moved_at;
             let reason = match usage.stage {
                 Stage::TurnedAway if waited > REVIEW_EVERY => "it was turned away",
                 _ if usage.held > 0 && waited > allowed => {
@@ -114,8 +117,11 @@ impl Allowance {
                 _ if usage.held == 0 && waited > self.timeout * STRANGER_TIMEOUTS && is_stranger(id) => {
                     "it fell silent without logging in; see the setting client_timeout_s"
                 }
+                _ if has_borrowed && are_reads_waiting && stalled_for > STALL_MAX => {
+                    "it left a reply unread while other reads waited for memory; see the setting query_memory_mib"
+                }
                 _ if usage.held <= SMALL_BYTES => continue,
-                _ if is_tight && has_stalled => OUT_OF_ROOM,
+                _ if is_tight && stalled_for >= REVIEW_EVERY => OUT_OF_ROOM,
                 _ => {
                     holders.push((usage.waited_from, usage.held, id));
                     continue;

@@ -2,6 +2,7 @@
 //! has passed, so what it can make the router hold is bounded. `allowance` bounds how long, and what all hold together.
 
 use std::io::{self, ErrorKind};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -12,6 +13,7 @@ use mio::net::TcpStream;
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use socket2::{SockRef, TcpKeepalive};
+use waybill_router::ReplyMemory;
 use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length};
 
 use super::allowance::{Allowance, Usage};
@@ -40,6 +42,8 @@ struct Client {
     is_paused: bool,
     failure: Option<io::Error>,
     usage: Usage,
+    /// Counts the replies that are in `stream`.
+    unsent: Vec<ReplyMemory>,
     /// It is here only to be told why it cannot stay.
     turned_away: Option<Refusal>,
     /// What is still to come of a message that has been refused unread.
@@ -64,15 +68,20 @@ impl Clients {
         let register = || {
             SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
             let session = self.tls.as_ref().map(tls::Session::serve).transpose()?;
-            io::Result::Ok(Stream::register(socket, registry, Source::Client(id.0).into(), 0)?.with_tls(session))
+            // A client that has gone already has no address, and the first read will find that out.
+            let address = socket.peer_addr().map_or(Ipv4Addr::UNSPECIFIED.into(), |peer| peer.ip().to_canonical());
+            let stream = Stream::register(socket, registry, Source::Client(id.0).into(), 0)?.with_tls(session);
+            io::Result::Ok((stream, address))
         };
         match register() {
-            Ok(stream) => {
-                let (is_ready, is_paused, failure, skipped_bytes) = Default::default();
+            Ok((stream, address)) => {
+                let (is_ready, is_paused, failure, unsent, skipped_bytes) = Default::default();
                 let usage = self.allowance.admit(turned_away.is_some());
-                self.clients
-                    .insert(id, Client { stream, is_ready, is_paused, failure, usage, turned_away, skipped_bytes });
-                frontend.handle_opened(id);
+                self.clients.insert(
+                    id,
+                    Client { stream, is_ready, is_paused, failure, usage, unsent, turned_away, skipped_bytes },
+                );
+                frontend.handle_opened(id, address);
             }
             Err(error) => {
                 self.connections.dec();
@@ -124,7 +133,10 @@ impl Clients {
                 effect;
             let Some(client) = self.clients.get_mut(&connection) else { return };
             match effect {
-                Effect::Send { frame, .. } => client.send(frame),
+                Effect::Send { frame, memory, .. } => {
+                    client.unsent.extend(memory);
+                    client.send(frame);
+                }
                 Effect::Resume { .. } => client.is_paused = false,
                 Effect::Close { cause: Some(cause), .. } => client.failure = Some(net::invalid(cause)),
                 Effect::Close { cause: None, .. } => client.failure = Some(ErrorKind::ConnectionAborted.into()),
@@ -139,8 +151,8 @@ impl Clients {
     }
 
     fn review(&mut self, frontend: &Frontend) {
-        let all = self.clients.iter_mut().map(|(id, client)| (*id, &mut client.usage));
-        for (id, reason) in self.allowance.review(all, |id| frontend.is_stranger(id)) {
+        let all = self.clients.iter().map(|(id, client)| (*id, &client.usage, !client.unsent.is_empty()));
+        for (id, reason) in self.allowance.review(all, frontend.is_short_of_memory(), |id| frontend.is_stranger(id)) {
             let client = self.clients.get_mut(&id).expect("it was just reviewed");
             client.failure.get_or_insert_with(|| net::invalid(reason));
             client.settle(id, &mut self.ready, &mut self.allowance);
@@ -212,6 +224,9 @@ impl Client {
     fn flush(&mut self) {
         if let Err(error) = self.stream.flush() {
             self.failure.get_or_insert(error);
+        }
+        if self.stream.unsent_bytes() == 0 {
+            self.unsent.clear();
         }
     }
 }

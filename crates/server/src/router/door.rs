@@ -3,7 +3,7 @@
 //! Invariant: clients never take the last file descriptors, which links to nodes and the HTTP port need. The kernel
 //! hands out the lowest free number, so it is enough to refuse a client that was given one of the highest.
 
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::Instant;
 
 use mio::{Events, Poll};
@@ -27,18 +27,24 @@ pub(super) struct WorkerThread {
     pub connections: Gauge,
 }
 
+/// How many descriptors from this one on may be used for clients, and how many after those are kept from them.
+pub(super) fn spare_descriptors(descriptor: RawFd) -> (i64, i64) {
+    let limit = process::descriptors_max() as i64;
+    let reserve = if limit >= 16_384 { limit / 8 } else { (limit / 4).min(128) };
+    (limit - reserve - i64::from(descriptor), reserve)
+}
+
 /// Gives each new client to the worker that has fewest, of those in use.
 pub(super) fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
     let mut events = Events::with_capacity(1);
     let mut complaints = Complaints::default();
     loop {
         net::wait(&mut poll, &mut events, &[listener.retry_at()]);
-        let (now, limit) = (Instant::now(), process::descriptors_max() as i64);
-        let reserve = if limit >= 16_384 { limit / 8 } else { (limit / 4).min(128) };
+        let now = Instant::now();
         while let Some(socket) = listener.accept(now) {
             let clients: i64 = workers.iter().map(|worker| worker.connections.get()).sum();
-            let (seats, descriptors) =
-                (connections_max as i64 - clients, limit - reserve - i64::from(socket.as_raw_fd()));
+            let (seats, (descriptors, reserve)) =
+                (connections_max as i64 - clients, spare_descriptors(socket.as_raw_fd()));
             let refusal = match (seats, descriptors) {
                 (..=0, _) => Some(Refusal::TooManyConnections),
                 (_, ..=0) => Some(Refusal::OutOfDescriptors),

@@ -53,7 +53,9 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let poll = Poll::new()?;
     let listener = Listener::register(config.listen, poll.registry(), Source::Listener.into())?;
     let scratch = Arc::new(TemporaryFiles::new(settings.query_disk_mib << 20));
-    let resources = Resources::new((settings.query_memory_mib << 20) as usize, STAGE_BYTES_MAX, Some(scratch));
+    let query_bytes = (settings.query_memory_mib << 20) as usize;
+    let transit_bytes_max = query_bytes / 4;
+    let resources = Resources::new(query_bytes - transit_bytes_max, STAGE_BYTES_MAX, Some(scratch));
     let access = AccessConfig {
         is_enforced: settings.auth,
         entropy: process::secret_bytes(),
@@ -63,6 +65,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let mut core_config = Config {
         access,
         resources,
+        transit_bytes_max,
         balancer_period: Some(Duration::from_secs(1)),
         test_commands: settings.test_commands,
         cursors_max: settings.cursors_max,

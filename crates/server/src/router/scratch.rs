@@ -1,7 +1,8 @@
-//! Files for the sorts and groups that do not fit in memory. They have no names, so nothing outlives the process.
+//! Files for the sorts, groups and cursors that do not fit in memory. They have no names, so nothing outlives the process.
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -30,7 +31,11 @@ impl TemporaryFiles {
 impl Scratch for TemporaryFiles {
     fn create(&self) -> io::Result<Box<dyn ScratchFile>> {
         let all = Self { used: self.used.clone(), bytes_max: self.bytes_max };
-        Ok(Box::new(TemporaryFile { file: tempfile::tempfile()?, bytes: 0, all }))
+        let file = tempfile::tempfile()?;
+        if super::door::spare_descriptors(file.as_raw_fd()).0 <= 0 {
+            return Err(io::Error::other("the router is short of file descriptors"));
+        }
+        Ok(Box::new(TemporaryFile { file, bytes: 0, all }))
     }
 }
 

@@ -149,7 +149,7 @@ impl World {
                 thread.worker.handle_link_down(now, id(node));
             }
             Input::Frame { client, wait, frame } => {
-                thread.frontend.handle_opened(client.connection(wait));
+                thread.frontend.handle_opened(client.connection(wait), std::net::Ipv4Addr::LOCALHOST.into());
                 let _ = thread.frontend.handle_frame(client.connection(wait), frame);
             }
             Input::HangUp { client, wait } => thread.frontend.handle_closed(client.connection(wait)),
@@ -160,7 +160,7 @@ impl World {
         let (thread, run) = (&mut process.threads[worker], self.routers[router].machine.run);
         let mut result = Ok(());
         thread.frontend.drain_effects(|frontend, effect| match effect {
-            waybill_wire::Effect::Send { connection, frame } => {
+            waybill_wire::Effect::Send { connection, frame, .. } => {
                 let (client, wait) = ClientId::of_connection(connection);
                 self.answer(client, wait, Some(frame.into()));
                 process.calls.remove(&connection);

@@ -12,7 +12,7 @@ use bson::{RawBsonRef, RawDocument};
 use waybill_catalog::{Action, STAGING_DATABASE, User};
 use waybill_document::{Code, Error, Result, trusted};
 use waybill_protocol::SessionId;
-use waybill_router::{Account, Owner};
+use waybill_router::{Account, Owner, Tenant};
 use waybill_scram::Challenge;
 
 use crate::call::Call;
@@ -45,6 +45,10 @@ impl Connection {
     /// Without authentication, sessions are everyone's.
     pub(crate) fn owner(&self) -> Option<Owner> {
         self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.owner)
+    }
+
+    pub(crate) fn tenant(&self) -> Tenant {
+        self.owner().map_or(self.address.into(), Tenant::from)
     }
 
     /// The session that this connection's user means by `given`. Every ID that a client sends must pass through here.
