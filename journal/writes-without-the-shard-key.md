@@ -51,3 +51,13 @@ every job. So after its first loss a write joins a line on its router's thread, 
 
 Letting a loser take the second job of its own search would let many proceed at once. We did not, since a more urgent job
 may have arrived since that search, and the write would no longer have taken the first.
+
+## A filter that lists its documents
+
+Each statement of an `updateMany` carried the whole filter, and its group parsed it. With an `$in` of 20,000 `_id`s that
+took 42 s. Trimming the list down to each statement's own `_id` would have mended that one shape, and left a list of any
+other field as it was. Instead a statement that repeats the one before is encoded as its document alone
+(`protocol/src/repeats.rs`), and the group keeps the last few long filters parsed (`shard/src/filters.rs`).
+
+The same delete now takes 0.4 to 0.6 s, by `_id` or by another index, in one group or three (a development build, one
+run). `find` and `count` take 0.2 to 0.3 s. They parse the filter for each page, so a long filter now gets longer pages.

@@ -13,6 +13,7 @@ mod message;
 mod ownership;
 mod place;
 mod read;
+mod repeats;
 mod roster;
 mod rule;
 mod session;

@@ -10,6 +10,7 @@ pub struct Write {
     pub collection: CollectionRef,
     pub scope: WriteScope,
     /// Run in order. Routers send at most about a thousand, or a few megabytes, at a time.
+    #[serde(with = "crate::repeats")]
     pub statements: Vec<Statement>,
     /// Stop at the first statement that fails. Inside a transaction it always does.
     pub ordered: bool,

@@ -13,6 +13,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use waybill_document::{Code, Filter, field, trusted};
 use waybill_protocol::{Attempt, Change, CollectionId, Document, Rule, Target, Timestamp};
@@ -212,7 +213,7 @@ impl Shard {
     }
 
     /// No prepared write is waited for. Any match will do, and the caller checks that nothing else holds this one.
-    fn latest_match(&mut self, context: Context<'_>, target: &Target) -> Result<Option<(DocumentKey, Filter)>> {
+    fn latest_match(&mut self, context: Context<'_>, target: &Target) -> Result<Option<(DocumentKey, Arc<Filter>)>> {
         let search = self.search_for(context.at(Timestamp::MAX), target)?;
         let source = Source {
             view: self.overlay.view(context.store),

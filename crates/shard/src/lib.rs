@@ -21,6 +21,7 @@ mod edit;
 mod effort;
 mod entries;
 mod escrow;
+mod filters;
 mod halt;
 mod hot;
 mod increment;

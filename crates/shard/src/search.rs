@@ -32,8 +32,10 @@ const PAGES_OF_RANGES_MAX: usize = 32;
 /// A query with its plan.
 pub(crate) struct Search {
     pub(crate) collection: Arc<CollectionState>,
-    pub(crate) filter: Filter,
+    pub(crate) filter: Arc<Filter>,
     filter_bytes: Document,
+    /// The effort of parsing and planning, if that has not been counted.
+    planning_rows: usize,
     pub(crate) sort: Option<Sort>,
     access: Access,
     /// The indexes that the plan was chosen among, and whether each was multikey.
@@ -112,7 +114,7 @@ impl Search {
         time: Timestamp,
         bookmark: Option<&Bookmark>,
     ) -> Result<Self> {
-        let filter = Filter::parse(trusted(&query.filter))?;
+        let filter = Arc::new(Filter::parse(trusted(&query.filter))?);
         let sort = query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
         let usable: SmallVec<[(&Index, bool); 4]> = match bookmark {
@@ -154,7 +156,8 @@ impl Search {
             }
         };
         drop((candidates, usable));
-        let search = Self { collection, filter, filter_bytes: query.filter.clone(), sort, access, considered };
+        let (filter_bytes, planning_rows) = (query.filter.clone(), rows_in(query.filter.len()));
+        let search = Self { collection, filter, filter_bytes, planning_rows, sort, access, considered };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
             return Err(fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped"));
         }
@@ -170,12 +173,17 @@ impl Search {
     }
 
     /// Tests one document against the filter.
-    pub(crate) fn only(collection: Arc<CollectionState>, query: &Query, key: DocumentKey) -> Result<Self> {
-        let filter = Filter::parse(trusted(&query.filter))?;
+    pub(crate) fn only(
+        collection: Arc<CollectionState>,
+        query: &Query,
+        filter: Arc<Filter>,
+        key: DocumentKey,
+    ) -> Result<Self> {
         Ok(Self {
             collection,
             filter,
             filter_bytes: query.filter.clone(),
+            planning_rows: 0,
             sort: None,
             access: Access::Point(key),
             considered: Considered::new(),
@@ -260,7 +268,7 @@ impl Search {
 
     /// Visits the matches in the plan's order, until told to stop or `rows_max` rows have been examined.
     pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
-        let searched = Searched { rows: rows_in(self.filter_bytes.len()), ..Searched::default() };
+        let searched = Searched { rows: self.planning_rows, ..Searched::default() };
         let rows_max = source.rows_max as usize;
         let mut run = Run { search: self, rows_max, source, visit, searched, legs_done: 0, ranges_done: 0 };
         if let Access::Point(key) = &self.access {

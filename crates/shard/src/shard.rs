@@ -17,6 +17,7 @@ use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
 use crate::escrow::Escrow;
+use crate::filters::ParsedFilters;
 use crate::halt::{Halt, Result};
 use crate::index_build::BUILD_PAUSE;
 use crate::live_sessions::Retirement;
@@ -50,6 +51,7 @@ pub struct Shard {
     pub(crate) timeline: Timeline,
     pub(crate) collections: Collections,
     pub(crate) documents: Documents,
+    pub(crate) filters: ParsedFilters,
     pub(crate) sessions: Sessions,
     pub(crate) retirement: Retirement,
     pub(crate) open: OpenTransactions,
@@ -130,6 +132,7 @@ impl Shard {
             builds: collections.unbuilt_indexes().collect(),
             collections,
             documents: Documents::new(config.cache_bytes / 16 * 13),
+            filters: ParsedFilters::default(),
             sessions: Sessions::new(config.cache_bytes / 8),
             retirement: Retirement::default(),
             open: OpenTransactions::default(),

@@ -178,11 +178,15 @@ impl Shard {
         Some(&self.open.get(attempt?)?.writes)
     }
 
-    pub(crate) fn search_for(&self, context: Context<'_>, target: &Target) -> Result<Search> {
+    pub(crate) fn search_for(&mut self, context: Context<'_>, target: &Target) -> Result<Search> {
         // An earlier statement of the same batch may have made an index multikey.
         let collection = self.collections.known(context.collection.id()).unwrap_or(context.collection).clone();
         match &target.only {
-            Some(only) => Search::only(collection, &target.query, key_of(context.collection, only)?),
+            Some(only) => {
+                let (filter, effort) = self.filters.parse(&target.query.filter)?;
+                self.effort += effort;
+                Search::only(collection, &target.query, filter, key_of(context.collection, only)?)
+            }
             None => Search::new(collection, &target.query, context.snapshot, None),
         }
     }

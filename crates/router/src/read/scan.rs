@@ -22,6 +22,7 @@ use crate::operation::Scope;
 use crate::transaction::Limit;
 
 const PAGE_DOCUMENTS: u32 = 1000;
+const FILTER_BYTES_PER_DOCUMENT: usize = 64;
 /// How many groups' pages an unsorted scan fetches at once. It bounds what a cursor holds.
 const READ_AHEAD_GROUPS: usize = 8;
 
@@ -303,7 +304,11 @@ impl Scan {
         let page_documents_max = match (&self.plan.yields, &stream.resume) {
             (Yield::Count | Yield::Partial(_), _) => u32::MAX,
             (_, None) => self.plan.first_page.max(1),
-            (_, Some(_)) => self.plan.first_page.max(PAGE_DOCUMENTS),
+            // Each page sends, parses and plans the filter again, which must not outweigh its documents.
+            (_, Some(_)) => {
+                let to_outweigh = (self.plan.query.filter.len() / FILTER_BYTES_PER_DOCUMENT) as u32;
+                self.plan.first_page.max(PAGE_DOCUMENTS).max(to_outweigh)
+            }
         };
         let read = Read {
             collection: self.route.reference(),

@@ -86,6 +86,7 @@ impl ManyWrite<'_> {
     }
 
     async fn next_round(&mut self) -> Result<Vec<Document>, Cause> {
+        // The filter and the update are sent once for all of a round's statements.
         let (mut ids, mut bytes) = (Vec::new(), 0);
         while Round::has_room(ids.len(), bytes) {
             let next = match self.found.pop_front() {
@@ -93,7 +94,7 @@ impl ManyWrite<'_> {
                 found => found,
             };
             let Some(id) = next else { break };
-            bytes += self.write.bytes() + id.len();
+            bytes += id.len();
             ids.push(id);
         }
         Ok(ids)
