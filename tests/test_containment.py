@@ -1,9 +1,15 @@
 """One request, however large or faulty, costs its own client an error and nobody else anything."""
 
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from bson import Int64, MinKey
-from harness import Cluster, locate, shard
+from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient
+from pymongo.errors import WriteError
 from raw import Connection, new_session
 
 pytestmark = pytest.mark.waybill_only
@@ -61,3 +67,106 @@ def test_upserted_ids_beyond_a_reply_are_refused_and_not_written(db):
     )
     assert reply["cursor"]["firstBatch"][0]["code"] == 10334
     assert reply["nUpserted"] == db.long.count_documents({}) == 280
+
+
+FAULT = {"$_testFault": "$fault"}
+STOPPED_PRIMARY = 900_001
+
+
+@pytest.fixture
+def lone():
+    """A cluster of one group, which a test may leave in any state."""
+    with Cluster.running(groups=1) as running, MongoClient(running.uri, socketTimeoutMS=60_000) as client:
+        running.expects_dead = {process["name"] for process in members(running)}
+        running.db = client.shop
+        yield running
+
+
+def members(cluster):
+    return [process for process in cluster.processes() if process.get("group") == "g0"]
+
+
+def dead(cluster):
+    return [process["name"] for process in members(cluster) if process["pid"] is None]
+
+
+def logged(cluster, text):
+    def lines():
+        logs = [*cluster.directory.glob("*.log"), *cluster.directory.glob("logs/*.log")]
+        return [line for log in logs for line in log.read_text(errors="replace").splitlines() if text in line]
+
+    return eventually(lines, f"a log says {text!r}")
+
+
+@pytest.mark.parametrize("fault", ["abort", "spin"])
+@pytest.mark.parametrize("command", ["find", "update"])
+def test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(lone, fault, command):
+    things, counters = lone.db.things, lone.db.counters
+    things.insert_one({"_id": 1, "owner": "secret", "fault": fault})
+    counters.insert_many({"_id": n, "n": 0} for n in range(8))
+    over = threading.Event()
+
+    def count(key):
+        done = 0
+        while not over.is_set():
+            done += counters.update_one({"_id": key}, {"$inc": {"n": 1}}).modified_count
+        return done
+
+    query = {"owner": "secret", "$expr": FAULT}
+    with ThreadPoolExecutor(8) as pool:
+        bystanders = pool.map(count, range(8))
+        try:
+            with fails(STOPPED_PRIMARY, mentioning="may or may not") as caught:
+                things.find_one(query) if command == "find" else things.update_one(query, {"$set": {"a": 1}})
+        finally:
+            over.set()
+        assert list(bystanders) == [counter["n"] for counter in counters.find().sort("_id")]
+    assert not isinstance(caught.value, WriteError), "an error in writeErrors would claim to be final"
+
+    assert len([line for line in logged(lone, "this work") if "shop.things" in line]) == 1, "only one primary met it"
+    assert len(dead(lone)) == (fault == "abort")
+    (line,) = logged(lone, "seems to have stopped a primary")
+    assert "shop.things" in line and "{owner: ?, $expr: ?}" in line and "secret" not in line
+
+
+def test_requests_that_were_only_running_when_primaries_were_paused_are_carried_through(lone):
+    things = lone.db.things
+    things.insert_many({"_id": n, "tags": list(range(200))} for n in range(2000))
+    over = threading.Event()
+
+    def scan(_):
+        while not over.is_set():
+            assert things.count_documents({"tags": 199}) == 2000
+
+    with ThreadPoolExecutor(4) as pool:
+        scans = pool.map(scan, range(4))
+        try:
+            for _ in range(2):
+                primary = lone.process(lone.primary("g0"))
+                os.kill(primary["pid"], signal.SIGSTOP)
+                try:
+                    things.update_one({"_id": 0}, {"$inc": {"elections": 1}})
+                finally:
+                    os.kill(primary["pid"], signal.SIGCONT)
+        finally:
+            over.set()
+        list(scans)
+
+
+def test_an_index_build_that_crashes_each_primary_is_given_up(lone):
+    things = lone.db.things
+    things.insert_many({"_id": n, "n": n, **({"_testFault": "abort"} if n == 1500 else {})} for n in range(2000))
+    with ThreadPoolExecutor(1) as pool:
+        build = pool.submit(things.create_index, "n", partialFilterExpression={"n": {"$gt": 0}})
+
+        def has_ended():
+            for name in dead(lone):
+                lone.run("start", name)
+            return build.done()
+
+        eventually(has_ended, "the build has ended")
+        with fails(276, mentioning="shop.things"):
+            build.result()
+    assert all("shop.things" in line for line in logged(lone, "crashing") + logged(lone, "could not be built"))
+    things.insert_one({"_id": "later"})
+    assert list(things.index_information()) == ["_id_"]

@@ -168,4 +168,6 @@ named_codes! {
     DuplicateKey = 11000,
     Interrupted = 11601,
     OutOfDiskSpace = 14031,
+    // Our own. MongoDB's codes for a lost primary would make a driver send the request again.
+    RequestStoppedPrimary = 900_001,
 }

@@ -8,6 +8,7 @@ mod error;
 
 mod accumulator;
 mod expression;
+mod faults;
 mod filter;
 mod index;
 mod item_order;
@@ -27,6 +28,7 @@ mod variables;
 mod work;
 
 pub use error::{Code, Error, Result};
+pub use faults::arm_fail_point;
 pub use filter::Filter;
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};

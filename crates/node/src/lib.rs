@@ -21,7 +21,7 @@ use waybill_replica::Replica;
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
-pub use waybill_shard::{HotDocument, ShardConfig, ShardStatus};
+pub use waybill_shard::{Activity, HotDocument, Job, Requester, ShardConfig, ShardStatus};
 use waybill_shard::{Shard, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 

@@ -127,6 +127,12 @@ pub enum NodeMessage {
         id: RequestId,
         report: crate::Document,
     },
+    /// This request has held the primary's thread for long, or the process is crashing in the middle of it. It may yet
+    /// be answered. If a later term begins first, the router fails it in place of resending it.
+    Suspect {
+        id: RequestId,
+        term: Term,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

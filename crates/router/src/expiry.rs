@@ -6,23 +6,26 @@
 //! Every router takes part and none is in charge. One that finds its documents already gone leaves the rest to
 //! whichever is ahead of it.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bson::raw::CStr;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::future::join_all;
 use waybill_catalog::{CollectionEntry, Route, SystemCollection};
-use waybill_document::{IndexSpec, trusted};
+use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{
-    Change, Document, GroupId, Query, Reply, Request, Statement, StatementResult, Target, Timestamp, Yield,
+    Change, CollectionId, Document, GroupId, Instant, Query, Reply, Request, Statement, StatementResult, Target,
+    Timestamp, Yield,
 };
 
 use crate::Worker;
-use crate::error::{Cause, Fault, unexpected_reply};
+use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
+use crate::runtime::lock;
 use crate::worker::Chore;
 
 pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,6 +41,35 @@ const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A pass reads one snapshot, which keeps old versions.
 const PASS_MAX: Duration = Duration::from_secs(30);
 
+/// After a pass that failed on some document, which the next would meet again.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(60);
+/// After one that seems to have stopped a primary.
+const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The collections that this router is leaving alone: each until a time, or until its entry has a later revision.
+#[derive(Default)]
+pub(crate) struct StoppedExpiry(Mutex<BTreeMap<CollectionId, (Instant, u64)>>);
+
+impl StoppedExpiry {
+    fn includes(&self, entry: &CollectionEntry, now: Instant) -> bool {
+        let mut stopped = lock(&self.0);
+        stopped.retain(|_, (until, _)| now < *until);
+        stopped.get(&entry.id).is_some_and(|&(_, revision)| entry.revision <= revision)
+    }
+
+    fn note_failure(&self, entry: &CollectionEntry, cause: &Cause, now: Instant) {
+        let rest = match cause.code {
+            code if is_transient(code) || code == Code::OutOfDiskSpace => return,
+            Code::RequestStoppedPrimary => REST_AFTER_HARM,
+            _ => REST_AFTER_FAILURE,
+        };
+        // The message may quote a document.
+        let (namespace, code, rest_s) = (&entry.namespace, cause.code.name(), rest.as_secs());
+        tracing::error!(namespace, code, rest_s, "expiry cannot finish a document, and has stopped for now");
+        lock(&self.0).insert(entry.id, (now + rest, entry.revision));
+    }
+}
+
 impl Worker {
     /// Starts a pass over each collection that has a TTL index.
     pub(crate) async fn start_expiry(&self) -> Result<(), Cause> {
@@ -49,7 +81,16 @@ impl Worker {
         let now = self.agreed_time().await?;
         for entry in entries {
             let entry = CollectionEntry::from_document(trusted(&entry))?;
-            self.start_chore(Chore::Expire(entry.id), async move |worker| worker.expire(&entry, now).await);
+            if self.process().stopped_expiry.includes(&entry, self.now().instant) {
+                continue;
+            }
+            self.start_chore(Chore::Expire(entry.id), async move |worker| {
+                let stopped = &worker.process().stopped_expiry;
+                worker
+                    .expire(&entry, now)
+                    .await
+                    .inspect_err(|it| stopped.note_failure(&entry, it, worker.now().instant))
+            });
         }
         Ok(())
     }

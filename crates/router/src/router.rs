@@ -89,6 +89,7 @@ pub(crate) struct Process {
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
+    pub(crate) stopped_expiry: crate::expiry::StoppedExpiry,
     workers: Counter,
     attempts: Counter,
     seeds: Mutex<SmallRng>,
@@ -145,6 +146,7 @@ impl Router {
             settled: Counter::default(),
             housekeeping_due: Mutex::default(),
             expiry_due: Mutex::default(),
+            stopped_expiry: Default::default(),
             workers: Counter::default(),
             attempts: Counter::default(),
             seeds: Mutex::new(seeds),

@@ -97,6 +97,7 @@ impl Worker {
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
+            NodeMessage::Suspect { id, term } => self.0.links.borrow_mut().handle_suspect(from, id, term),
             NodeMessage::Wounded(attempt) => self.0.links.borrow_mut().handle_wound(attempt),
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),

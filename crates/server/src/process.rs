@@ -39,11 +39,28 @@ pub(crate) fn prepare(settings: &Settings) -> anyhow::Result<()> {
         std::process::abort();
     }));
 
+    if settings.test_commands {
+        waybill_document::arm_fail_point(strike);
+    }
+
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, limit = limit.current, "cannot raise the limit on open files");
     }
     Ok(())
+}
+
+/// Stages the bugs that evaluation could have.
+fn strike(fault: &str) {
+    match fault {
+        "panic" => panic!("a test asked for this"),
+        "abort" => std::process::abort(),
+        "spin" => {
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_secs(8) {}
+        }
+        _ => {}
+    }
 }
 
 /// As it is now: an operator can change it while the process runs.

@@ -51,6 +51,8 @@ pub(crate) enum Build {
     Running {
         since: Timestamp,
         next: Bytes,
+        /// How many new primaries have started on the step from `next`, and not been heard to finish it.
+        takeovers: u8,
     },
     /// It serves reads at this time or later. Versions replaced before then have no entries.
     Ready(Timestamp),

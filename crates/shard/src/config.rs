@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Activity;
+
 #[derive(Clone, Debug)]
 pub struct ShardConfig {
     /// For the latest versions of documents, sessions and sightings.
@@ -30,6 +32,8 @@ pub struct ShardConfig {
     pub router_silence_max: Duration,
     /// A prepare or an outcome that has stood this long is reported as in doubt, even if its router is alive.
     pub decision_overdue: Duration,
+    /// Where the shard shows what it is doing.
+    pub activity: Activity,
 }
 
 impl Default for ShardConfig {
@@ -49,6 +53,7 @@ impl Default for ShardConfig {
             lock_wait_max: Duration::from_secs(2),
             router_silence_max: Duration::from_secs(2),
             decision_overdue: Duration::from_secs(1),
+            activity: Activity::default(),
         }
     }
 }

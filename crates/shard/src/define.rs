@@ -49,7 +49,11 @@ impl Shard {
         let held_index = |index| held.as_ref().and_then(|held| held.index(index));
         let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none());
         let build = match held {
-            Some(_) => Build::Running { since: self.tick(), next: Bytes::copy_from_slice(&collection_prefix(id)) },
+            Some(_) => Build::Running {
+                since: self.tick(),
+                next: Bytes::copy_from_slice(&collection_prefix(id)),
+                takeovers: 0,
+            },
             None => Build::Ready(Timestamp::ZERO),
         };
         let unbuilt = IndexState { multikey: false, build };

@@ -2,26 +2,47 @@
 //!
 //! Writes keep the index from the moment that it is defined, so the build only adds entries for documents as they now
 //! stand. Its position is logged with those entries, and a new primary goes on from there.
+//!
+//! A document that stopped one primary would stop each of its successors, for ever. So a new primary logs that it is
+//! about to try the step, and waits for a majority to store that. After a few such tries the build fails.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionId, Failure, IndexId, Timestamp};
+use waybill_document::{Code, Error, trusted};
+use waybill_protocol::{CollectionId, Failure, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
-use crate::collections::{Build, CollectionState, Index};
+use crate::collections::{Build, CollectionState, Collections, Index};
 use crate::documents::DocumentScan;
 use crate::edit::index_keys;
 use crate::effort::rows_in;
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
 use crate::locks::LockKey;
-use crate::overlay::Secrecy;
+use crate::overlay::{EntryNumber, Secrecy};
 use crate::shard::Shard;
 use crate::waiting::Wait;
 
 /// The pause between steps, which leaves most of the primary's time to live traffic.
 pub(crate) const BUILD_PAUSE: Duration = Duration::from_millis(3);
+/// With one, a single unlucky failover could fail a sound build.
+const TAKEOVERS_MAX: u8 = 2;
+/// A new primary leaves inherited builds alone for this long, so that a run of elections is not blamed on them.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
+
+/// The builds that this primary inherited and has taken no step in, with the entry that says that it is about to.
+pub(crate) struct Takeovers {
+    builds: BTreeMap<(CollectionId, IndexId), Option<EntryNumber>>,
+    due: Instant,
+}
+
+impl Takeovers {
+    pub(crate) fn of(collections: &Collections, now: Instant) -> Self {
+        Self { builds: collections.unbuilt_indexes().map(|build| (build, None)).collect(), due: now + TAKEOVER_DELAY }
+    }
+}
 
 impl Shard {
     pub(crate) fn await_index(&self, collection: CollectionId, index: IndexId) -> Result<()> {
@@ -44,13 +65,18 @@ impl Shard {
         for (collection, index) in std::mem::take(&mut self.builds) {
             let Some(collection) = self.collections.live(collection).cloned() else { continue };
             let Some(index) = collection.index(index) else { continue };
-            let Build::Running { since, next } = &index.state.build else { continue };
+            let Build::Running { since, .. } = &index.state.build else { continue };
             // Transactions prepared before the index was defined will write no entries for it.
             let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
                 && !self.escrow.pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
-            let build = if drained { self.build_step(store, &collection, index, *since, next)? } else { None };
+            let build = if drained { self.advance_build(store, &collection, index)? } else { None };
             if !matches!(build, Some(Build::Ready(_) | Build::Failed(_))) {
                 self.builds.insert((collection.id(), index.id));
+            }
+            if let Some(Build::Failed(error)) = &build {
+                // The message may quote a document.
+                let (namespace, code) = (&collection.definition.namespace, error.code.name());
+                tracing::warn!(namespace, index = index.spec.name(), code, "an index could not be built");
             }
             if let Some(build) = build {
                 self.collections
@@ -59,6 +85,41 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    /// Returns the build's new state, if that has changed.
+    fn advance_build(
+        &mut self,
+        store: &dyn Store,
+        collection: &Arc<CollectionState>,
+        index: &Index,
+    ) -> Result<Option<Build>, StoreError> {
+        let &Build::Running { since, ref next, takeovers } = &index.state.build else { return Ok(None) };
+        let (name, unmoved) =
+            ((collection.id(), index.id), |takeovers| Build::Running { since, next: next.clone(), takeovers });
+        match self.takeovers.builds.get_mut(&name) {
+            Some(None) if takeovers >= TAKEOVERS_MAX => {
+                let message = format!(
+                    "building index {} of {} seems to have stopped several primaries at the same document",
+                    index.spec.name(),
+                    collection.definition.namespace
+                );
+                return Ok(Some(Build::Failed(Error::new(Code::IndexBuildAborted, message))));
+            }
+            Some(None) if self.now.instant < self.takeovers.due => return Ok(None),
+            Some(announced @ None) => {
+                self.collections
+                    .change_index(&mut self.overlay, name.0, name.1, |it| it.build = unmoved(takeovers + 1));
+                self.outbox.hurry(*announced.insert(self.overlay.latest()));
+                return Ok(None);
+            }
+            Some(Some(entry)) if !self.outbox.is_committed(*entry) => return Ok(None),
+            _ => drop(self.takeovers.builds.remove(&name)),
+        }
+        self.config.activity.begin("building an index", Some(collection.clone()), None);
+        let stepped = self.build_step(store, collection, index, since, next);
+        self.config.activity.end();
+        Ok(stepped?.or_else(|| (takeovers > 0).then(|| unmoved(0))))
     }
 
     /// Returns the build's new state, if it moved.
@@ -83,7 +144,7 @@ impl Shard {
         drop(scan);
         let effort_before = self.effort;
         for (done, (key, version)) in documents.iter().enumerate() {
-            let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone() });
+            let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone(), takeovers: 0 });
             if self.has_had_turn(effort_before) {
                 return Ok(stop_here());
             }
@@ -99,7 +160,7 @@ impl Shard {
             }
         }
         Ok(Some(match following {
-            Some(key) => Build::Running { since, next: key.bytes().clone() },
+            Some(key) => Build::Running { since, next: key.bytes().clone(), takeovers: 0 },
             None => Build::Ready(self.tick()),
         }))
     }

@@ -6,6 +6,7 @@
 //! Each request runs to its end against the store plus an overlay of rows that are not yet majority-committed, and its
 //! reply is held until all that it saw is. A request that meets a lock is parked, and later run again from the start.
 
+mod activity;
 mod cache;
 mod collections;
 mod commit;
@@ -54,6 +55,7 @@ mod upkeep;
 mod waiting;
 mod write;
 
+pub use activity::{Activity, Job, Requester};
 pub use config::ShardConfig;
 pub use hot::HotDocument;
 pub use outbox::Round;

@@ -87,6 +87,10 @@ impl Outbox {
         })
     }
 
+    pub(crate) fn is_committed(&self, entry: EntryNumber) -> bool {
+        entry <= self.committed
+    }
+
     pub(crate) fn is_confirmed(&self, round: Round) -> bool {
         round <= self.confirmed
     }

@@ -10,7 +10,6 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::ShardConfig;
 use crate::collections::Collections;
 use crate::contention::Contention;
 use crate::describe::IndexUses;
@@ -19,7 +18,7 @@ use crate::drain::Drain;
 use crate::escrow::Escrow;
 use crate::filters::ParsedFilters;
 use crate::halt::{Halt, Result};
-use crate::index_build::BUILD_PAUSE;
+use crate::index_build::{BUILD_PAUSE, Takeovers};
 use crate::live_sessions::Retirement;
 use crate::locks::{Locks, rank};
 use crate::moves::Moves;
@@ -36,6 +35,7 @@ use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
 use crate::waiting::Waiting;
 use crate::write::Liberties;
+use crate::{Requester, ShardConfig};
 
 /// How long an entry that no client is waiting for may wait for one to share its sync.
 const LINGER: Duration = Duration::from_millis(10);
@@ -70,6 +70,7 @@ pub struct Shard {
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
+    pub(crate) takeovers: Takeovers,
     pub(crate) index_uses: IndexUses,
     pub(crate) moves: Moves,
     pub(crate) marks: Marks,
@@ -130,6 +131,7 @@ impl Shard {
             timeline: Timeline::load(store, config.ceiling_lead, now)?,
             moves: Moves::load(store, &collections, now.instant)?,
             builds: collections.unbuilt_indexes().collect(),
+            takeovers: Takeovers::of(&collections, now.instant),
             collections,
             documents: Documents::new(config.cache_bytes / 16 * 13),
             filters: ParsedFilters::default(),
@@ -303,7 +305,17 @@ impl Shard {
 
     pub(crate) fn run(&mut self, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
         self.overlay.take_seen();
+        let collection = task.request.collection().and_then(|it| self.collections.known(it.id)).cloned();
+        let requester = Some(Requester { link: task.link, id: task.id, term: self.term });
+        let (kind, requester) = match task.request {
+            Request::Read(_) => ("a read", requester),
+            Request::Write(_) => ("a write", requester),
+            Request::Transfer(_) => ("a step of a move", requester),
+            _ => ("a vote, a decision or a definition", None),
+        };
+        self.config.activity.begin(kind, collection, requester);
         let outcome = self.serve(store, &mut task);
+        self.config.activity.end();
         self.overlay.mark_boundary();
         self.finish(task, outcome)
     }

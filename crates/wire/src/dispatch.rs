@@ -56,7 +56,11 @@ pub(crate) async fn answer(
         reply::failure(reply, &error.cause, reply::labels(error));
     }
     connection.time_shown.set(connection.host.worker.cluster_time());
-    connection.outcome.set(outcome.as_ref().map_or_else(|it| Outcome::Failed(it.cause.code), |_| Outcome::Succeeded));
+    connection.outcome.update(|so_far| match &outcome {
+        Ok(_) if so_far == Outcome::MetBug => so_far,
+        Ok(_) => Outcome::Succeeded,
+        Err(error) => Outcome::Failed(error.cause.code),
+    });
     if let Some(signature) = connection.host.worker.sign_time(connection.time_shown.get()) {
         reply::times(reply, connection.time_shown.get(), &signature);
     }

@@ -29,6 +29,8 @@ pub struct Finished {
 pub enum Outcome {
     /// `ok: 1`, although some of a batch's statements may have failed.
     Succeeded,
+    /// `ok: 1`, and a statement failed with `InternalError`.
+    MetBug,
     Failed(Code),
     /// Its client stopped waiting.
     Abandoned,

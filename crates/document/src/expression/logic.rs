@@ -15,6 +15,7 @@ use crate::{
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
+    Operator::new("$_testFault", Exactly(1), |call| crate::faults::strike(call.get(0)?.view()).map(|()| true.into())),
     Operator::new("$eq", Exactly(2), |call| Ok(order(call)?.is_eq().into())),
     Operator::new("$ne", Exactly(2), |call| Ok(order(call)?.is_ne().into())),
     Operator::new("$lt", Exactly(2), |call| Ok(order(call)?.is_lt().into())),

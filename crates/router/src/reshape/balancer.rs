@@ -23,6 +23,8 @@ const HURRY: u32 = 5;
 /// In rounds at their idle pace: how long a collection must stay uneven, since a bulk load often is for a moment.
 const UNEVEN_FOR: u32 = 3;
 const REST_AFTER_FAILURE: u32 = 3;
+/// After a job that seems to have stopped a primary.
+const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
 /// Moving so little is all round trips and no load, so several such moves run at once.
 const SMALL_BYTES: u64 = 256 << 10;
 const LIGHT_JOBS_MAX: usize = 8;
@@ -252,6 +254,7 @@ impl Balancer {
             let rest = match failed {
                 Ok(()) => this.period / 2,
                 Err(cause) if cause.code == waybill_document::Code::Interrupted => this.period,
+                Err(cause) if cause.code == waybill_document::Code::RequestStoppedPrimary => REST_AFTER_HARM,
                 Err(_) => REST_AFTER_FAILURE * (this.period + (now - began).min(20 * this.period)),
             };
             memory.jobs.remove(&subject);

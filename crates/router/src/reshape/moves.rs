@@ -156,7 +156,7 @@ impl Worker {
             return Ok(());
         }
         let cause = carried.err().unwrap_or_else(unexpected_reply);
-        tracing::info!(namespace, from, to, %cause, "a move was called off");
+        tracing::warn!(namespace, from, to, %cause, "a move was called off");
         Err(cause)
     }
 

@@ -3,6 +3,8 @@
 //! A request has no timer of its own. One sweep over all that are in flight runs when the earliest needs attention,
 //! and at most once in `SWEEP_GAP`. A request waits as long as its primary answers pings, since it may be queued for a
 //! lock, and for `election_wait` when none does.
+//!
+//! The exception is a request that its primary has named as a suspect, which never goes to a later primary.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, Waker};
@@ -95,6 +97,8 @@ struct Flight {
     stall: Stall,
     /// Why it is known to be waiting: for a lock, or for its place in a backlog.
     queued: Stall,
+    /// The term whose primary said that this request was stopping it.
+    suspected_in: Option<Term>,
 }
 
 enum Waiter {
@@ -242,6 +246,7 @@ impl Links {
             stall_due: silent_at.clamp(now + SWEEP_GAP, now + STALLED_AFTER),
             stall: Stall::Running,
             queued: Stall::Running,
+            suspected_in: None,
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
@@ -293,7 +298,30 @@ impl Links {
     pub(crate) fn handle_leadership(&mut self, now: Instant, from: NodeId, term: Term, primary: Option<MemberId>) {
         let Some(group) = self.groups.get_mut(&from.group) else { return };
         if group.handle_leadership(now, from.member, term, primary) {
+            self.fail_suspects(from.group);
             self.resend_backlog(now, from.group);
+        }
+    }
+
+    pub(crate) fn handle_suspect(&mut self, from: NodeId, id: RequestId, term: Term) {
+        if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.group == from.group) {
+            flight.suspected_in.get_or_insert(term);
+            self.fail_suspects(from.group);
+        }
+    }
+
+    /// Those whose primary has been replaced.
+    fn fail_suspects(&mut self, group: GroupId) {
+        let Some(term) = self.groups.get(&group).map(|group| group.term) else { return };
+        let is_culprit = |flight: &Flight| flight.group == group && flight.suspected_in.is_some_and(|then| then < term);
+        let culprits: BTreeSet<_> = self.flights.iter().filter(|(_, it)| is_culprit(it)).map(|(&id, _)| id).collect();
+        for id in culprits {
+            let message = format!(
+                "this request seems to have stopped the primary of group {}, and was not given to its successor; \
+                 if it was a write outside a transaction, it may or may not have taken effect",
+                GroupEntry::name_of(group)
+            );
+            self.answer(id, Err(Cause::new(Code::RequestStoppedPrimary, message).into()));
         }
     }
 

@@ -250,9 +250,13 @@ impl Batch {
     }
 
     /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
-    /// applications take one there to be final. A full disk leaves no receipt to make it so.
+    /// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
+    /// what became of a statement that stopped its primary.
     fn record(&mut self, index: usize, result: Result<Applied, Cause>) -> Result<(), Cause> {
-        let unsettled = |code| is_transient(code) || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace);
+        let unsettled = |code| {
+            is_transient(code)
+                || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace | Code::RequestStoppedPrimary)
+        };
         match result {
             Err(cause) if unsettled(cause.code) => return Err(cause),
             Err(_) => self.stopped = self.strict,

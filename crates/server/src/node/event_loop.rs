@@ -1,11 +1,12 @@
 //! The thread that owns a node's sockets and its core.
 
 use std::sync::mpsc::{Receiver, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage};
-use waybill_protocol::{NodeMessage, Now, RouterMessage};
+use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
@@ -23,7 +24,8 @@ pub(super) struct EventLoop {
     pub clocks: Clocks,
     pub poll: Poll,
     pub listener: Listener,
-    pub links: Links,
+    /// Never locked while the core works, so that the watchdog can speak if that does not end.
+    pub links: Arc<Mutex<Links>>,
     pub peers: Peers,
     /// It was started as a replacement, and has not yet said that it has caught up.
     pub is_newcomer: bool,
@@ -31,19 +33,33 @@ pub(super) struct EventLoop {
     pub log_jobs: Sender<LogJob>,
 }
 
+/// What the links have for the core.
+enum Arrival {
+    RouterCame(LinkId),
+    FromRouter(LinkId, RouterMessage),
+    RouterLeft(LinkId),
+    FromPeer(PeerMessage),
+    PeerLost(MemberId),
+}
+
+pub(super) fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
+    links.lock().expect("a panic ends the process")
+}
+
 impl EventLoop {
     /// Runs until the node has retired.
     pub(super) fn run(&mut self) -> Result<(), Fatal> {
         crate::avoid_disk_interrupts();
         let mut events = Events::with_capacity(1024);
-        let mut scratch = vec![0; SCRATCH_BYTES];
+        let (mut scratch, mut arrivals) = (vec![0; SCRATCH_BYTES], Vec::new());
         let mut measure_space_at = Instant::now();
         let mut report_at = Instant::now() + REPORT_EVERY;
         loop {
             let (instant, now) = self.clocks.read();
             self.note(instant, &events);
             self.read_mail(now);
-            self.read_links(instant, now, &mut scratch);
+            self.read_links(instant, &mut scratch, &mut arrivals);
+            self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_space_at <= instant {
                 measure_space_at = instant + FREE_SPACE_EVERY;
@@ -56,12 +72,13 @@ impl EventLoop {
 
             self.core.flush(now)?;
             self.carry_out_effects();
-            self.peers.arrange_calls(instant, &mut self.links, self.core.roster().version(), || self.core.addresses());
+            self.peers
+                .arrange_calls(instant, &mut lock(&self.links), self.core.roster().version(), || self.core.addresses());
             if self.core.is_retired() {
                 return Ok(());
             }
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
-            let deadlines = [core_deadline, self.links.deadline(instant), self.listener.retry_at()];
+            let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
             net::wait(&mut self.poll, &mut events, &deadlines);
         }
     }
@@ -84,15 +101,16 @@ impl EventLoop {
 
     fn note(&mut self, instant: Instant, events: &Events) {
         let mut has_callers = self.listener.retry_at().is_some_and(|due| due <= instant);
+        let mut links = lock(&self.links);
         for event in events {
             match event.token().into() {
-                Source::Link(id) => self.links.note(id, event),
+                Source::Link(id) => links.note(id, event),
                 Source::Listener => has_callers = true,
                 Source::Waker | Source::Client(_) => {}
             }
         }
         while has_callers && let Some(socket) = self.listener.accept(instant) {
-            self.links.adopt(instant, socket);
+            links.adopt(instant, socket);
         }
     }
 
@@ -109,52 +127,63 @@ impl EventLoop {
         }
     }
 
-    fn read_links(&mut self, instant: Instant, now: Now, scratch: &mut [u8]) {
-        let Self { core, peers, links, .. } = self;
-        let mut inspections = Vec::new();
-        links.receive(instant, scratch, |link, party, event| {
+    fn read_links(&mut self, instant: Instant, scratch: &mut [u8], arrivals: &mut Vec<Arrival>) {
+        let peers = &mut self.peers;
+        lock(&self.links).receive(instant, scratch, |link, party, event| {
             match (party, event) {
-                (Party::Router, LinkEvent::Up) => core.handle_link_opened(link),
-                (Party::Router, LinkEvent::Message(bytes)) => match net::decode(bytes)? {
-                    RouterMessage::Inspect { id } => inspections.push((link, id)),
-                    message => core.handle_router_message(now, link, message),
-                },
-                (Party::Router, LinkEvent::Down) => core.handle_link_closed(now, link),
+                (Party::Router, LinkEvent::Up) => arrivals.push(Arrival::RouterCame(link)),
+                (Party::Router, LinkEvent::Message(bytes)) => {
+                    arrivals.push(Arrival::FromRouter(link, net::decode(bytes)?))
+                }
+                (Party::Router, LinkEvent::Down) => arrivals.push(Arrival::RouterLeft(link)),
                 (Party::Node(_, peer), LinkEvent::Up) => peers.add(peer, link),
                 (Party::Node(_, peer), LinkEvent::Message(bytes)) => {
                     let message: PeerMessage = net::decode(bytes)?;
                     if message.from != peer {
                         return Err(net::invalid(format!("member {peer} sent a message as {}", message.from)));
                     }
-                    core.handle_peer_message(now, message);
+                    arrivals.push(Arrival::FromPeer(message));
                 }
                 (Party::Node(_, peer), LinkEvent::Down) => {
-                    if peers.remove(peer, link) {
-                        core.handle_peer_lost(now, peer);
-                    }
+                    arrivals.extend(peers.remove(peer, link).then_some(Arrival::PeerLost(peer)));
                 }
             }
             Ok(())
         });
+    }
+
+    fn deliver(&mut self, now: Now, arrivals: &mut Vec<Arrival>) {
+        let (core, mut inspections) = (&mut self.core, Vec::new());
+        for arrival in arrivals.drain(..) {
+            match arrival {
+                Arrival::RouterCame(link) => core.handle_link_opened(link),
+                Arrival::FromRouter(link, RouterMessage::Inspect { id }) => inspections.push((link, id)),
+                Arrival::FromRouter(link, message) => core.handle_router_message(now, link, message),
+                Arrival::RouterLeft(link) => core.handle_link_closed(now, link),
+                Arrival::FromPeer(message) => core.handle_peer_message(now, message),
+                Arrival::PeerLost(peer) => core.handle_peer_lost(now, peer),
+            }
+        }
         if !inspections.is_empty() {
             let report = super::report::of(core, now);
             for (link, id) in inspections {
-                links.send(link, &NodeMessage::Report { id, report: report.clone() });
+                lock(&self.links).send(link, &NodeMessage::Report { id, report: report.clone() });
             }
         }
     }
 
     /// The log's job starts before any socket is written, so the sync runs while the entries travel.
     fn carry_out_effects(&mut self) {
+        let mut links = lock(&self.links);
         while let Some(effect) = self.core.poll_effect() {
             match effect {
                 Effect::WriteLog(job) => self.log_jobs.send(job).expect("the log's thread never ends"),
-                Effect::ToRouter { link, message } => self.links.send(link, &message),
+                Effect::ToRouter { link, message } => links.send(link, &message),
                 Effect::ToPeer(message) => {
-                    self.peers.links_with(message.to).for_each(|link| self.links.send(link, &message));
+                    self.peers.links_with(message.to).for_each(|link| links.send(link, &message));
                 }
             }
         }
-        self.links.flush();
+        links.flush();
     }
 }

@@ -7,9 +7,11 @@ mod event_loop;
 mod peers;
 mod report;
 mod vitals;
+mod watchdog;
 
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use mio::Poll;
@@ -63,7 +65,9 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
 
     let clocks = Clocks::start();
     let (store, log, mark) = (disk.open_store(settings)?, disk.open_log()?, disk.open_mark()?);
-    let core = Node::open(core_config(&config, settings), store, log, mark, clocks.read().1)
+    let core_config = core_config(&config, settings);
+    let activity = core_config.shard.activity.clone();
+    let core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
     let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone(), vitals)?;
     process::on_termination(move |_| mailbox.post(Mail::Stop))?;
@@ -72,6 +76,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let own = Party::Node(group, member);
     let links =
         Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics).with_tls(tls);
+    let links = Arc::new(Mutex::new(links));
+    watchdog::start(activity, links.clone())?;
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 

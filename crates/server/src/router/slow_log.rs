@@ -1,9 +1,11 @@
-//! A line in the log for each slow command. In an outage all are slow, so lines are rationed and the rest counted.
+//! A line in the log for each slow command, and each that met a bug or stopped a primary. In an outage all are slow,
+//! so lines are rationed and the rest counted.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use waybill_document::Code;
 use waybill_protocol::Instant;
 use waybill_wire::{Finished, Outcome};
 
@@ -13,6 +15,8 @@ pub(super) struct SlowLog {
     threshold: Duration,
     count: AtomicU64,
     ration: Mutex<Ration>,
+    /// Apart, since a command that stops a primary makes many others slow.
+    harm_ration: Mutex<Ration>,
 }
 
 #[derive(Default)]
@@ -24,14 +28,27 @@ struct Ration {
 
 impl SlowLog {
     pub(super) fn new(threshold: Duration) -> Self {
-        Self { threshold, count: AtomicU64::new(0), ration: Mutex::default() }
+        Self { threshold, count: AtomicU64::new(0), ration: Mutex::default(), harm_ration: Mutex::default() }
     }
 
     pub(super) fn count(&self) -> u64 {
         self.count.load(Relaxed)
     }
 
+    fn report_harm(&self, command: &Finished, now: Instant) {
+        let harm = match command.outcome {
+            Outcome::Failed(Code::RequestStoppedPrimary) => "this command seems to have stopped a primary",
+            Outcome::Failed(Code::InternalError) | Outcome::MetBug => "this command met a bug in Waybill",
+            _ => return,
+        };
+        if self.harm_ration.lock().expect("a panic ends the process").draw(now.0.as_secs()).is_some() {
+            let (namespace, shape, connection) = (command.namespace(), command.shape(), command.connection);
+            tracing::error!(command = command.name(), namespace, shape, connection, "{harm}");
+        }
+    }
+
     pub(super) fn consider(&self, command: &Finished, took: Duration, now: Instant) {
+        self.report_harm(command, now);
         if took < self.threshold {
             return;
         }
@@ -39,7 +56,7 @@ impl SlowLog {
         let Some(skipped) = self.ration.lock().expect("a panic ends the process").draw(now.0.as_secs()) else { return };
         // An error's message may quote a document, so only its code is given.
         let (outcome, code) = match command.outcome {
-            Outcome::Succeeded => ("ok", None),
+            Outcome::Succeeded | Outcome::MetBug => ("ok", None),
             Outcome::Failed(code) => ("failed", Some(code.0)),
             Outcome::Abandoned => ("abandoned", None),
         };

@@ -32,7 +32,10 @@ impl Shard {
         for id in std::mem::take(&mut self.moves.sweeps) {
             let Some(collection) = self.collections.live(id).cloned() else { continue };
             let Some(start) = &collection.custody.sweep else { continue };
-            let next = self.sweep_step(store, &collection, start)?;
+            self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
+            let next = self.sweep_step(store, &collection, start);
+            self.config.activity.end();
+            let next = next?;
             let time = self.tick();
             self.change_custody(id, |custody| (custody.sweep, custody.tidy_since) = (next, time));
         }

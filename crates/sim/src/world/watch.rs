@@ -92,6 +92,7 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
+            NodeMessage::Suspect { .. } => (None, None),
             NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Wounded(_) => (None, None),
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {

@@ -108,6 +108,9 @@ async fn write_batch(
     call.reply.count("n", applied(&outcomes).map(|(_, applied)| affected(applied)).sum());
     if outcomes.iter().any(|outcome| outcome.result.is_err()) {
         write_errors(call.reply, &outcomes);
+        if outcomes.iter().any(|outcome| outcome.result.as_ref().is_err_and(|it| it.code == Code::InternalError)) {
+            call.connection.outcome.set(crate::Outcome::MetBug);
+        }
     }
     Ok(outcomes)
 }
