@@ -7,6 +7,8 @@ use anyhow::ensure;
 use serde::Serialize;
 
 use crate::Part;
+use crate::job::MOVES_PERCENT;
+use crate::job::network::ITEMS;
 use crate::schedule::BURST_LENGTH;
 
 /// Runs a freight company's peak hour against any MongoDB-compatible server, checks every answer and audits the data.
@@ -31,6 +33,12 @@ pub struct Args {
     /// Writes a second, arriving at random whatever the server does; 0 runs flat out
     #[arg(long, default_value_t = 1000)]
     pub rate: u32,
+    /// Moves a second of the busiest item, with the others in step [default: 1.8% of moves, or 189 at the full peak]
+    #[arg(long, value_name = "MOVES", conflicts_with = "even_items")]
+    pub busiest: Option<f64>,
+    /// Makes every item as busy as any other
+    #[arg(long)]
+    pub even_items: bool,
     /// Length of the timed run
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     pub seconds: u32,
@@ -101,6 +109,11 @@ impl Args {
             ensure!(self.rate > 0, "--burst doubles --rate, so that cannot be 0");
             ensure!(self.length() >= needed, "this burst needs --seconds {} or more, to drain", needed.as_secs());
         }
+        if let Some(share) = self.busiest_share() {
+            ensure!(self.workload == Workload::Peak, "the stress workloads have only one item");
+            let is_possible = (1.0 / f64::from(ITEMS)..=0.5).contains(&share);
+            ensure!(is_possible, "--busiest needs a fixed --rate, and must be from a 2,000th to a half of its moves");
+        }
         if self.generator != Part::WHOLE {
             let count = self.generator.count;
             ensure!(self.database.is_some(), "generators find each other by --database, so name one");
@@ -114,11 +127,17 @@ impl Args {
     /// What generators that share a job must agree on.
     pub(crate) fn describe_job(&self) -> String {
         let Self { rate, seconds, docs, seed, burst, timeout, wide, reads_by_key, .. } = self;
-        let (count, clients) = (self.generator.count, self.all_clients());
+        let (count, clients, busiest) = (self.generator.count, self.all_clients(), self.busiest_share());
         format!(
             "{count} generators, rate {rate}, {seconds} s, {docs} documents, {clients} clients, seed {seed}, \
-             burst {burst:?}, timeout {timeout}, wide {wide}, reads by key {reads_by_key}"
+             burst {burst:?}, timeout {timeout}, wide {wide}, reads by key {reads_by_key}, busiest {busiest:?}"
         )
+    }
+
+    /// The busiest item's share of moves, unless it is the usual one.
+    pub(crate) fn busiest_share(&self) -> Option<f64> {
+        let asked = self.busiest.map(|moves| moves / (f64::from(self.rate) * MOVES_PERCENT / 100.0));
+        asked.or(self.even_items.then_some(1.0 / f64::from(ITEMS)))
     }
 
     pub(crate) fn length(&self) -> Duration {

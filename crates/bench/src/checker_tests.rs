@@ -90,7 +90,7 @@ impl Books {
 
     /// Carries out a move in full, and tells the ledger that it committed or that it aborted.
     fn apply_move(&mut self, is_acknowledged: bool) -> Move {
-        let (pallet, from) = self.ledger.claim_pallet(0).unwrap();
+        let (pallet, from) = self.ledger.claim_pallet(0..1).unwrap();
         let to = (0..2).map(|index| self.schema.network.site(0, index)).find(|&to| to != from).unwrap();
         let line = InvoiceLine { id: 1, pallet, from, to };
         let plan = Move { line, item: 0, invoice: Invoices.document(3), shipment: None };

@@ -174,10 +174,9 @@ impl Ledger {
         self.moves_allocated.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// The first free pallet from `wanted` on, and its warehouse. It is free again when its move commits or aborts.
-    pub(crate) fn claim_pallet(&self, wanted: u64) -> Option<(u64, u32)> {
-        let count = self.pallets.len() as u64;
-        (wanted..wanted + count).map(|pallet| pallet % count).find_map(|pallet| {
+    /// The first of the candidates that is free, and its warehouse. It is free again when its move commits or aborts.
+    pub(crate) fn claim_pallet(&self, mut candidates: impl Iterator<Item = u64>) -> Option<(u64, u32)> {
+        candidates.find_map(|pallet| {
             let warehouse = self.pallets[pallet as usize].fetch_or(CLAIMED, Ordering::Acquire);
             (warehouse & CLAIMED == 0).then_some((pallet, warehouse))
         })

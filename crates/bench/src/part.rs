@@ -1,8 +1,7 @@
 //! One generator's part of a job that several share.
 //!
-//! Invariant: every document belongs to exactly one generator, which alone writes and audits it. So each keeps
-//! its own ledger and every check stays exact. They share the collections, and divide the items and the customers by
-//! turns, so that the hottest document is nearly as hot as under one generator at the whole rate.
+//! Invariant: every document belongs to exactly one generator, which alone writes and audits it. So each keeps its own
+//! ledger and every check stays exact. They share the collections, and divide the items by turns.
 
 use std::fmt;
 use std::str::FromStr;

@@ -19,6 +19,7 @@ pub(crate) struct Record {
     /// Each move is kept, so that percentiles can be taken afterwards over any time and any groups.
     pub(crate) moves: Vec<MoveSample>,
     pub(crate) latencies: BTreeMap<Operation, Latencies>,
+    pub(crate) busiest_item: Latencies,
     pub(crate) move_retries: u64,
     pub(crate) move_attempts_max: u32,
     pub(crate) errors: BTreeMap<String, ErrorCount>,
@@ -59,8 +60,15 @@ pub(crate) struct Finished {
     pub(crate) due: Duration,
     pub(crate) at: Duration,
     pub(crate) ending: Ending,
+    pub(crate) details: Details,
+}
+
+#[derive(Default)]
+pub(crate) struct Details {
     pub(crate) groups: Groups,
+    /// Of a move.
     pub(crate) attempts: u32,
+    pub(crate) is_of_busiest_item: bool,
 }
 
 pub(crate) enum Ending {
@@ -76,6 +84,7 @@ impl Record {
             seconds: Vec::new(),
             moves: Vec::new(),
             latencies: BTreeMap::new(),
+            busiest_item: Latencies::default(),
             move_retries: 0,
             move_attempts_max: 0,
             errors: BTreeMap::new(),
@@ -84,13 +93,17 @@ impl Record {
     }
 
     pub(crate) fn add(&mut self, finished: Finished, run_end: Duration) {
-        let Finished { operation, due, at, ending, groups, attempts } = finished;
+        let Finished { operation, due, at, ending, details: Details { groups, attempts, is_of_busiest_item } } =
+            finished;
         let mut latency = at.saturating_sub(due);
         if !matches!(ending, Ending::Acknowledged) {
             latency = latency.max(self.timeout);
         }
         let latency_us = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
         self.latencies.entry(operation).or_default().microseconds += u64::from(latency_us);
+        if is_of_busiest_item {
+            self.busiest_item.microseconds += u64::from(latency_us);
+        }
         if operation == Operation::Move {
             self.moves.push(MoveSample { due_ms: due.as_millis() as u32, latency_us, groups });
             self.move_retries += u64::from(attempts.saturating_sub(1));
@@ -141,6 +154,7 @@ impl Record {
         for (operation, latencies) in other.latencies {
             self.latencies.entry(operation).or_default().microseconds += latencies.microseconds;
         }
+        self.busiest_item.microseconds += other.busiest_item.microseconds;
         self.move_retries += other.move_retries;
         self.move_attempts_max = self.move_attempts_max.max(other.move_attempts_max);
         for (cause, error) in other.errors {
@@ -216,7 +230,7 @@ mod tests {
 
     fn finished(due_ms: u64, at_ms: u64, ending: Ending) -> Finished {
         let (due, at) = (Duration::from_millis(due_ms), Duration::from_millis(at_ms));
-        Finished { operation: Operation::Move, due, at, ending, groups: Groups::default(), attempts: 1 }
+        Finished { operation: Operation::Move, due, at, ending, details: Details::default() }
     }
 
     #[test]

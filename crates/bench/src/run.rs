@@ -86,8 +86,9 @@ impl Run<'_> {
         let (args, began) = (self.args, Instant::now());
         (self.observer)(Phase::Loading);
         self.progress.say(format_args!("Loading {} documents into {}", args.docs, self.database));
-        let schema =
-            Schema::new(args.workload, args.seed, args.docs, args.all_clients(), args.generator).widened(args.wide);
+        let schema = Schema::new(args.workload, args.seed, args.docs, args.all_clients(), args.generator)
+            .widened(args.wide)
+            .with_busiest_share(args.busiest_share());
         if args.generator.is_first() {
             load::create_collections(&mut self.session(), &self.database, &schema, self.topology.is_sharded).await?;
         }
@@ -99,7 +100,19 @@ impl Run<'_> {
         let (ledger, silences) = (Ledger::new(&schema), Silences::new(placement.group_count()));
         let (database, timeout) = (self.database.clone(), Duration::from_secs(args.timeout.into()));
         let (workload, reads_by_key, pages) = (args.workload, args.reads_by_key, Pages::after_loading(&schema));
-        let job = Job { workload, reads_by_key, database, timeout, schema, placement, ledger, pages, loaded_at };
+        let moves_weight = schema.moves_weight();
+        let job = Job {
+            workload,
+            reads_by_key,
+            moves_weight,
+            database,
+            timeout,
+            schema,
+            placement,
+            ledger,
+            pages,
+            loaded_at,
+        };
         let stage = Arc::new(Stage { job, clock: OnceLock::new(), silences });
         let (mut findings, latest) = self.time(&stage, load_time)?;
 

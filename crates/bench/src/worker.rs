@@ -12,9 +12,8 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 
 use crate::client::{ClusterTime, Pool, Session, Topology};
-use crate::job::placement::Groups;
 use crate::job::{Clerk, Job, Operation};
-use crate::record::{Ending, Finished, Record};
+use crate::record::{Details, Ending, Finished, Record};
 use crate::schedule::{Alarm, Arrivals, Clock};
 use crate::silence::Silences;
 
@@ -110,7 +109,7 @@ impl Worker {
                 self.became_idle.notified().await;
             }
             if clock.now() > clock.end() + GRACE {
-                self.note(operation, due, Ending::NeverStarted, Groups::default(), 0);
+                self.note(operation, due, Ending::NeverStarted, Details::default());
                 continue;
             }
             let (worker, mut clerk) = (self.clone(), self.hire(random));
@@ -153,26 +152,26 @@ impl Worker {
     async fn perform(&self, clerk: &mut Clerk, operation: Operation, due: Duration) {
         let job = &self.stage.job;
         clerk.session.begin_operation(job.timeout);
-        let (mut groups, mut attempts) = (Groups::default(), 1);
-        let mut locate = |id| groups = job.placement.groups_of(&job.schema, [id]);
+        let mut details = Details::default();
+        let mut locate = |id| details.groups = job.placement.groups_of(&job.schema, [id]);
         let result = match operation {
             Operation::Update => clerk.update(job).await.map(&mut locate),
             Operation::Insert => clerk.insert(job).await.map(&mut locate),
             Operation::Read(read) => clerk.read(job, read).await,
             Operation::Move => {
                 let attempted = clerk.move_pallet(job).await;
-                (groups, attempts) = (attempted.groups, attempted.attempts);
+                details = attempted.details;
                 attempted.result
             }
         };
-        self.note(operation, due, result.map_or_else(Ending::Failed, |()| Ending::Acknowledged), groups, attempts);
+        self.note(operation, due, result.map_or_else(Ending::Failed, |()| Ending::Acknowledged), details);
     }
 
-    fn note(&self, operation: Operation, due: Duration, ending: Ending, groups: Groups, attempts: u32) {
+    fn note(&self, operation: Operation, due: Duration, ending: Ending, details: Details) {
         let (at, end) = (self.clock().now(), self.clock().end());
         if matches!(ending, Ending::Acknowledged) && at < end {
-            groups.as_slice().iter().for_each(|&group| self.stage.silences.note_write(group, at));
+            details.groups.as_slice().iter().for_each(|&group| self.stage.silences.note_write(group, at));
         }
-        self.record.lock().add(Finished { operation, due, at, ending, groups, attempts }, end);
+        self.record.lock().add(Finished { operation, due, at, ending, details }, end);
     }
 }

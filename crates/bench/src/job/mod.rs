@@ -30,6 +30,8 @@ use crate::ledger::Ledger;
 pub(crate) struct Job {
     pub(crate) workload: Workload,
     pub(crate) reads_by_key: bool,
+    /// As [`Schema::moves_weight`], which is slow.
+    pub(crate) moves_weight: f64,
     pub(crate) database: Arc<str>,
     pub(crate) timeout: Duration,
     pub(crate) schema: Schema,
@@ -78,6 +80,8 @@ impl Operation {
     }
 }
 
+/// Of the whole job's writes.
+pub(crate) const MOVES_PERCENT: f64 = 15.0;
 /// A document this many places from the newest is half as busy as the newest.
 const RECENCY_SCALE: f64 = 1000.0;
 
@@ -92,19 +96,20 @@ impl Job {
         Clerk { session: self.session(pool), random: SmallRng::seed_from_u64(seed), last_written: None }
     }
 
+    /// For each write of an even share of the whole job.
     pub(crate) fn operations_per_write(&self) -> f64 {
-        if self.workload == Workload::Peak { 2.0 } else { 1.0 }
+        if self.workload == Workload::Peak { (185.0 + self.moves_weight) / 100.0 } else { 1.0 }
     }
 
     pub(crate) fn draw_operation(&self, random: &mut SmallRng) -> Operation {
         if self.workload != Workload::Peak {
             return Operation::Move;
         }
-        match random.random_range(0..200) {
-            0..65 => Operation::Update,
-            65..85 => Operation::Insert,
-            85..100 => Operation::Move,
-            _ => Operation::Read(Read::draw(self, random)),
+        match random.random_range(0.0..185.0 + self.moves_weight) {
+            ..65.0 => Operation::Update,
+            ..85.0 => Operation::Insert,
+            ..185.0 => Operation::Read(Read::draw(self, random)),
+            _ => Operation::Move,
         }
     }
 

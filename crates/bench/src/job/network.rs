@@ -17,10 +17,13 @@ pub(crate) struct Network {
     pub(crate) pallets: u64,
     /// The warehouse that is in every move, if there is one.
     pub(crate) bottleneck: Option<u32>,
+    /// An item's share of the pallets falls as one over this plus its number.
+    popularity_scale: f64,
     units_per_item: Vec<i64>,
 }
 
 pub(crate) const WAREHOUSES: u32 = 200;
+pub(crate) const ITEMS: u32 = 2000;
 const HUBS: u32 = 3;
 /// Gives the first of 2,000 items 1.8% of the pallets, and so each of its stock documents 0.7% of moves.
 const POPULARITY_SCALE: f64 = 10.0;
@@ -28,19 +31,45 @@ const POPULARITY_SCALE: f64 = 10.0;
 impl Network {
     pub(crate) fn new(workload: Workload, pallets: u64) -> Self {
         let (items, sites_per_item, bottleneck) = match workload {
-            Workload::Peak => (2000, 5, None),
+            Workload::Peak => (ITEMS, 5, None),
             Workload::Hot | Workload::Contended => (1, WAREHOUSES, Some(0)),
         };
-        let mut network = Self { items, sites_per_item, pallets, bottleneck, units_per_item: vec![0; items as usize] };
-        for pallet in 0..pallets {
-            let item = network.item_on(pallet);
-            network.units_per_item[item as usize] += units_on(pallet);
+        let network =
+            Self { items, sites_per_item, pallets, bottleneck, popularity_scale: 0.0, units_per_item: vec![] };
+        network.with_popularity_scale(POPULARITY_SCALE)
+    }
+
+    /// Steepens or flattens the items' popularity until the first has `share` of the pallets.
+    pub(crate) fn with_busiest_share(self, share: f64) -> Self {
+        let share_at = |scale: f64| (1.0 / scale).ln_1p() / (f64::from(self.items) / scale).ln_1p();
+        let (mut steep, mut flat) = (1e-6f64, 1e7);
+        for _ in 0..64 {
+            let middle = (steep * flat).sqrt();
+            *(if share_at(middle) > share { &mut steep } else { &mut flat }) = middle;
         }
-        network
+        self.with_popularity_scale(flat)
+    }
+
+    fn with_popularity_scale(mut self, scale: f64) -> Self {
+        (self.popularity_scale, self.units_per_item) = (scale, vec![0; self.items as usize]);
+        for pallet in 0..self.pallets {
+            let item = self.item_on(pallet);
+            self.units_per_item[item as usize] += units_on(pallet);
+        }
+        self
+    }
+
+    /// Every pallet, in the order in which to try them: those of the same item first, so that an item whose moves are
+    /// queueing is offered no fewer until all its pallets are in one.
+    pub(crate) fn pallets_like(&self, wanted: u64) -> impl Iterator<Item = u64> {
+        let item = self.item_on(wanted);
+        let is_like = move |&pallet: &u64| self.item_on(pallet) == item;
+        let (later, earlier) = (wanted..self.pallets, 0..wanted);
+        later.clone().take_while(is_like).chain(earlier.clone().rev().take_while(is_like)).chain(later).chain(earlier)
     }
 
     pub(crate) fn item_on(&self, pallet: u64) -> u32 {
-        zipf((pallet as f64 + 0.5) / self.pallets as f64, self.items.into(), POPULARITY_SCALE) as u32
+        zipf((pallet as f64 + 0.5) / self.pallets as f64, self.items.into(), self.popularity_scale) as u32
     }
 
     /// What no move changes: the item's units over all its warehouses.

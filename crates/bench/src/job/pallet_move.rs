@@ -15,6 +15,7 @@ use super::{Clerk, Job, scramble, unix_ms};
 use crate::client::{Command, Error, Outcome, Sequence, Session, Writer};
 use crate::failure::{Failure, require};
 use crate::ledger::Floor;
+use crate::record::Details;
 use crate::{Workload, check};
 
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +38,7 @@ pub(crate) struct InvoiceLine {
 
 pub(crate) struct Attempted {
     pub(crate) result: Result<(), Failure>,
-    pub(crate) groups: Groups,
-    pub(crate) attempts: u32,
+    pub(crate) details: Details,
 }
 
 /// The statements of a move beyond its four writes.
@@ -59,7 +59,7 @@ impl Clerk {
         let shape = Shape::draw(job.workload, &mut self.random);
         let Some((plan, groups)) = Move::draw(job, shape, &mut self.random) else {
             // Every pallet is held by a move that got no answer.
-            return Attempted { result: Err(Error::TimedOut.into()), groups: Groups::default(), attempts: 0 };
+            return Attempted { result: Err(Error::TimedOut.into()), details: Details::default() };
         };
         let floors = job.ledger.begin_move(&plan);
         floors.iter().for_each(|floor| self.session.advance_to(floor.time));
@@ -86,7 +86,7 @@ impl Clerk {
                 Err(error.into())
             }
         };
-        Attempted { result, groups, attempts }
+        Attempted { result, details: Details { groups, attempts, is_of_busiest_item: plan.item == 0 } }
     }
 }
 
@@ -149,7 +149,7 @@ impl Move {
 
     fn draw(job: &Job, shape: Shape, random: &mut SmallRng) -> Option<(Self, Groups)> {
         let network = &job.schema.network;
-        let (pallet, from) = job.ledger.claim_pallet(job.draw_pallet(random))?;
+        let (pallet, from) = job.ledger.claim_pallet(network.pallets_like(job.draw_pallet(random)))?;
         let item = network.item_on(pallet);
         let to = network.draw_destination(item, from, random);
         let line = InvoiceLine { id: job.ledger.allocate_move(), pallet, from, to };

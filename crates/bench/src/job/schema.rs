@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
 use super::network::{self, Network};
-use super::{scramble, zipf};
+use super::{MOVES_PERCENT, scramble, zipf};
 use crate::client::Writer;
 use crate::{Part, Workload};
 
@@ -96,6 +96,20 @@ impl Schema {
 
     pub(crate) fn widened(self, is_wide: bool) -> Self {
         Self { is_wide, ..self }
+    }
+
+    pub(crate) fn with_busiest_share(mut self, share: Option<f64>) -> Self {
+        if let Some(share) = share {
+            self.network = self.network.with_busiest_share(share);
+        }
+        self
+    }
+
+    /// How many moves this generator makes for each 85 of its other writes. It is in proportion to its pallets, so that
+    /// dividing the items makes none of them less busy.
+    pub(crate) fn moves_weight(&self) -> f64 {
+        let own = (0..self.network.pallets).filter(|&pallet| self.is_used(Collection::Pallets.document(pallet)));
+        MOVES_PERCENT * f64::from(self.part.count) * own.count() as f64 / self.network.pallets as f64
     }
 
     /// The field whose hash decides a document's group.
@@ -306,6 +320,24 @@ pub(crate) fn write_receipt(w: &mut Writer, token: u32) {
 mod tests {
     use super::*;
     use crate::client::Sequence;
+
+    /// The moves a second of item 0, which is the first generator's.
+    fn busiest_rate(rate: f64, count: u32, share: Option<f64>) -> f64 {
+        let schema = Schema::new(Workload::Peak, 1, 1_000_000, 1, Part { index: 0, count }).with_busiest_share(share);
+        let items = (0..schema.network.pallets).map(|pallet| schema.network.item_on(pallet));
+        let own: Vec<_> = items.filter(|&item| schema.part.owns_item(item)).collect();
+        let moves = rate / f64::from(count) * schema.moves_weight() / 100.0;
+        (moves * own.iter().filter(|&&item| item == 0).count() as f64 / own.len() as f64).round()
+    }
+
+    #[test]
+    fn the_busiest_item_is_as_busy_as_asked_however_many_generators_there_are() {
+        for count in [1, 24] {
+            assert_eq!(busiest_rate(70_000.0, count, None), 189.0);
+            assert_eq!(busiest_rate(20_000.0, count, Some(378.0 / 3000.0)), 378.0);
+            assert_eq!(busiest_rate(70_000.0, count, Some(1.0 / 2000.0)), 5.0);
+        }
+    }
 
     #[test]
     fn documents_vary_around_the_stated_size() {

@@ -57,7 +57,7 @@ pub struct Report {
     pub write_p99_ms: f64,
     pub read_p50_ms: f64,
     pub read_p99_ms: f64,
-    /// Each kind of write and read.
+    /// Each kind of write and read. The busiest item's moves that started are here twice.
     pub operations: BTreeMap<&'static str, OperationReport>,
 
     /// Operations that ended in an error or never started.

@@ -93,9 +93,10 @@ fn milliseconds(duration: Duration) -> f64 {
 }
 
 fn operations(record: &Record) -> BTreeMap<&'static str, OperationReport> {
-    let reports = record.latencies.iter().map(|(operation, latencies)| {
+    let kinds = record.latencies.iter().map(|(operation, latencies)| (operation.name(), latencies));
+    let reports = kinds.chain([("move_of_busiest_item", &record.busiest_item)]).map(|(name, latencies)| {
         let [p50_ms, p99_ms, p999_ms] = [0.5, 0.99, 0.999].map(|fraction| latencies.percentile_ms(fraction));
-        (operation.name(), OperationReport { count: latencies.count(), p50_ms, p99_ms, p999_ms })
+        (name, OperationReport { count: latencies.count(), p50_ms, p99_ms, p999_ms })
     });
     reports.collect()
 }
@@ -223,8 +224,7 @@ mod tests {
         for second in 0..30 {
             let due = Duration::from_secs(second);
             let (at, ending) = (due + Duration::from_millis(latency_ms(second)), Ending::Acknowledged);
-            let finished =
-                Finished { operation: Operation::Move, due, at, ending, groups: <_>::default(), attempts: 1 };
+            let finished = Finished { operation: Operation::Move, due, at, ending, details: <_>::default() };
             record.add(finished, Duration::MAX);
         }
         burst(&record, Duration::from_secs(10)..Duration::from_secs(20), 0).drain_ms
