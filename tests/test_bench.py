@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import subprocess
 
@@ -209,3 +210,18 @@ def test_a_wrong_page_or_list_is_noticed(uri, db, collection, field, complaint):
         running.process.send_signal(signal.SIGINT)
         report = running.finish(1)
     assert complaint in str(report["violations"]["examples"])
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("clients", [[], ["--clients", 20]])
+def test_work_that_queues_in_the_generator_behind_a_frozen_group_is_reported(clients):
+    with Cluster.running(groups=2) as cluster, MongoClient(cluster.uri) as client:
+        with bench(cluster.uri, client.larkspur, "--rate", 200, "--seconds", 4, *clients) as running:
+            running.wait_for("Running")
+            pid = cluster.process(cluster.primary("g1"))["pid"]
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                report = running.finish(0)
+            finally:
+                os.kill(pid, signal.SIGCONT)
+    assert (report["waited_for_client"] > 0) == bool(clients)

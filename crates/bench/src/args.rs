@@ -45,10 +45,12 @@ pub struct Args {
     /// Shipments, invoices and customs documents to load first, 3.3 KB each on average
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u64).range(100..))]
     pub docs: u64,
-    /// Operations in flight, each on its own connection [default: 128 flat out, else up to 10000]
+    /// Operations in flight, each on its own connection [default: 128 flat out, else two seconds' worth and at
+    /// least 10000, as far as the limit on open files allows]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
-    /// Opens a connection for every client before the run, as drivers' minPoolSize does, and not 64 for each thread
+    /// Opens --clients connections before the run, or else the job's 10000, as drivers' minPoolSize does. Without it,
+    /// each thread opens 64
     #[arg(long)]
     pub full_pool: bool,
     /// Threads that generate load [default: to suit the rate]
@@ -100,6 +102,8 @@ pub enum Workload {
 
 /// Under half of what a thread can do, so that operations do not queue inside the generator.
 const WRITES_PER_THREAD: u32 = 12_000;
+/// Larkspur's applications hold this many.
+const JOB_CONNECTIONS: u64 = 10_000;
 const FLAT_OUT_RATE_MAX: u64 = 100_000;
 
 impl Args {
@@ -163,12 +167,16 @@ impl Args {
     pub(crate) fn all_clients(&self) -> usize {
         // An open loop keeps starting work while a group elects, and whatever is waiting for it holds a connection.
         let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum.unwrap_or(u64::MAX);
-        let default = if self.rate == 0 {
-            128
-        } else {
-            (files / 2).saturating_mul(self.generator.count.into()).min(10_000) as usize
-        };
+        let possible = (files / 10 * 8).saturating_mul(self.generator.count.into());
+        let wanted = if self.rate == 0 { 128 } else { (4 * u64::from(self.rate)).max(JOB_CONNECTIONS) };
+        let default = wanted.min(possible) as usize;
         self.clients.map_or(default, |clients| clients as usize)
+    }
+
+    /// How many this generator opens before the run, if more than a few.
+    pub(crate) fn full_pool(&self) -> Option<usize> {
+        let connections = self.generator.of(self.clients.map_or(JOB_CONNECTIONS, u64::from)) as usize;
+        self.full_pool.then_some(connections.min(self.clients()))
     }
 
     pub(crate) fn threads(&self) -> usize {

@@ -38,6 +38,8 @@ pub(crate) struct Second {
     pub(crate) moves: u64,
     pub(crate) reads: u64,
     pub(crate) failures: u64,
+    pub(crate) waited_for_client: u64,
+    pub(crate) waited_for_connection: u64,
     /// When the last operation that was due in this second ended.
     pub(crate) cleared_at: Duration,
 }
@@ -130,7 +132,7 @@ impl Record {
         self.errors.entry(cause).or_insert_with(|| ErrorCount { count: 0, example: example.to_string() }).count += 1;
     }
 
-    fn second(&mut self, time: Duration) -> &mut Second {
+    pub(crate) fn second(&mut self, time: Duration) -> &mut Second {
         let index = time.as_secs() as usize;
         if index >= self.seconds.len() {
             self.seconds.resize(index + 1, Second::default());
@@ -170,6 +172,8 @@ impl Second {
         self.moves += other.moves;
         self.reads += other.reads;
         self.failures += other.failures;
+        self.waited_for_client += other.waited_for_client;
+        self.waited_for_connection += other.waited_for_connection;
         self.cleared_at = self.cleared_at.max(other.cleared_at);
     }
 }

@@ -246,7 +246,7 @@ fn share(args: &Args, index: usize) -> Share {
     Share {
         seed: scramble(args.seed).wrapping_add(args.generator.first_number() + index as u64),
         clients: clients / threads + usize::from(index < clients % threads),
-        full_pool: args.full_pool,
+        full_pool: args.full_pool().map(|connections| connections.div_ceil(threads)),
         writes_per_second: (args.rate > 0)
             .then(|| f64::from(args.rate) / f64::from(args.generator.count) / threads as f64),
         burst: args.burst_window(),

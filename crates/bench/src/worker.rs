@@ -21,7 +21,8 @@ use crate::silence::Silences;
 pub(crate) struct Share {
     pub(crate) seed: u64,
     pub(crate) clients: usize,
-    pub(crate) full_pool: bool,
+    /// Connections to open before the run.
+    pub(crate) full_pool: Option<usize>,
     /// None means flat out.
     pub(crate) writes_per_second: Option<f64>,
     pub(crate) burst: Option<Range<Duration>>,
@@ -61,7 +62,7 @@ impl Worker {
         share: Share,
     ) -> Rc<Self> {
         let pool = Pool::new(topology, share.clients + WARM_CONNECTIONS);
-        pool.warm(if share.full_pool { share.clients } else { share.clients.min(WARM_CONNECTIONS) }).await;
+        pool.warm(share.full_pool.unwrap_or(WARM_CONNECTIONS).min(share.clients)).await;
         Rc::new(Self {
             stage,
             record,
@@ -97,6 +98,7 @@ impl Worker {
     async fn offer(self: &Rc<Self>, per_second: f64, random: &mut SmallRng) -> anyhow::Result<()> {
         let (alarm, clock) = (Alarm::new()?, self.clock());
         let mut arrivals = Arrivals::new(per_second, self.share.burst.clone(), random.random());
+        let mut last_full = Duration::ZERO;
         loop {
             let (due, operation) = (arrivals.next_due(), self.stage.job.draw_operation(random));
             while let Some(early) = due.min(clock.end()).checked_sub(clock.now()) {
@@ -107,6 +109,10 @@ impl Worker {
             }
             while self.busy.get() == self.share.clients {
                 self.became_idle.notified().await;
+                last_full = clock.now();
+            }
+            if due < last_full {
+                self.record.lock().second(due).waited_for_client += 1;
             }
             if clock.now() > clock.end() + GRACE {
                 self.note(operation, due, Ending::NeverStarted, Details::default());
@@ -172,6 +178,8 @@ impl Worker {
         if matches!(ending, Ending::Acknowledged) && at < end {
             details.groups.as_slice().iter().for_each(|&group| self.stage.silences.note_write(group, at));
         }
-        self.record.lock().add(Finished { operation, due, at, ending, details }, end);
+        let mut record = self.record.lock();
+        record.second(at).waited_for_connection += self.pool.take_connection_waits();
+        record.add(Finished { operation, due, at, ending, details }, end);
     }
 }

@@ -21,6 +21,7 @@ pub(crate) struct Pool {
     connections_max: usize,
     /// Where the next search for a server starts, so that idle servers take turns.
     turn: Cell<usize>,
+    connection_waits: Cell<u64>,
 }
 
 struct Lane {
@@ -31,6 +32,8 @@ struct Lane {
     connecting: Semaphore,
 }
 
+/// A wait for a connection is counted from this length on, since it is the client's delay and not the server's.
+const CONNECTION_WAIT_MIN: Duration = Duration::from_millis(10);
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a request that has no reply looks at its deadline, and at whether its server has been lost.
 const PATIENCE_CHECK: Duration = Duration::from_secs(1);
@@ -39,7 +42,7 @@ impl Pool {
     pub(crate) fn new(topology: Arc<Topology>, connections_max: usize) -> Rc<Self> {
         let lane = |_| Lane { idle: RefCell::default(), in_flight: 0.into(), connecting: Semaphore::new(2) };
         let lanes = topology.servers.iter().map(lane).collect();
-        Rc::new(Self { topology, lanes, connections_max, turn: 0.into() })
+        Rc::new(Self { topology, lanes, connections_max, turn: 0.into(), connection_waits: 0.into() })
     }
 
     /// Opens about `count` connections ahead of need, as drivers' `minPoolSize` does.
@@ -50,6 +53,11 @@ impl Pool {
             let Ok(opened) = open(server).await else { return };
             self.lanes[index].idle.borrow_mut().push(opened);
         }
+    }
+
+    /// How many requests have had a long wait for a connection since the last call.
+    pub(crate) fn take_connection_waits(&self) -> u64 {
+        self.connection_waits.take()
     }
 
     /// Waits for a server that takes writes, and prefers any other to `avoid`.
@@ -115,6 +123,13 @@ impl Pool {
         if let Some(idle) = lane.take_idle(server) {
             return Ok(idle);
         }
+        let began = Instant::now();
+        let connection = self.wait_for_connection(server, lane).await;
+        self.connection_waits.update(|waits| waits + u64::from(began.elapsed() >= CONNECTION_WAIT_MIN));
+        connection
+    }
+
+    async fn wait_for_connection(&self, server: &Server, lane: &Lane) -> io::Result<(Connection, u64)> {
         let _turn = lane.connecting.acquire().await;
         if let Some(idle) = lane.take_idle(server) {
             return Ok(idle);

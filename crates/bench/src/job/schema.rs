@@ -88,8 +88,9 @@ impl fmt::Display for DocumentId {
 
 impl Schema {
     pub(crate) fn new(workload: Workload, seed: u64, docs: u64, clients: usize, part: Part) -> Self {
-        // A pallet is in one move at a time, so there must be plenty for every client.
-        let pallets = (docs / 10).max(20_000).max(2 * clients as u64);
+        // A pallet is in one move at a time, so there must be plenty for every move in flight.
+        let moves_max = if workload == Workload::Peak { clients as u64 / 8 } else { clients as u64 };
+        let pallets = (docs / 10).max(20_000).max(2 * moves_max);
         let (customers, network) = ((docs / 4).clamp(1000, 200_000), Network::new(workload, pallets));
         Self { seed, is_wide: false, part, docs: part.of(docs), customers, network }
     }

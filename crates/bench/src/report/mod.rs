@@ -60,6 +60,11 @@ pub struct Report {
     /// Each kind of write and read. The busiest item's moves that started are here twice.
     pub operations: BTreeMap<&'static str, OperationReport>,
 
+    /// Operations that found all of `clients` busy. Their latency is in part the generator's own queue.
+    pub waited_for_client: u64,
+    /// Requests that waited 10 ms or more for a connection to be opened.
+    pub waited_for_connection: u64,
+
     /// Operations that ended in an error or never started.
     pub failures: u64,
     pub errors: BTreeMap<String, ErrorCount>,
@@ -138,6 +143,9 @@ pub struct SecondReport {
     pub txns: u64,
     pub reads: u64,
     pub failures: u64,
+    pub waited_for_connection: u64,
+    /// Of operations that were due in this second.
+    pub waited_for_client: u64,
     /// Latencies are of moves that were due in this second.
     pub txn_p50_ms: Option<f64>,
     pub txn_p99_ms: Option<f64>,

@@ -56,7 +56,13 @@ impl Report {
             writeln!(f, "            not counted after they exited: {:?}", self.pids_exited)?;
         }
         let cores = self.generator_cpu_s / self.seconds;
-        writeln!(f, "Generator   {cores:.1} cores, {:.0} us per write", self.generator_cpu_us_per_write)
+        writeln!(f, "Generator   {cores:.1} cores, {:.0} us per write", self.generator_cpu_us_per_write)?;
+        let Self { waited_for_client: operations, waited_for_connection: requests, clients, .. } = self;
+        if operations + requests > 0 {
+            writeln!(f, "            {operations} operations waited for one of its {clients} clients")?;
+            writeln!(f, "            {requests} requests waited 10 ms or more for a connection")?;
+        }
+        Ok(())
     }
 
     fn write_correctness(&self, f: &mut Formatter) -> Result {
