@@ -1,30 +1,37 @@
 #!/usr/bin/env python3
-"""One machine's part of a cluster that spans many. Run it on each, with the same layout and that machine's name.
+"""One machine's part of a cluster that spans many. Run it on each, with the same layout and that machine's index.
 
-    layout="--zone a1,a2 --zone b1,b2 --zone c1,c2 --routers r1,r2 --groups 6"
-    fleet.py $layout start --new --me a1 --waybill ./waybill --data /var/lib/waybill --logs logs
-    fleet.py $layout register                 # once, from anywhere; prints the connection string
-    fleet.py $layout status
-    fleet.py $layout sample > usage.jsonl     # on each machine, for fleet_report.py
+    fleet="fleet.py --hosts host[0-83] --routers 24 --groups 60 --index $I --waybill ./waybill --logs logs"
+    $fleet up --new --data /var/lib/waybill    # on a router's machine, returns once every group has been added
+    $fleet status
+    $fleet load --name peak -- --rate 70000 --seconds 600 --docs 5000000    # `waybill bench`; leaves logs/peak.json
+    $fleet load --name go --stock ./stock-driver -- --rate 70000 --wide     # the Go job
+    $fleet down
 
-A group has one member in each zone, and groups are dealt to a zone's machines by turns. It is for measuring: nothing
-restarts a process, and the cluster's network is trusted. docs/deploying.md has the same steps for production.
+The last --routers machines each hold a router and a load generator. The others are dealt to three zones. A group has one
+member in each zone, and groups are dealt to a zone's machines by turns. It needs only Python's standard library. It is
+for measuring: nothing restarts a process, and anyone on the network is trusted. docs/deploying.md is for production.
 """
 
 import argparse
 import collections
 import concurrent.futures
+import contextlib
 import dataclasses
 import json
 import os
 import pathlib
+import re
+import signal
+import socket
+import struct
 import subprocess
+import sys
 import time
 import urllib.request
 
-FIRST_PORT = 7400
-CLIENT_PORT = 7017
 SAMPLE_EVERY_S = 2
+PATIENCE_S = 240
 
 
 @dataclasses.dataclass
@@ -39,14 +46,28 @@ class Member:
         return f"{self.group}-{'abc'[self.number - 1]}"
 
 
+def host_names(text):
+    """Names between commas, in which `db[1-3]` stands for db1,db2,db3."""
+    names = []
+    for word in text.split(","):
+        match = re.fullmatch(r"(.*)\[(\d+)-(\d+)\](.*)", word)
+        names += [f"{match[1]}{n}{match[4]}" for n in range(int(match[2]), int(match[3]) + 1)] if match else [word]
+    return names
+
+
+def routers_of(layout):
+    return layout.hosts[-layout.routers :]
+
+
 def groups_of(layout):
-    """Each group's name, and its three members."""
+    """Each group's name, and its three members. Each process has two ports, and the router has the first two."""
+    zones = [layout.hosts[: -layout.routers][zone::3] for zone in range(3)]
     groups = {}
     for place, group in enumerate([*(f"g{number}" for number in range(layout.groups)), "catalog"]):
-        turns = [divmod(place, len(hosts)) for hosts in layout.zone]
+        turns = [divmod(place, len(hosts)) for hosts in zones]
         groups[group] = [
-            Member(group, number, hosts[host], FIRST_PORT + 2 * slot)
-            for number, hosts, (slot, host) in zip((1, 2, 3), layout.zone, turns, strict=True)
+            Member(group, number, hosts[host], layout.port + 2 + 2 * slot)
+            for number, hosts, (slot, host) in zip((1, 2, 3), zones, turns, strict=True)
         ]
     return groups
 
@@ -55,39 +76,108 @@ def addresses(members):
     return ",".join(f"{member.host}:{member.port}" for member in members)
 
 
-def start(args):
-    groups = groups_of(args)
-    common = ["--cluster", args.cluster, *args.flag, *(f"--set={setting}" for setting in args.set)]
-
-    def launch(name, *words):
-        with open(args.logs / f"{name}.log", "a") as log:
-            command = list(map(str, [args.waybill, *words, *common]))
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        (args.logs / f"{name}.pid").write_text(str(process.pid))
-
-    for member in (member for members in groups.values() for member in members if member.host == args.me):
-        identity = ["--group", member.group, "--member", member.number, "--members", addresses(groups[member.group])]
-        identity += ["--zone", member.name[-1], "--machine", member.host]
-        ports = ["--listen", f"0.0.0.0:{member.port}", "--http", f"0.0.0.0:{member.port + 1}"]
-        launch(member.name, "node", *identity, *ports, "--data-dir", args.data / member.name, *["--new-group"] * args.new)
-    if args.me in args.routers:
-        ports = ["--listen", f"0.0.0.0:{CLIENT_PORT}", "--http", f"0.0.0.0:{CLIENT_PORT + 1}"]
-        launch("router", "router", "--catalog", addresses(groups["catalog"]), *ports)
+def uri_of(hosts, port):
+    return f"mongodb://{','.join(f'{host}:{port}' for host in hosts)}/"
 
 
 def uri(args):
-    print(f"mongodb://{','.join(f'{host}:{CLIENT_PORT}' for host in args.routers)}/")
+    print(uri_of(routers_of(args), args.port))
 
 
-def register(args):
-    from pymongo import MongoClient
+def running_pid(pid_file):
+    """The process that the file names, unless it has ended and its number may be another's."""
+    with contextlib.suppress(OSError):
+        pid, command = json.loads(pid_file.read_text())
+        if pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1] == command:
+            return pid
 
-    admin = MongoClient(args.routers[0], CLIENT_PORT).admin
-    known = {shard["_id"] for shard in admin.command("listShards")["shards"]} | {"catalog"}
-    for group, members in groups_of(args).items():
-        if group not in known:
-            admin.command("addShard", f"{group}/{addresses(members)}")
-    uri(args)
+
+def up(args):
+    """Starts those of this machine's processes that are not running."""
+    me, groups = args.hosts[args.index], groups_of(args)
+    ip = socket.gethostbyname(me) if args.own_address else "0.0.0.0"
+    common = ["--cluster", args.cluster, "--insecure-listen-anywhere", *(f"--set={setting}" for setting in args.set)]
+    args.logs.mkdir(parents=True, exist_ok=True)
+    started = {}
+
+    def launch(name, *words, output=None):
+        command, pid_file = list(map(str, words)), args.logs / f"{name}.pid"
+        if not running_pid(pid_file):
+            with open(args.logs / (output or f"{name}.log"), "a") as log:
+                started[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            pid_file.write_text(json.dumps([started[name].pid, command]))
+
+    def ports(first):
+        return ["--listen", f"{ip}:{first}", "--http", f"{ip}:{first + 1}"]
+
+    for member in (member for members in groups.values() for member in members if member.host == me):
+        identity = ["--group", member.group, "--member", member.number, "--members", addresses(groups[member.group])]
+        identity += ["--zone", member.name[-1], "--machine", me, "--data-dir", args.data / member.name]
+        launch(member.name, args.waybill, "node", *identity, *ports(member.port), *["--new-group"] * args.new, *common)
+    if me in routers_of(args):
+        launch("router", args.waybill, "router", "--catalog", addresses(groups["catalog"]), *ports(args.port), *common)
+    layout = ["--hosts", me, "--routers", 0, "--groups", 0]
+    launch("sample", sys.executable, __file__, *layout, "sample", output="usage.jsonl")
+
+    time.sleep(1)
+    if ended := [name for name, process in started.items() if process.poll() is not None]:
+        sys.exit(f"{', '.join(ended)} ended at once: see {args.logs}")
+    if me in routers_of(args):
+        await_groups(args, me)
+
+
+def await_groups(args, me):
+    """The first router's machine adds the groups, and the others wait for that."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        with contextlib.suppress(OSError):
+            listed = run_on_admin(me, args.port, "listShards", "all")
+            groups = [(group, members) for group, members in groups_of(args).items() if group != "catalog"]
+            missing = [f"{group}/{addresses(members)}" for group, members in groups if f"{group}/".encode() not in listed]
+            if not missing:
+                return
+            for group in missing if me == routers_of(args)[0] else []:
+                run_on_admin(me, args.port, "addShard", group)
+        if time.monotonic() > deadline:
+            sys.exit(f"the groups were not all added within {PATIENCE_S} s: try `status`")
+        time.sleep(0.5)
+
+
+def run_on_admin(host, port, command, value):
+    """Sends one OP_MSG, and returns its reply's bytes unread."""
+
+    def string(name, text):
+        return b"\x02" + name.encode() + b"\0" + struct.pack("<i", len(text) + 1) + text.encode() + b"\0"
+
+    fields = string(command, value) + string("$db", "admin") + b"\0"
+    body = bytes(5) + struct.pack("<i", 4 + len(fields)) + fields
+    with socket.create_connection((host, port), timeout=30) as connection, connection.makefile("rb") as replies:
+        connection.sendall(struct.pack("<4i", 16 + len(body), 1, 0, 2013) + body)
+        return replies.read(max(0, int.from_bytes(replies.read(4), "little") - 4))
+
+
+def down(args):
+    """Kills this machine's processes, and keeps their data."""
+    for pid_file in args.logs.glob("*.pid"):
+        if pid := running_pid(pid_file):
+            os.kill(pid, signal.SIGKILL)
+        while running_pid(pid_file):
+            time.sleep(0.05)
+        pid_file.unlink()
+
+
+def load(args):
+    """Runs this machine's generator, through the router beside it. On a machine that has no router, does nothing."""
+    me, routers = args.hosts[args.index], routers_of(args)
+    if me not in routers:
+        return
+    if args.stock:
+        command = [args.stock, "--uri", uri_of([me], args.port)]
+    else:
+        command = [args.waybill, "bench", "--json", "--uri", uri_of(routers, args.port), "--near", f"{me}:{args.port}"]
+    command += ["--database", args.name, "--generator", f"{routers.index(me) + 1}/{len(routers)}", *args.flags]
+    with open(args.logs / f"{args.name}.json", "w") as report, open(args.logs / f"{args.name}.log", "w") as log:
+        sys.exit(subprocess.run(command, stdout=report, stderr=log).returncode)
 
 
 def status(args):
@@ -114,7 +204,7 @@ def status(args):
 
 
 def sample(_args):
-    """Prints, for ever, the CPU time and memory of this machine and of each Waybill process on it."""
+    """Prints, for ever, the CPU time and memory of this machine and of each Waybill process and generator on it."""
     tick_s, page_mib = 1 / os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGESIZE") / 2**20
     while True:
         processes = []
@@ -124,9 +214,10 @@ def sample(_args):
                 stat = (directory / "stat").read_text().rpartition(")")[2].split()
             except (OSError, ValueError):
                 continue
-            if pathlib.Path(program).name.startswith("waybill"):
+            name = pathlib.Path(program).name
+            if name.startswith(("waybill", "stock-driver")):
                 cpu_s, mib = round((int(stat[11]) + int(stat[12])) * tick_s, 2), round(int(stat[21]) * page_mib)
-                processes.append([int(directory.name), role, cpu_s, mib])
+                processes.append([int(directory.name), role if name.startswith("waybill") else "bench", cpu_s, mib])
         user, nice, system, _idle, _wait, irq, softirq, *_ = map(int, pathlib.Path("/proc/stat").read_text().split()[1:9])
         busy_s = round((user + nice + system + irq + softirq) * tick_s, 2)
         print(json.dumps({"unix_s": round(time.time(), 2), "busy_s": busy_s, "processes": processes}), flush=True)
@@ -135,25 +226,30 @@ def sample(_args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    hosts = {"type": lambda text: text.split(","), "metavar": "HOST,...", "required": True}
-    parser.add_argument("--zone", action="append", help="a zone's machines; give it three times", **hosts)
-    parser.add_argument("--routers", **hosts)
+    parser.add_argument("--hosts", type=host_names, required=True, metavar="HOST,...", help="host[0-9] stands for ten")
+    parser.add_argument("--routers", type=int, required=True, help="how many of the last hosts hold routers")
     parser.add_argument("--groups", type=int, required=True)
+    parser.add_argument("--index", type=int, help="this machine's place in --hosts, from 0")
+    parser.add_argument("--port", type=int, default=7017, help="the routers'; nodes use the ones just above it")
+    parser.add_argument("--waybill", type=pathlib.Path, default="target/release/waybill")
+    parser.add_argument("--logs", type=pathlib.Path, default="logs", help="also for reports and process numbers")
     steps = parser.add_subparsers(required=True)
-    for step in (uri, register, status, sample):
-        steps.add_parser(step.__name__).set_defaults(step=step)
-    starting = steps.add_parser("start")
-    starting.set_defaults(step=start)
-    starting.add_argument("--me", required=True, help="this machine's name in the layout")
-    starting.add_argument("--new", action="store_true", help="only at the cluster's very first start")
-    starting.add_argument("--cluster", default="fleet")
-    starting.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    starting.add_argument("--flag", action="append", default=[], help="passed to every process, as --flag=--name")
-    for path in ("--waybill", "--data", "--logs"):
-        starting.add_argument(path, type=pathlib.Path, required=True)
+    parsers = {step: steps.add_parser(step.__name__, help=step.__doc__) for step in (up, status, uri, load, down, sample)}
+    for step, step_parser in parsers.items():
+        step_parser.set_defaults(step=step)
+    parsers[up].add_argument("--data", type=pathlib.Path, required=True)
+    parsers[up].add_argument("--new", action="store_true", help="only at the cluster's very first start")
+    parsers[up].add_argument("--cluster", default="fleet")
+    parsers[up].add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parsers[up].add_argument("--own-address", action="store_true", help="listen on the host's address, not on 0.0.0.0")
+    parsers[load].add_argument("--name", required=True, help="of the run's database, report and log")
+    parsers[load].add_argument("--stock", type=pathlib.Path, help="the Go job's binary, to run in place of `waybill bench`")
+    parsers[load].add_argument("flags", nargs="*", help="the generator's, after --; they describe the whole job")
     args = parser.parse_args()
-    if len(args.zone) != 3:
-        parser.error("give --zone three times")
+    if args.step is not sample and not 1 <= args.routers <= len(args.hosts) - 3:
+        parser.error("there must be a machine for a router, and three for nodes")
+    if args.step in (up, load) and args.index not in range(len(args.hosts)):
+        parser.error("--index must be this machine's place in --hosts")
     args.step(args)
 
 

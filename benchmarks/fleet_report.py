@@ -3,7 +3,8 @@
     python -m benchmarks.fleet_report add runs.jsonl --name peak report.json */usage.jsonl [--fault UNIX_S:WHAT]...
     python -m benchmarks.fleet_report plot runs.jsonl DIRECTORY
 
-`report.json` is the first generator's `--json`, and each `usage.jsonl` is one machine's `fleet.py sample`.
+`report.json` is the first generator's from `waybill bench`, or the Go job's from `stock-driver merge`. Each
+`usage.jsonl` is one machine's, from `fleet.py`. Only `waybill bench` knows the groups, which `--fault` needs.
 """
 
 import argparse
@@ -14,7 +15,8 @@ from pathlib import Path
 
 GATE_S = 30
 KEPT = """rate docs generators clients seconds load_s writes_per_s reads_per_s txn_p50_ms txn_p99_ms txn_p999_ms txn_retries
-write_p50_ms write_p99_ms read_p50_ms read_p99_ms failures wrong_answers longest_gap_ms""".split()
+write_p50_ms write_p99_ms read_p50_ms read_p99_ms failures wrong_answers longest_gap_ms wide job backlog_max
+waited_for_client waited_for_connection""".split()
 
 
 def usage(files: list[Path], start: float, end: float) -> dict:
@@ -55,10 +57,12 @@ def fault(report: dict, text: str) -> dict:
 def add(args) -> None:
     report = json.loads(args.report.read_text())
     start = report["started_unix_ms"] / 1000
-    run = {"name": args.name, "groups": len(report["groups"]), **{key: report[key] for key in KEPT}}
+    run = {"name": args.name, "groups": len(report.get("groups", [])), **{key: report[key] for key in KEPT if key in report}}
     run |= usage(args.usage, start, start + report["seconds"])
     run["server_cpu_us_per_write"] = round((run["cores"]["node"] + run["cores"]["router"]) * 1e6 / run["writes_per_s"])
-    run["audit"] = {**report["audit"], "violations": report["audit"]["violations"]["counts"]}
+    run["writes_per_server_cpu_s"] = round(1e6 / run["server_cpu_us_per_write"])
+    run["operations"] = {name: [it["count"], it["p50_ms"], it["p99_ms"]] for name, it in report["operations"].items()}
+    run["audit"] = {**report["audit"], "violations": report["audit"].get("violations", {}).get("counts")}
     run["faults"] = [fault(report, text) for text in args.fault]
     print(json.dumps(run))
     run["writes_by_second"] = [second["writes"] for second in report["timeline"]]
