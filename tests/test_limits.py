@@ -7,6 +7,7 @@ import socket
 import struct
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 from unittest import mock
 
@@ -118,6 +119,18 @@ def test_a_users_idle_cursors_leave_memory_for_others():
                     held.append(nobody.db.aggregate([{"$documents": [{"a": "x" * size}] * 2}], batchSize=0))
         cursors = [admin.db.things.find(batch_size=10, sort=[("text", 1)], limit=50), admin.db.things.find()]
         assert [len(list(cursor)) for cursor in cursors] == [50, 500]
+
+
+@pytest.mark.parametrize("name", ["router-0", "g0-a"])
+@pytest.mark.parametrize("sent", [b"", b"GET /health HTTP/1.1\r\nHost: "], ids=["silent", "slow"])
+def test_a_crowd_on_the_http_port_does_not_fail_a_probe(plain, name, sent):
+    url = plain.process(name)["http"]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as stack:
+        for count in range(1500):
+            stack.enter_context(socket.create_connection(url.removeprefix("http://").split(":"))).sendall(sent)
+            if count % 100 == 99:
+                assert urllib.request.urlopen(url + "/health", timeout=30).status == 200
 
 
 def test_an_old_transaction_is_aborted_and_frees_its_locks(admin):

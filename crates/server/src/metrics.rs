@@ -49,7 +49,7 @@ impl Page {
             encode_registry(&mut body, registry).expect("writing to memory cannot fail");
         }
         encode_eof(&mut body).expect("writing to memory cannot fail");
-        Response { status: "200 OK", content_type: "application/openmetrics-text; version=1.0.0; charset=utf-8", body }
+        Response::ok("application/openmetrics-text; version=1.0.0; charset=utf-8", body)
     }
 }
 

@@ -11,12 +11,11 @@ use waybill_protocol::Now;
 use super::vitals::Vitals;
 use super::{Core, Mail};
 use crate::CLUSTER_HEADER;
-use crate::http::{Request, Response};
+use crate::http::{PROBES, Request, Response};
 use crate::mailbox::Mailbox;
 use crate::metrics::{LinkMetrics, Page};
 
 /// An orchestrator has no certificate, and these tell it nothing but yes or no.
-const PROBES: [&str; 4] = ["/health", "/healthz", "/ready", "/readyz"];
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// A node's `/status`. The default is what is said of one that does not answer.

@@ -79,7 +79,7 @@ impl Console {
             }
             ("POST", _, Some(_)) => Response::text("403 Forbidden", &format!("Name the cluster in {CLUSTER_HEADER}.")),
             ("GET", path, _) => match FILES.iter().find(|file| file.0 == path) {
-                Some(&(_, content_type, body)) => Response { status: "200 OK", content_type, body: body.to_owned() },
+                Some(&(_, content_type, body)) => Response::ok(content_type, body.to_owned()),
                 None => Response::not_found(),
             },
             _ => Response::not_found(),
