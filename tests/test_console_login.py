@@ -3,12 +3,15 @@
 import base64
 import contextlib
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest import mock
 
 import pytest
 from browser import chromium, count, text
 from harness import Cluster, eventually
+from pymongo.errors import OperationFailure
 from test_console import look_up, name_of
 from test_watching import get
 
@@ -58,6 +61,29 @@ def test_only_a_current_password_with_the_right_role_gets_in(guarded, admin):
     eventually(lambda: code("watcher:second") == 401, "the user is refused")
     logs = "".join(log.read_text() for log in guarded.directory.glob("logs/*"))
     assert "passe" not in logs.replace("passed", "") and "s3cret" not in logs
+
+
+@pytest.mark.parametrize("through", ["driver", "console"])
+def test_guesses_are_slowed_and_logged_and_lock_nobody_out(guarded, admin, through):
+    router = guarded.process("router-0")
+    admin.admin.command("createUser", through, pwd="right", roles=["clusterMonitor"])
+
+    def gets_in(password):
+        if through == "console":
+            login = base64.b64encode(f"{through}:{password}".encode()).decode()
+            return get(router, "/", headers={"Authorization": f"Basic {login}"})[0] == 200
+        with guarded.router(0, username=through, password=password) as client, contextlib.suppress(OperationFailure):
+            return client.admin.command("ping")["ok"]
+
+    began = time.monotonic()
+    assert not any(gets_in("wrong") for _ in range(4))
+    assert time.monotonic() - began >= 0.1 + 0.2 + 0.4 + 0.8
+    with ThreadPoolExecutor(40) as threads:
+        guesses = threads.map(gets_in, ["wrong"] * 40)
+        assert get(router, "/health")[0] == 200 and gets_in("right")
+        assert not any(guesses)
+    lines = [line for line in Path(router["log_file"]).read_text().splitlines() if "a login failed" in line]
+    assert any("127.0.0.1" in line and through in line for line in lines)
 
 
 def router_cluster(cluster):

@@ -5,11 +5,13 @@ use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use waybill_router::{ReplyMemory, TaskId, Worker};
 
+use crate::access::{LoginAttempt, LoginThrottle};
 use crate::activity::{Activities, Review};
 use crate::connection::Connection;
 use crate::fail_point::FailPoints;
@@ -68,9 +70,7 @@ pub(crate) struct Shared {
     pub(crate) leaving: LeavingFlag,
     pub(crate) connections_opened: AtomicU64,
     pub(crate) connections_open: AtomicU64,
-    pub(crate) failed_logins: AtomicU64,
-    /// In seconds.
-    pub(crate) failed_login_logged_at: AtomicU64,
+    pub(crate) logins: LoginThrottle,
 }
 
 /// What the connections of one thread share.
@@ -115,6 +115,11 @@ impl Frontend {
     /// Whether the connection must log in, and has not.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|(connection, _)| connection.is_stranger())
+    }
+
+    /// For a password that the driver has checked itself. Gives how long to wait before answering.
+    pub fn record_login(&self, attempt: &LoginAttempt) -> Duration {
+        self.host.shared.logins.record(attempt, self.host.worker.now().instant)
     }
 
     /// Whether reads are waiting for the memory that unsent replies hold.

@@ -23,6 +23,7 @@ mod refusal;
 mod reply;
 mod writer;
 
+pub use access::LoginAttempt;
 pub use finished::{Finished, Outcome};
 pub use frame::{MESSAGE_BYTES_MAX, Malformed, frame_length};
 pub use frontend::{ConnectionId, Effect, Frontend, Machine, Service};

@@ -5,11 +5,12 @@
 
 mod pipelines;
 mod privileges;
+mod throttle;
 
 use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_catalog::{Action, STAGING_DATABASE, User};
+use waybill_catalog::{Action, STAGING_DATABASE, User, UserName};
 use waybill_document::{Code, Error, Result, trusted};
 use waybill_protocol::SessionId;
 use waybill_router::{Account, Owner, Tenant};
@@ -18,6 +19,8 @@ use waybill_scram::Challenge;
 use crate::call::Call;
 use crate::connection::Connection;
 use privileges::{Need, need_of};
+pub use throttle::LoginAttempt;
+pub(crate) use throttle::LoginThrottle;
 
 #[derive(Default)]
 pub(crate) struct Login {
@@ -28,7 +31,7 @@ pub(crate) struct Login {
 /// A login that has begun.
 pub(crate) enum Exchange {
     /// There is no account if the name is unknown, and then no proof will do.
-    Challenged { challenge: Challenge, account: Option<Arc<Account>>, skips_last_round: bool },
+    Challenged { challenge: Challenge, name: UserName, account: Option<Arc<Account>>, skips_last_round: bool },
     /// Older drivers send one more, empty message.
     Proven,
 }

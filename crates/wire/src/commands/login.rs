@@ -2,16 +2,15 @@
 //!
 //! An unknown name is challenged like a known one and fails in the same way, so a stranger cannot list the users.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, rawdoc};
 use waybill_catalog::{Role, UserName};
 use waybill_document::{Code, Error};
-use waybill_router::{Account, Result};
+use waybill_router::Result;
 use waybill_scram::{MECHANISM, Opening, to_base64};
 
-use crate::access::Exchange;
+use crate::access::{Exchange, LoginAttempt};
 use crate::arguments::Arguments;
 use crate::call::Call;
 use crate::writer::Writer;
@@ -47,8 +46,10 @@ pub(super) async fn sasl_continue(call: &mut Call<'_>) -> Result<()> {
     let proof = payload(&mut call.arguments)?;
     call.arguments.ignore(&["conversationId", "mechanism"]);
     call.finish_arguments()?;
-    let (challenge, account, skips_last_round) = match exchange.map(|exchange| *exchange) {
-        Some(Exchange::Challenged { challenge, account, skips_last_round }) => (challenge, account, skips_last_round),
+    let (challenge, name, account, skips_last_round) = match exchange.map(|exchange| *exchange) {
+        Some(Exchange::Challenged { challenge, name, account, skips_last_round }) => {
+            (challenge, name, account, skips_last_round)
+        }
         Some(Exchange::Proven) => {
             step(call.reply, "", true);
             return Ok(());
@@ -57,10 +58,12 @@ pub(super) async fn sasl_continue(call: &mut Call<'_>) -> Result<()> {
     };
     // The password may have been changed since the challenge.
     let is_current = account.as_ref().and_then(|it| it.with_user(|user| user.verifier == *challenge.verifier()));
-    let (Ok(last), Some(true)) = (challenge.verify(&proof), is_current) else {
-        log_failure(call, account.as_deref());
-        return Err(failed().into());
-    };
+    let last = challenge.verify(&proof).ok().filter(|_| is_current == Some(true));
+    let (address, user_exists) = (call.connection.address, account.is_some());
+    let attempt = LoginAttempt { address, name: &name, user_exists, succeeded: last.is_some(), through: "driver" };
+    let worker = call.worker();
+    worker.sleep(call.connection.host.shared.logins.record(&attempt, worker.now().instant)).await;
+    let last = last.ok_or_else(failed)?;
     let mut login = call.connection.login.borrow_mut();
     (login.account, login.exchange) = (account, (!skips_last_round).then(|| Box::new(Exchange::Proven)));
     step(call.reply, &last, skips_last_round);
@@ -112,20 +115,9 @@ async fn begin(
     };
     let challenge = opening.challenge(verifier, &to_base64(&worker.secret_bytes()[..24]));
     let message = challenge.message().to_owned();
-    let exchange = Exchange::Challenged { challenge, account, skips_last_round };
+    let exchange = Exchange::Challenged { challenge, name, account, skips_last_round };
     call.connection.login.borrow_mut().exchange = Some(Box::new(exchange));
     Ok(message)
-}
-
-/// At most once a second, with the count so far, so that a stranger cannot fill the disk.
-fn log_failure(call: &Call, account: Option<&Account>) {
-    let (shared, second) = (&call.connection.host.shared, call.worker().now().instant.0.as_secs() + 1);
-    let failures = shared.failed_logins.fetch_add(1, Relaxed) + 1;
-    if shared.failed_login_logged_at.fetch_max(second, Relaxed) < second {
-        // A name that is nobody's may be a password that was typed in the wrong place.
-        let user = account.map_or("an unknown user".to_owned(), |account| account.name.to_string());
-        tracing::warn!(user, connection = call.connection.serial, failures, "a login failed");
-    }
 }
 
 fn payload(arguments: &mut Arguments) -> Result<Vec<u8>, Error> {

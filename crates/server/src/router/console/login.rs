@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use waybill_catalog::{ADMIN_DATABASE, UserName};
 use waybill_router::Account;
 use waybill_scram::Verifier;
+use waybill_wire::LoginAttempt;
 
 use crate::http::{Request, Response};
 use crate::mailbox::Mailbox;
@@ -22,9 +23,8 @@ pub(in crate::router) struct Logins {
     /// Passwords are remembered only as digests under this.
     key: [u8; 32],
     proven: Mutex<BTreeMap<Vec<u8>, Verifier>>,
-    /// One check runs at a time, so that guessing costs the router one core at most. It holds when a failure was
-    /// last logged.
-    checking: Mutex<Option<Instant>>,
+    /// One check runs at a time, so that guessing costs the router one core at most.
+    checking: Mutex<()>,
 }
 
 impl Logins {
@@ -34,24 +34,36 @@ impl Logins {
         Ok(Self { key, proven: Mutex::default(), checking: Mutex::default() })
     }
 
-    pub(super) fn admit(&self, request: &Request<'_>, worker: &Mailbox<Mail>) -> Result<Arc<Account>, Response> {
+    /// The user, and how long to delay the response.
+    pub(super) fn admit(
+        &self,
+        request: &Request<'_>,
+        worker: &Mailbox<Mail>,
+    ) -> Result<(Arc<Account>, Duration), Response> {
         let refusal = || Response::text("401 Unauthorized", "Log in as NAME, or as DATABASE/NAME if not in admin.");
         let login = request.header("Authorization").and_then(decode).ok_or_else(refusal)?;
         let (name, password) = login.split_once(':').ok_or_else(refusal)?;
         let unknown =
             || Response::text("503 Service Unavailable", "The catalog, which has the users, is not answering.");
-        let (account, verifier) = find(user_name(name), worker).ok_or_else(unknown)?;
+        let name = user_name(name);
+        let (account, verifier) = find(name.clone(), worker).ok_or_else(unknown)?;
+        let (address, user_exists) = (request.address, account.is_some());
+        let succeeded = self.check(&login, password, verifier) && user_exists;
+        let delay = visit(worker, PATIENCE, move |_, frontend, answer| {
+            let attempt = LoginAttempt { address, name: &name, user_exists, succeeded, through: "console" };
+            _ = answer.send(frontend.record_login(&attempt));
+        });
+        let delay = delay.ok_or_else(unknown)?;
+        account.filter(|_| succeeded).map(|account| (account, delay)).ok_or_else(|| refusal().delayed(delay))
+    }
 
+    fn check(&self, login: &str, password: &str, verifier: Verifier) -> bool {
         let digest = waybill_scram::sign(&self.key, login.as_bytes()).to_vec();
         let proven = || self.proven.lock().expect("a panic ends the process");
         if proven().get(&digest) != Some(&verifier) {
-            let mut logged = self.checking.lock().expect("a panic ends the process");
+            let _turn = self.checking.lock().expect("a panic ends the process");
             if !verifier.matches(password) {
-                if logged.is_none_or(|logged| logged.elapsed() >= Duration::from_secs(1)) {
-                    *logged = Some(Instant::now());
-                    tracing::warn!("a login to the console failed");
-                }
-                return Err(refusal());
+                return false;
             }
             let mut proven = proven();
             if proven.len() == REMEMBERED_MAX {
@@ -59,7 +71,7 @@ impl Logins {
             }
             proven.insert(digest, verifier);
         }
-        account.ok_or_else(refusal)
+        true
     }
 }
 

@@ -59,10 +59,14 @@ impl Console {
         if is_open_to_loopback && request.header("Host").is_some_and(|host| !names_this_machine(host)) {
             return Response::text("403 Forbidden", "On loopback, open the console by its address or as localhost.");
         }
-        let caller = match self.logins.as_ref().map(|logins| logins.admit(request, &self.worker)).transpose() {
-            Ok(caller) => caller,
-            Err(refusal) => return refusal,
-        };
+        match self.logins.as_ref().map(|logins| logins.admit(request, &self.worker)) {
+            None => self.serve(request, None),
+            Some(Ok((account, delay))) => self.serve(request, Some(account)).delayed(delay),
+            Some(Err(refusal)) => refusal,
+        }
+    }
+
+    fn serve(&self, request: &Request<'_>, caller: Caller) -> Response {
         match (request.method, request.path, request.path.strip_prefix("/api/transactions/")) {
             ("GET", "/api/overview", _) => self.overview(caller),
             // Apart from the overview, since only this needs the catalog.
