@@ -58,6 +58,18 @@ def test_a_stranger_may_only_say_hello(cluster, client):
             assert (reply.get("code") == UNAUTHORIZED) == (name not in allowed), (name, reply)
 
 
+def test_a_duplicate_key_is_shown_only_to_a_user_who_may_read_it(db, user):
+    db.things.insert_many({"card": "4111-secret"} for _ in range(2))
+    build = {"createIndexes": "things", "indexes": [{"key": {"card": 1}, "name": "card_1", "unique": True}]}
+    shard_it = {"shardCollection": db.things.full_name, "key": {"card": 1}, "unique": True}
+    blind = user("dbAdmin", "enableSharding")
+    refusal = blind[db.name].command(build, check=False)
+    assert refusal["code"] == 11000 and "card_1" in refusal["errmsg"] and "secret" not in str(refusal)
+    refusal = blind.admin.command(shard_it, check=False)
+    assert not refusal["ok"] and "secret" not in str(refusal)
+    assert user("dbOwner")[db.name].command(build, check=False)["keyValue"] == {"card": "4111-secret"}
+
+
 def test_a_user_without_roles_reaches_nothing(client, db, user):
     nobody = user()
     harmless = {"hello", "isMaster", "ping", "buildInfo", "connectionStatus", "isdbgrid", "listCommands"}

@@ -135,7 +135,10 @@ async fn perform(command: &Command, call: &mut Call<'_>, test_commands: bool) ->
     {
         return Ok(answer);
     }
-    execute(command, call).await?;
+    if let Err(mut error) = execute(command, call).await {
+        call.hide_values(command.name, &mut error.cause);
+        return Err(error);
+    }
     if !fault.is_some_and(|fault| fault.spoil_write_concern(command, call))
         && let Some(unmet) = call.options.unmet_write_concern()
     {

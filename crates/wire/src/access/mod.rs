@@ -90,6 +90,24 @@ impl Call<'_> {
         }
     }
 
+    /// A command that builds an index or moves a range goes through documents that its user may have no right to read.
+    /// A duplicate key is the one error there that quotes them.
+    pub(crate) fn hide_values(&self, command: &str, error: &mut Error) {
+        let database = match need_of(command) {
+            _ if error.code != Code::DuplicateKey => return,
+            Some(Need::Database(_)) => self.database,
+            Some(Need::Namespace(_) | Need::Cluster(_) | Need::Rename) => {
+                self.subject.as_str().and_then(|namespace| namespace.split('.').next()).unwrap_or_default()
+            }
+            _ => return,
+        };
+        if !self.user_may(|user| user.may(Action::Read, database)) {
+            let place = error.message.split_once(" dup key: ").map_or("E11000 duplicate key error", |(place, _)| place);
+            *error =
+                Error::new(error.code, format!("{place}; only a user who may read the collection is shown the key"));
+        }
+    }
+
     /// Looks at the command as it came. A field that is repeated must pass each time, whichever the handler takes.
     fn is_met(&self, need: Need, body: &RawDocument, user: &User) -> bool {
         let subject = body.iter().flatten().next().map(|(_, value)| value);
