@@ -26,6 +26,8 @@ pub struct CollectionEntry {
     /// group that has not passed its receipt on.
     pub retries_after: Timestamp,
     pub layout: Layout,
+    /// The key that `shardCollection` is checking the documents against. Writes must suit it already.
+    pub coming_shard_key: Option<Document>,
     pub moves: Moves,
     pub indexes: Vec<IndexEntry>,
     pub last_index: IndexId,
@@ -69,6 +71,7 @@ impl CollectionEntry {
             placed_at: dropped.map_or(Timestamp::ZERO, |entry| entry.placed_at),
             retries_after: dropped.map_or(Timestamp::ZERO, |entry| entry.retries_after),
             layout: Layout::unsharded(group),
+            coming_shard_key: None,
             moves: Moves::default(),
             indexes: Vec::new(),
             last_index: IndexId::PRIMARY,
@@ -84,6 +87,7 @@ impl CollectionEntry {
             version: self.version,
             namespace: self.namespace.clone(),
             shard_key: self.layout.shard_key.clone(),
+            coming_shard_key: self.coming_shard_key.clone(),
             indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
             options: self.options.clone(),
             ownership: Ownership { starts: self.layout.owners(), moves: self.moves.past.clone() },
@@ -126,7 +130,8 @@ impl CollectionEntry {
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         let options = shared(&RawDocumentBuf::new());
         let (indexes, moves) = (Vec::new(), Moves::default());
-        Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..self.revised() }
+        let next = Self { coming_shard_key: None, ..self.revised() };
+        Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..next }
     }
 
     /// `None` if it is sharded in this way already.
@@ -145,11 +150,17 @@ impl CollectionEntry {
         Ok(Some(Self { stage: Stage::Relocating(Relocation { donor, layout, index }), ..self.evened_over(groups) }))
     }
 
+    /// Comes before `shard_in_place`. `None` withdraws the key.
+    pub fn announce_shard_key(&self, key: Option<&Document>) -> Self {
+        Self { coming_shard_key: key.cloned(), ..self.redefined() }
+    }
+
     /// For a collection that holds data, and has the index that the key needs. Every range starts where the data is.
     pub fn shard_in_place(&self, key: &RawDocument, groups: &[GroupId]) -> Result<Self> {
         let (home, key) = (self.layout.ranges[0].group, Layout::parse_shard_key(key)?);
         let mut next = if Layout::begins_with_hash(&key) { self.evened_over(&[]) } else { self.evened_over(groups) };
         (next.layout, next.version) = (Layout::sharded(&key, home, &vec![home; groups.len()])?, self.version + 1);
+        next.coming_shard_key = None;
         Ok(next)
     }
 
@@ -176,7 +187,7 @@ impl CollectionEntry {
     fn relocated(&self, relocation: &Relocation, time: Timestamp) -> Self {
         let mut next = self.redefined();
         next.stage = Stage::Ready;
-        next.layout = relocation.layout.clone();
+        (next.layout, next.coming_shard_key) = (relocation.layout.clone(), None);
         next.placed_at = time.max(Timestamp(self.placed_at.0.saturating_add(1)));
         if let Some(index) = &relocation.index {
             next.last_index = index.id;
@@ -208,6 +219,9 @@ impl CollectionEntry {
             "options": owned(&self.options),
             "stage": stage,
         };
+        if let Some(key) = &self.coming_shard_key {
+            document.append(cstr!("comingShardKey"), owned(key));
+        }
         match &self.stage {
             Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
             Stage::Arriving(arrival) => document.append(cstr!("rename"), arrival.to_document()),
@@ -248,6 +262,7 @@ impl CollectionEntry {
             placed_at: time("placedAt")?,
             retries_after: time("retriesAfter")?,
             layout: Layout::from_document(document.get_document("layout")?)?,
+            coming_shard_key: document.get_document("comingShardKey").ok().map(shared),
             moves: Moves::from_document(document.get_document("moves")?)?,
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),

@@ -20,6 +20,7 @@ mod projection;
 mod regex;
 mod sort;
 mod sorter;
+mod stored;
 mod update;
 mod validate;
 mod validator;
@@ -38,6 +39,7 @@ pub use pipeline::{
 pub use projection::Projection;
 pub use sort::Sort;
 pub use sorter::Sorter;
+pub use stored::{EntryBytes, check_stored, encode_id};
 pub use update::{Update, UpdateContext};
 pub use validate::{DOCUMENT_BYTES_MAX, is_well_formed, storable, trusted, validate};
 pub use validator::Validator;

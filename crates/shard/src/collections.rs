@@ -25,6 +25,7 @@ pub(crate) struct Collections {
 pub(crate) struct CollectionState {
     pub(crate) definition: Collection,
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
+    coming_shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
     pub(crate) custody: Custody,
     pub(crate) validator: Option<Arc<Validator>>,
@@ -61,7 +62,8 @@ pub(crate) enum Build {
 
 impl CollectionState {
     pub(crate) fn new(definition: Collection, states: Vec<IndexState>) -> Result<Self, Error> {
-        let shard_key = definition.shard_key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose()?;
+        let parse = |key: &Option<Bytes>| key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose();
+        let (shard_key, coming_shard_key) = (parse(&definition.shard_key)?, parse(&definition.coming_shard_key)?);
         let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
             Ok(Index { id: index.id, spec: IndexSpec::parse(trusted(&index.spec))?.into(), state })
         };
@@ -70,6 +72,7 @@ impl CollectionState {
         Ok(Self {
             definition,
             shard_key: shard_key.map(Arc::new),
+            coming_shard_key: coming_shard_key.map(Arc::new),
             indexes,
             validator,
             custody: Custody::default(),
@@ -79,6 +82,11 @@ impl CollectionState {
 
     pub(crate) fn id(&self) -> CollectionId {
         self.definition.id
+    }
+
+    /// The shard key that a document must have a valid value for, in order to be written.
+    pub(crate) fn required_key(&self) -> Option<&KeyPattern> {
+        self.shard_key.as_deref().or(self.coming_shard_key.as_deref())
     }
 
     pub(crate) fn index(&self, id: IndexId) -> Option<&Index> {

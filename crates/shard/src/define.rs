@@ -1,6 +1,7 @@
 //! Installing a collection's definition.
 
 use bytes::Bytes;
+use waybill_document::KeyPattern;
 use waybill_protocol::{Collection, CollectionId, Install, Placement, Timestamp};
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
@@ -66,9 +67,10 @@ impl Shard {
         let is_altered = held.as_ref().is_some_and(|held| {
             held.definition.namespace != state.definition.namespace
                 || held.definition.options != state.definition.options
+                || held.required_key().map(KeyPattern::as_document) != state.required_key().map(KeyPattern::as_document)
         });
         if state.definition.dropped || gains_index || is_altered {
-            // Their edits were planned against the old name, validator and indexes.
+            // Their edits were planned against the old name, validator, shard key and indexes.
             for attempt in self.open.writing_to(id) {
                 self.abort_open(attempt, "a collection that it wrote to was dropped, renamed, modified or indexed");
             }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Error, IndexKeys, trusted};
+use waybill_document::{EntryBytes, Error, IndexKeys, trusted};
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
 
@@ -19,8 +19,6 @@ use crate::shard::Shard;
 const DELTA_WORTHWHILE_BYTES: usize = 256;
 /// Each row counts for this much beyond its length, so that a limit in bytes also bounds the rows in one log entry.
 pub(crate) const ROW_OVERHEAD_BYTES: usize = 256;
-/// For all of one document's index entries, each of which repeats its `_id`.
-const ENTRY_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Edit {
@@ -105,14 +103,13 @@ impl Shard {
         before: Version,
         after: Option<Document>,
     ) -> Result<Edit> {
-        let (mut entries, mut entry_bytes) = (Vec::new(), 0);
+        let (mut entries, mut entry_bytes) = (Vec::new(), EntryBytes::new(key.encoded_id()));
         // An index that was built while it was an orphan has passed it by.
         let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
         for index in collection.maintained_indexes() {
             let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
             let new = keys_of(&after).transpose()?;
-            entry_bytes += size_of_entries(&key, sorted_keys(&new));
-            check_entry_bytes(entry_bytes)?;
+            new.iter().try_for_each(|keys| entry_bytes.add(keys))?;
             // An old version that cannot be indexed has no entries: it will fail the index's build.
             let old = keys_of(&before.body).and_then(Result::ok);
             if new.as_ref().is_some_and(|new| new.multikey) && !index.state.multikey {
@@ -127,7 +124,7 @@ impl Shard {
                 }));
             }
         }
-        self.effort += entries.len() + rows_in(entry_bytes + after.as_ref().map_or(0, Bytes::len));
+        self.effort += entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
         Ok(Edit { key, before, after, entries })
     }
 
@@ -161,19 +158,7 @@ impl Shard {
 /// Fails for a document that this index cannot hold.
 pub(crate) fn index_keys(index: &Index, key: &DocumentKey, body: &[u8]) -> Result<IndexKeys, Error> {
     let keys = index.spec.keys(trusted(body))?;
-    check_entry_bytes(size_of_entries(key, &keys.keys)).map(|()| keys)
-}
-
-fn size_of_entries(document: &DocumentKey, keys: &[Vec<u8>]) -> usize {
-    keys.iter().map(|key| ROW_OVERHEAD_BYTES + key.len() + document.bytes().len()).sum()
-}
-
-fn check_entry_bytes(bytes: usize) -> Result<(), Error> {
-    if bytes <= ENTRY_BYTES_MAX {
-        return Ok(());
-    }
-    let message = format!("the document's index entries would take more than {} MiB", ENTRY_BYTES_MAX >> 20);
-    Err(Error::new(Code::ExceededMemoryLimit, message))
+    EntryBytes::new(key.encoded_id()).add(&keys).map(|()| keys)
 }
 
 fn sorted_keys(keys: &Option<IndexKeys>) -> &[Vec<u8>] {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_document::{Code, Error, trusted};
+use waybill_document::{Code, EntryBytes, Error, trusted};
 use waybill_protocol::{CollectionId, Failure, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
@@ -174,7 +174,13 @@ impl Shard {
         body: &[u8],
     ) -> Result<()> {
         let keys = index_keys(index, key, body)?;
-        self.effort += keys.keys.len();
+        // A document that has more entries than a write may make could never be moved or restored.
+        let mut entry_bytes = EntryBytes::new(key.encoded_id());
+        entry_bytes.add(&keys)?;
+        for other in collection.maintained_indexes().filter(|other| other.id != index.id) {
+            index_keys(other, key, body).iter().try_for_each(|keys| entry_bytes.add(keys))?;
+        }
+        self.effort += keys.keys.len() + rows_in(entry_bytes.total());
         let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
         for entry in entries.iter().filter(|_| index.spec.is_unique()) {
             // A transaction that is taking this key checked it before this document had an entry.

@@ -25,7 +25,7 @@ use std::ops::Bound;
 use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
-use waybill_document::{Code, Error};
+use waybill_document::{Error, encode_id};
 use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
 
 pub(crate) const CEILING: &[u8] = b"t";
@@ -52,12 +52,7 @@ impl DocumentKey {
     }
 
     pub(crate) fn for_id(collection: CollectionId, id: RawBsonRef<'_>) -> Result<Self, Error> {
-        let mut encoded = Vec::with_capacity(32);
-        waybill_document::key::encode(id, &mut encoded);
-        if encoded.len() > usize::from(u16::MAX) {
-            return Err(Error::new(Code::InvalidIdField, "an _id may be at most 64 KiB long"));
-        }
-        Ok(Self::new(collection, &encoded))
+        Ok(Self::new(collection, &encode_id(id)?))
     }
 
     /// Nothing if no document could have this key.

@@ -5,7 +5,7 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bson::oid::ObjectId;
-use waybill_document::{Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, field, trusted};
+use waybill_document::{Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, check_stored, field, trusted};
 use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
@@ -260,7 +260,8 @@ impl Shard {
         self.checked_edit(context, key, before, Some(document))
     }
 
-    /// Plans an edit, and checks it against the unique indexes.
+    /// Plans an edit, and checks it against all that must hold of a stored document. Every statement that writes one
+    /// comes through here.
     fn checked_edit(
         &mut self,
         context: Context<'_>,
@@ -268,6 +269,9 @@ impl Shard {
         before: Version,
         after: Option<Document>,
     ) -> Result<Edit> {
+        if let Some(after) = &after {
+            check_stored(trusted(after), context.collection.required_key())?;
+        }
         let edit = self.plan_edit(context.collection, key, before, after)?;
         for change in edit.entries.iter().filter(|change| change.unique) {
             self.locks.check_free(LockKey::unique(&change.entry), context.attempt)?;

@@ -49,19 +49,41 @@ impl Worker {
         Ok(())
     }
 
-    /// An empty collection is given its whole layout at once.
     async fn shard_collection(&self, namespace: &str, key: &Document, unique: bool) -> Result<(), Cause> {
         Layout::parse_shard_key(trusted(key))?;
         self.create_collection(namespace).await?;
-        let (groups, mut in_use) = (self.active_groups().await?, false);
+        let sharded = self.give_shard_key(namespace, key, unique).await;
+        while sharded.is_err()
+            && let Some(route) = self.load_ready(namespace).await?
+            && route.entry().coming_shard_key.as_ref() == Some(key)
+        {
+            let withdrawn = route.entry().announce_shard_key(None);
+            if self.store_entry(&withdrawn).await? {
+                self.install_everywhere(&withdrawn).await?;
+            }
+        }
+        sharded
+    }
+
+    /// An empty collection is given its whole layout at once.
+    async fn give_shard_key(&self, namespace: &str, key: &Document, unique: bool) -> Result<(), Cause> {
+        let (groups, mut in_use, mut announced) = (self.active_groups().await?, false, false);
         loop {
             let route = self.load_existing(namespace).await?;
             let entry = route.entry();
             match entry.begin_sharding(trusted(key), unique, &groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
                 Some(_) if in_use || entry.moves.ever_begun => {
-                    if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
-                        return self.spread(&sharded, &groups).await;
+                    match &entry.coming_shard_key {
+                        Some(coming) if coming == key => {
+                            if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
+                                return self.spread(&sharded, &groups).await;
+                            }
+                        }
+                        Some(_) if announced => {
+                            return Err(Cause::new(Code(117), format!("{namespace} is being sharded by another key")));
+                        }
+                        _ => announced = self.store_entry(&entry.announce_shard_key(Some(key))).await?,
                     }
                 }
                 Some(next) => in_use = self.store_entry(&next).await?,
@@ -82,7 +104,8 @@ impl Worker {
         unique: bool,
         groups: &[GroupId],
     ) -> Result<Option<CollectionEntry>, Cause> {
-        // Fails if any document has an array where its key would be.
+        // From here on the group refuses to write an array where the key would be. Sampling finds those written before.
+        self.install_everywhere(entry).await?;
         self.sample(entry.layout.ranges[0].group, entry.id, key, u64::MAX).await?;
         let indexed =
             match (entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?, entry.building()) {

@@ -27,6 +27,10 @@ impl Shard {
             return Ok(Transferred::Samples { samples: Vec::new(), resume: None, busy: false });
         };
         let key = KeyPattern::parse(trusted(key))?;
+        // A transaction that was prepared before the key was announced may still commit.
+        for (edit, _) in self.sealed.edits_in(collection.id()).filter(|_| resume.is_none()) {
+            edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;
+        }
         let stretch = self.stretch(store, collection.id(), resume.unwrap_or_default(), rows, PAGE_BYTES_MAX)?;
         let mut samples = Vec::new();
         for (id, body) in stretch.documents.iter().filter(|(_, body)| collection.shows(body, Timestamp::MAX)) {

@@ -65,6 +65,7 @@ impl Primary {
             shard_key: None,
             indexes: Vec::new(),
             ownership: Default::default(),
+            coming_shard_key: None,
             placed_at: Timestamp::ZERO,
             dropped: false,
         };

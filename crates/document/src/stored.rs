@@ -1,0 +1,61 @@
+//! What every stored document must be, whichever write made it.
+//!
+//! A group asks this of the result of every statement, and `waybill restore --check` asks it of a backup. An insert is
+//! asked nothing more, so whatever a group holds can be inserted again elsewhere.
+
+use bson::RawDocument;
+
+use crate::validate::{check_depth, check_id};
+use crate::value::Value;
+use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result};
+
+/// Of an `_id` as `key::encode` writes it.
+const ID_BYTES_MAX: usize = u16::MAX as usize;
+/// For all of one document's index entries.
+const ENTRY_BYTES_MAX: usize = 32 << 20;
+/// Each entry counts for this much beyond its key and its `_id`, so that the limit also bounds their number.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+pub fn check_stored(document: &RawDocument, shard_key: Option<&KeyPattern>) -> Result<()> {
+    let (value, size) = (Value::from(document), document.as_bytes().len());
+    ensure!(size <= DOCUMENT_BYTES_MAX, BadValue, "the document has {size} bytes, over {DOCUMENT_BYTES_MAX}");
+    let Some(id) = value.elements().next().filter(|first| first.name == b"_id") else {
+        bail!(InvalidIdField, "the document does not begin with its _id")
+    };
+    check_id(id.value)?;
+    check_depth(value, 0)?;
+    shard_key.map_or(Ok(()), |key| key.shard_key(document).map(drop))
+}
+
+/// The `_id` as a group's rows hold it. Equal values give equal bytes.
+pub fn encode_id(id: bson::RawBsonRef<'_>) -> Result<Vec<u8>> {
+    let mut encoded = Vec::with_capacity(32);
+    crate::key::encode(id, &mut encoded);
+    ensure!(encoded.len() <= ID_BYTES_MAX, InvalidIdField, "an _id may be at most 64 KiB long");
+    Ok(encoded)
+}
+
+/// The size of one document's entries in all of its collection's indexes, each of which repeats its `_id`.
+pub struct EntryBytes {
+    id_bytes: usize,
+    total: usize,
+}
+
+impl EntryBytes {
+    pub fn new(encoded_id: &[u8]) -> Self {
+        Self { id_bytes: encoded_id.len(), total: 0 }
+    }
+
+    /// Counts one more index, and fails if that is too much.
+    pub fn add(&mut self, keys: &IndexKeys) -> Result<()> {
+        self.total += keys.keys.iter().map(|key| ENTRY_OVERHEAD_BYTES + key.len() + self.id_bytes).sum::<usize>();
+        let limit = ENTRY_BYTES_MAX >> 20;
+        let fits = self.total <= ENTRY_BYTES_MAX;
+        ensure!(fits, ExceededMemoryLimit, "the document's index entries would take more than {limit} MiB");
+        Ok(())
+    }
+
+    pub fn total(&self) -> usize {
+        self.total
+    }
+}
