@@ -179,15 +179,6 @@ def test_an_interrupted_backup_is_no_backup(source, old, tmp_path):
     assert "incomplete" in waybill("restore", "--check", "--from", tmp_path, succeeds=False)
 
 
-def test_a_backup_starts_again_if_a_collection_is_dropped_under_it(source, old, tmp_path):
-    fill(old.shop.first)
-    fill(old.shop.second, 10)
-    with started("backup", "--uri", source.uri, "--out", tmp_path, "--mib-per-s", 0.7, "--jobs", 1) as backup:
-        wait_for(backup, "Backing up")
-        old.shop.second.drop()
-        assert "4000 documents in 1 collections" in finish(backup)
-
-
 def test_an_interrupted_restore_shows_nothing_and_expires_nothing(source, target, old, new, tmp_path):
     fill(shard(old.shop.things), 8000)
     old.shop.due.create_index("at", expireAfterSeconds=2)

@@ -112,20 +112,10 @@ impl Definition {
         run(client, ADMIN, doc! {"shardCollection": self.namespace(), "key": key})
     }
 
-    /// Where the ranges of a key that is not hashed begin, but for the first.
-    pub(crate) fn boundaries(&self, client: &mut Client) -> Result<Vec<Document>> {
-        let first_field = self.shard_key.as_ref().and_then(|key| key.values().next());
-        if first_field.is_none_or(|kind| kind.as_str().is_some()) {
-            return Ok(Vec::new());
-        }
-        let find = rawdoc! {"find": "chunks", "filter": {"ns": self.namespace()}, "sort": {"min": 1}};
-        let ranges = client.all("config", &find)?;
-        ranges.iter().skip(1).map(|range| Ok(range.get_document("min")?.clone())).collect()
-    }
-
     /// Gives each group an equal run of these ranges. For a user who may not, the balancer spreads them later.
     pub(crate) fn spread(&self, client: &mut Client, boundaries: &[Document]) -> Result<()> {
-        if boundaries.is_empty() {
+        let first_field = self.shard_key.as_ref().and_then(|key| key.values().next());
+        if boundaries.is_empty() || first_field.is_none_or(|kind| kind.as_str().is_some()) {
             return Ok(());
         }
         let listing = client.run(ADMIN, &rawdoc! {"listShards": 1})?;

@@ -33,7 +33,8 @@ pub struct Collection {
     /// Reads at earlier times fail: nobody knows any more where their versions are. A group that installs the
     /// definition raises its clock to this, so as not to write beneath the last owner's reads.
     pub placed_at: Timestamp,
-    /// Final: the group deletes the collection's data, and answers every later request with `Failure::StaleRouting`.
+    /// Final: the group answers every later request with `Failure::StaleRouting`, and deletes the documents once its
+    /// horizon has passed the drop.
     pub dropped: bool,
 }
 
@@ -60,6 +61,15 @@ pub struct Install {
     /// carry the same version, so the choice is made once, whoever asks. If `collection` is chosen, the group sets
     /// its `placed_at`.
     pub unless_empty: Option<Collection>,
+}
+
+impl Install {
+    /// Dates a drop no earlier than `time`, however slow the group's clock. A backup of a time at which the catalog
+    /// still listed the collection then keeps its documents.
+    pub fn no_earlier_than(mut self, time: Timestamp) -> Self {
+        self.collection.placed_at = self.collection.placed_at.max(time);
+        self
+    }
 }
 
 /// The answer to `Install`, sent once it is majority-committed.

@@ -58,6 +58,9 @@ pub enum Yield {
     /// In place of the documents, what these leading stages of a pipeline make of the whole page: see `Partial` in the
     /// document crate. Not with a sort or a limit.
     Partial(#[serde(deserialize_with = "crate::well_formed")] Document),
+    /// For a backup: every document that the group then held under the collection's id, orphans included. The group
+    /// answers whatever version it holds, and even if the collection has since been dropped.
+    Stored,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

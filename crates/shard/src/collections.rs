@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Error, IndexSpec, KeyPattern, Validator, trusted};
+use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, trusted};
 use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId, Timestamp};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use crate::dropped::Dropped;
 use crate::halt::{damaged, decode_row};
 use crate::keys;
+use crate::lingering::Lingering;
 use crate::moves::Custody;
 use crate::overlay::{EntryNumber, Overlay};
 
@@ -19,6 +20,7 @@ pub(crate) struct Collections {
     /// Shared, so that a request can hold one while it changes the rest of the shard.
     by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
     dropped: Dropped,
+    pub(crate) lingering: Lingering,
 }
 
 #[derive(Clone)]
@@ -111,7 +113,7 @@ impl Collections {
             }
             by_id.insert(state.id(), Arc::new(state));
         }
-        Ok(Self { by_id, dropped: Dropped::load(store)? })
+        Ok(Self { by_id, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
     }
 
     pub(crate) fn was_dropped(&self, id: CollectionId) -> bool {
@@ -129,6 +131,32 @@ impl Collections {
 
     pub(crate) fn all_live(&self) -> impl Iterator<Item = &Arc<CollectionState>> {
         self.by_id.values().filter(|state| !state.definition.dropped)
+    }
+
+    /// Whether it is live, or has been dropped but its documents are still here.
+    pub(crate) fn has_documents(&self, id: CollectionId) -> bool {
+        self.live(id).is_some() || self.lingering.contains(id)
+    }
+
+    /// The collection as `Yield::Stored` reads it: with no index, no shard key and no history, so nothing is hidden.
+    pub(crate) fn as_stored(&self, id: CollectionId) -> Result<Arc<CollectionState>, Error> {
+        if self.was_dropped(id) && !self.has_documents(id) {
+            let message = "the collection was dropped after this snapshot was taken, and its documents are gone";
+            return Err(Error::new(Code::SnapshotUnavailable, message));
+        }
+        let definition = Collection {
+            id,
+            version: 0,
+            namespace: String::new(),
+            shard_key: None,
+            coming_shard_key: None,
+            indexes: Vec::new(),
+            options: bson::RawDocumentBuf::new().into_bytes().into(),
+            ownership: Default::default(),
+            placed_at: Timestamp::ZERO,
+            dropped: false,
+        };
+        CollectionState::new(definition, Vec::new()).map(Arc::new)
     }
 
     /// The collection that a request names, if its router and this group agree on the version.

@@ -77,19 +77,18 @@ impl Shard {
         }
         if state.definition.dropped {
             self.index_uses.forget(id);
-            self.delete_prefix(Table::Documents, &collection_prefix(id));
+            let time = self.tick();
+            self.timeline.note_write(time);
+            self.collections.lingering.insert(&mut self.overlay, id, time);
         }
         for index in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
-            self.delete_prefix(Table::Indexes, &index_prefix(id, index.id));
+            let start = index_prefix(id, index.id);
+            self.overlay.log(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
         }
         self.collections.save(&mut self.overlay, state);
         self.overlay.count_operation();
         self.builds.extend(self.collections.unbuilt_indexes().filter(|(collection, _)| *collection == id));
         Ok(())
-    }
-
-    fn delete_prefix(&mut self, table: Table, prefix: &[u8]) {
-        self.overlay.log(Mutation::DeleteRange { table, start: prefix, end: &prefix_end(prefix) });
     }
 
     fn is_empty(&self, store: &dyn Store, id: CollectionId) -> Result<bool, StoreError> {

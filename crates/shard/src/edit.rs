@@ -132,7 +132,10 @@ impl Shard {
     pub(crate) fn stage_edit(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
         let SealedEdit { stored: StoredEdit { key, row, entries }, before, after } = edit;
         // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
-        let Some(collection) = self.collections.live(key.collection()) else { return };
+        if !self.collections.has_documents(key.collection()) {
+            return;
+        }
+        let collection = self.collections.live(key.collection());
         let (kind, value, deltas) = match row {
             VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
             VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
@@ -143,12 +146,14 @@ impl Shard {
         };
         self.overlay.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
         for EntryChange { entry, gained, .. } in entries {
-            if collection.index(entry.index()).is_some() {
+            if collection.is_some_and(|held| held.index(entry.index()).is_some()) {
                 let state = if gained { IndexEntry::Live } else { IndexEntry::DeadSince(time) };
                 self.overlay.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), secrecy);
             }
         }
-        self.note_version(&key, before.body.as_ref(), after.as_ref());
+        if collection.is_some() {
+            self.note_version(&key, before.body.as_ref(), after.as_ref());
+        }
         let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { self.overlay.latest() };
         self.documents.remember(key, Version { time, body: after, deltas, reveal_after });
         self.timeline.note_write(time);

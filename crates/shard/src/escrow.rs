@@ -273,7 +273,7 @@ impl Shard {
         }
     }
 
-    /// Runs an increment whose turn has come. Returns nothing if its collection has been dropped.
+    /// Runs an increment whose turn has come. Returns nothing if its collection's documents are gone.
     pub(crate) fn redeem(
         &mut self,
         store: &dyn Store,
@@ -282,7 +282,7 @@ impl Shard {
         time: Timestamp,
     ) -> Result<Option<SealedEdit>, StoreError> {
         let increment = self.escrow.withdraw(&key, attempt);
-        let Some(increment) = increment.filter(|_| self.collections.live(key.collection()).is_some()) else {
+        let Some(increment) = increment.filter(|_| self.collections.has_documents(key.collection())) else {
             return Ok(None);
         };
         let before = self.documents.latest(self.overlay.view(store), &key)?;

@@ -6,6 +6,7 @@
 //! Records    b, block                                 which of 128 collections have been dropped
 //!            c, collection                            its definition, and the state of its indexes
 //!            d, time, document                        a deletion whose versions await removal
+//!            e, collection                            when it was dropped, while its documents await removal
 //!            h                                        the horizon
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
@@ -33,6 +34,7 @@ pub(crate) const CLOSED: &[u8] = b"y";
 pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
+pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
 pub(crate) const SESSIONS_END: &[u8] = b"t";
 pub(crate) const SEALED_END: &[u8] = b"q";
 
@@ -173,6 +175,10 @@ pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
 
 pub(crate) fn dropped(block: u32) -> Vec<u8> {
     [b"b".as_slice(), &block.to_be_bytes()].concat()
+}
+
+pub(crate) fn lingering(id: CollectionId) -> Vec<u8> {
+    [b"e".as_slice(), &id.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn custody(id: CollectionId) -> Vec<u8> {

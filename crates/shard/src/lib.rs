@@ -28,6 +28,7 @@ mod hot;
 mod increment;
 mod index_build;
 mod keys;
+mod lingering;
 mod live_sessions;
 mod locks;
 mod moves;

@@ -20,7 +20,10 @@ const PAGE_BYTES: usize = 4 << 20;
 
 impl Shard {
     pub(crate) fn read(&mut self, store: &dyn Store, read: &Read, progress: &mut Progress) -> Result<Page> {
-        let collection = self.collections.routed(&self.overlay, read.collection)?;
+        let collection = match read.yields {
+            Yield::Stored => self.collections.as_stored(read.collection.id)?,
+            _ => self.collections.routed(&self.overlay, read.collection)?,
+        };
         let bookmark: Option<Bookmark> =
             read.resume.as_deref().map(decode).transpose().map_err(|error| fail(Code::BadValue, error.to_string()))?;
         // A transaction may hold locks, so it does not rest.
@@ -54,7 +57,7 @@ impl Shard {
         if let Some(participation) = read.transaction.filter(|participation| participation.sequence > 0) {
             self.held_for(&participation).map_err(aborted)?;
         }
-        if bookmark.is_none() {
+        if bookmark.is_none() && !matches!(read.yields, Yield::Stored) {
             self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
             self.index_uses.note(&search);
         }

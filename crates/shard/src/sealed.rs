@@ -314,7 +314,7 @@ impl Shard {
         let mut contents = Unsealed { id, attempt, edits: Vec::new(), shares: Vec::new(), receipt, locks: Vec::new() };
         let receipt_lock = contents.receipt.iter().map(|receipt| LockKey::Receipt(receipt.id, receipt.statement));
         let mut locks: Vec<_> = receipt_lock.map(|lock| (lock, Mode::Exclusive)).collect();
-        edits.retain(|edit| self.collections.live(edit.key.collection()).is_some());
+        edits.retain(|edit| self.collections.has_documents(edit.key.collection()));
         for edit in edits {
             locks.extend(LockKey::for_edit(&edit.key, &edit.entries).map(|lock| (lock, Mode::Exclusive)));
             let before = self.documents.latest(self.overlay.view(store), &edit.key)?;

@@ -5,7 +5,9 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bson::oid::ObjectId;
-use waybill_document::{Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, check_stored, field, trusted};
+use waybill_document::{
+    Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, check_stored, field, trusted,
+};
 use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 

@@ -53,6 +53,8 @@ impl Shard {
         if now >= self.history_due {
             self.history_due = now + (self.config.history / 4).min(Duration::from_secs(1));
             self.advance_horizon();
+            let unwanted = if self.disk_full { Timestamp::MAX } else { self.timeline.horizon() };
+            self.collections.lingering.remove_through(&mut self.overlay, unwanted);
             self.read_then_written.forget_calm(now);
             self.often_shared.forget_calm(self.now.instant);
             self.shared_in_vain.forget_calm(now);

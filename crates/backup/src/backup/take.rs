@@ -1,6 +1,6 @@
 //! `waybill backup`.
 //!
-//! Invariant: the documents are those of one time, and the catalog was the same just before that time and just after.
+//! Invariant: the documents, the collections and the users are all those of one time.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
@@ -10,8 +10,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use bson::{Document, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use anyhow::{Context, Result, ensure};
+use bson::{Bson, Document, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_bench::Deployment;
 
 use super::checksums::{Summed, Sums};
@@ -40,14 +40,20 @@ pub struct BackupArgs {
 const DATA: &str = "data";
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 const ATTEMPTS: u32 = 3;
-const LISTINGS_MAX: u32 = 100;
-/// A collection was dropped, renamed or sharded, so its documents of that time are gone.
-const OVERTAKEN: [i32; 3] = [26, 175, 246];
+/// Documents of the backup's time are gone: their group has been removed, or a full disk has let a dropped collection go.
+const SNAPSHOT_UNAVAILABLE: i32 = 246;
 
 struct Snapshot {
     time: Timestamp,
-    collections: Vec<Definition>,
+    collections: Vec<Listed>,
     users: Vec<Document>,
+}
+
+struct Listed {
+    definition: Definition,
+    /// Where each range begins, but for the first.
+    boundaries: Vec<Document>,
+    groups: Vec<String>,
 }
 
 /// One group's documents of the collection in that place.
@@ -64,7 +70,7 @@ impl BackupArgs {
         let mut attempt = 1;
         let manifest = loop {
             match self.take(&deployment) {
-                Err(error) if attempt < ATTEMPTS && code_of(&error).is_some_and(|code| OVERTAKEN.contains(&code)) => {
+                Err(error) if attempt < ATTEMPTS && code_of(&error) == Some(SNAPSHOT_UNAVAILABLE) => {
                     eprintln!("{error:#}\nStarting again, at a later time.");
                     let _ = fs::remove_dir_all(self.out.join(DATA));
                     attempt += 1;
@@ -78,9 +84,12 @@ impl BackupArgs {
 
     fn take(&self, deployment: &Deployment) -> Result<Manifest> {
         let mut client = Client::new(deployment, 0)?;
-        let snapshot = Snapshot::take(&mut client)?;
-        DirBuilder::new().recursive(true).mode(0o700).create(self.out.join(DATA))?;
-        let (collections, mut sums) = holding(deployment, snapshot.time, || self.copy(deployment, &snapshot))?;
+        let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
+        let ((collections, mut sums), snapshot) = holding(deployment, time, || {
+            let snapshot = Snapshot::list(&mut client, time)?;
+            DirBuilder::new().recursive(true).mode(0o700).create(self.out.join(DATA))?;
+            anyhow::Ok((self.copy(deployment, &snapshot)?, snapshot))
+        })?;
         File::open(self.out.join(DATA))?.sync_all()?;
 
         let manifest = Manifest::new(snapshot.time, collections, snapshot.users);
@@ -93,23 +102,15 @@ impl BackupArgs {
     fn copy(&self, deployment: &Deployment, snapshot: &Snapshot) -> Result<(Vec<Collection>, Sums)> {
         let mut client = Client::new(deployment, 0)?;
         let (mut collections, mut parts, mut bytes_expected) = (Vec::new(), Vec::new(), 0);
-        for (collection, definition) in snapshot.collections.iter().enumerate() {
-            collections.push(Collection::new(definition.clone(), definition.boundaries(&mut client)?));
-            if definition.is_view() {
-                continue;
-            }
-            let reply = client.run(&definition.database, &snapshot.read(definition));
-            for group in
-                reply.with_context(|| format!("cannot read {}", definition.namespace()))?.get_array("groups")?
-            {
-                parts.push(Part { collection, group: group?.as_str().context("a malformed reply")?.to_owned() });
-            }
+        for (collection, Listed { definition, boundaries, groups }) in snapshot.collections.iter().enumerate() {
+            collections.push(Collection::new(definition.clone(), boundaries.clone()));
+            parts.extend(groups.iter().map(|group| Part { collection, group: group.clone() }));
             bytes_expected += size_of(&mut client, definition).unwrap_or(0);
         }
         let progress = Progress::new(bytes_expected, self.mib_per_s);
         let copy = |client: &mut Client, part: &Part, failure: &Failure| {
-            let what =
-                || format!("cannot copy {} from {}", snapshot.collections[part.collection].namespace(), part.group);
+            let namespace = snapshot.collections[part.collection].definition.namespace();
+            let what = || format!("cannot copy {namespace} from {}", part.group);
             self.copy_part(client, snapshot, part, &progress, failure).with_context(what)
         };
         let copy_all = || share(&parts, self.jobs, |number| Client::new(deployment, number), copy);
@@ -130,11 +131,12 @@ impl BackupArgs {
         failure: &Failure,
     ) -> Result<(DataFile, String)> {
         ensure!(part.group.chars().all(char::is_alphanumeric), "that is not a group's name");
-        let definition = &snapshot.collections[part.collection];
+        let definition = &snapshot.collections[part.collection].definition;
         let path = format!("{DATA}/{}-{}.bson.zst", part.collection, part.group);
         let mut output = zstd::Encoder::new(Summed::create(&self.out.join(&path))?, 1)?;
-        let (mut file, mut first) = (DataFile { path, ..DataFile::default() }, snapshot.read(definition));
-        first.append(cstr!("group"), part.group.as_str());
+        let mut file = DataFile { path, ..DataFile::default() };
+        let (name, group) = (definition.name.as_str(), part.group.as_str());
+        let first = rawdoc! {"readSnapshot": name, "group": group, "readConcern": at(snapshot.time)};
         let mut next = Some(first.clone());
         while let Some(command) = next {
             failure.check()?;
@@ -155,31 +157,36 @@ impl BackupArgs {
 }
 
 impl Snapshot {
-    fn take(client: &mut Client) -> Result<Self> {
-        let mut before = catalog(client)?;
-        for _ in 0..LISTINGS_MAX {
-            let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
-            let after = catalog(client)?;
-            if after == before {
-                let (collections, users) = after;
-                let is_restoring = collections.iter().any(|collection| collection.database == STAGING);
-                ensure!(!is_restoring, "this cluster has an unfinished restore; finish it, or drop {STAGING}");
-                return Ok(Self { time, collections, users });
-            }
-            before = after;
-        }
-        bail!("collections, indexes or users were changing all the time")
-    }
-
-    fn read(&self, definition: &Definition) -> RawDocumentBuf {
-        rawdoc! {"readSnapshot": definition.name.as_str(), "readConcern": at(self.time)}
+    fn list(client: &mut Client, time: Timestamp) -> Result<Self> {
+        let command = rawdoc! {"listSnapshot": 1, "readConcern": at(time)};
+        // A cursor does not outlive its router.
+        let entries =
+            (1..ATTEMPTS).fold(client.all(ADMIN, &command), |it, _| it.or_else(|_| client.all(ADMIN, &command)));
+        let (users, others): (Vec<_>, _) = entries?.into_iter().partition(|entry| entry.contains_key("user"));
+        let mut collections = others.iter().map(Listed::read).collect::<Result<Vec<_>>>()?;
+        collections.sort_by_cached_key(|listed| listed.definition.namespace());
+        let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);
+        ensure!(!is_restoring, "this cluster has an unfinished restore; finish it, or drop {STAGING}");
+        Ok(Self { time, collections, users })
     }
 }
 
-fn catalog(client: &mut Client) -> Result<(Vec<Definition>, Vec<Document>)> {
-    let users = client.run(ADMIN, &rawdoc! {"usersInfo": {"forAllDBs": true}, "showCredentials": true})?;
-    let users = documents(&users, "users")?.into_iter().map(Document::try_from).collect::<Result<_, _>>()?;
-    Ok((Definition::list(client, None, None)?, users))
+impl Listed {
+    fn read(entry: &Document) -> Result<Self> {
+        let items = |field| entry.get_array(field).into_iter().flatten();
+        let documents = |field| items(field).filter_map(Bson::as_document).cloned().collect();
+        let (database, name) = entry.get_str("ns")?.split_once('.').context("a malformed reply")?;
+        let definition = Definition {
+            database: database.to_owned(),
+            name: name.to_owned(),
+            options: entry.get_document("options")?.clone(),
+            indexes: documents("indexes"),
+            shard_key: entry.get_document("key").ok().cloned(),
+            ..Definition::default()
+        };
+        let groups = items("groups").filter_map(Bson::as_str).map(str::to_owned).collect();
+        Ok(Self { definition, boundaries: documents("boundaries"), groups })
+    }
 }
 
 /// Only for the estimate of the time left.

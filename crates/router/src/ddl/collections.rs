@@ -132,9 +132,8 @@ impl Worker {
                     continue;
                 }
                 Stage::Dropping => {
-                    self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(entry.install()))
-                        .all()
-                        .await?;
+                    let drop = entry.install().no_earlier_than(self.tick());
+                    self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(drop.clone())).all().await?;
                     entry.finish_drop(self.tick())
                 }
                 Stage::Relocating(relocation) => {

@@ -34,7 +34,7 @@ pub struct RangeInfo {
 }
 
 impl CollectionInfo {
-    pub(super) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
+    pub(crate) fn of(entry: &CollectionEntry) -> Result<Self, Cause> {
         let built = entry.indexes.iter().filter(|index| !index.building).map(|index| index.id);
         let index_ids: Vec<_> = std::iter::once(IndexId::PRIMARY).chain(built).collect();
         let ranges = entry.layout.ranges.iter().enumerate().map(|(place, range)| {

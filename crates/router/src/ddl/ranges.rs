@@ -73,19 +73,17 @@ impl Worker {
             let entry = route.entry();
             match entry.begin_sharding(trusted(key), unique, &groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
-                Some(_) if in_use || entry.moves.ever_begun => {
-                    match &entry.coming_shard_key {
-                        Some(coming) if coming == key => {
-                            if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
-                                return self.spread(&sharded, &groups).await;
-                            }
+                Some(_) if in_use || entry.moves.ever_begun => match &entry.coming_shard_key {
+                    Some(coming) if coming == key => {
+                        if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
+                            return self.spread(&sharded, &groups).await;
                         }
-                        Some(_) if announced => {
-                            return Err(Cause::new(Code(117), format!("{namespace} is being sharded by another key")));
-                        }
-                        _ => announced = self.store_entry(&entry.announce_shard_key(Some(key))).await?,
                     }
-                }
+                    Some(_) if announced => {
+                        return Err(Cause::new(Code(117), format!("{namespace} is being sharded by another key")));
+                    }
+                    _ => announced = self.store_entry(&entry.announce_shard_key(Some(key))).await?,
+                },
                 Some(next) => in_use = self.store_entry(&next).await?,
                 None => {
                     // This only spares the first requests a round trip, so a group that is down does not hold it up.

@@ -37,4 +37,4 @@ pub use cursor::{Batch, Batching, CursorId};
 pub(crate) use pins::Pins;
 pub(crate) use results::shared;
 pub(crate) use scan::{Scan, ScanPlan};
-pub use snapshot::SnapshotPage;
+pub use snapshot::{SnapshotListing, SnapshotPage};

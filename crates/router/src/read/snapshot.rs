@@ -2,25 +2,38 @@
 //!
 //! Invariant: a router keeps nothing that a backup needs. Its reader carries each group's bookmark, and the groups
 //! remember a hold for their whole `history` after they last heard of it. So any router can carry on for another.
+//!
+//! The catalog is read at the same time as the documents, and those are asked for by their collection's id. So nothing
+//! that is done to a collection afterwards matters: not a rename, a new shard key, a move or a drop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bson::{RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use waybill_catalog::{GroupEntry, SystemCollection};
-use waybill_document::Code;
-use waybill_protocol::{Document, Query, Read, ReadTime, Timestamp, Yield};
+use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, SystemCollection, User, View};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, Failure, GroupId, Query, Read, ReadTime, Reply, Request, Timestamp, Yield};
 
-use super::{Scan, ScanPlan};
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
-use crate::{Operation, Result};
+use crate::write::is_temporary;
+use crate::{CollectionInfo, Operation, Result};
 
 /// A router goes on asking the groups to keep a time for this long after it was last told to.
 const HOLD: Duration = Duration::from_secs(20);
 /// Beside live traffic a group's pages are small, so one reply gathers many.
 const REPLY_BYTES: usize = 1 << 20;
 const REPLY_PAGES_MAX: usize = 64;
+
+/// What the catalog held.
+#[derive(Debug, Default)]
+pub struct SnapshotListing {
+    pub collections: Vec<CollectionInfo>,
+    pub views: Vec<(String, View)>,
+    pub users: Vec<User>,
+}
 
 /// Some of one group's documents.
 #[derive(Debug, Default)]
@@ -36,7 +49,7 @@ impl Operation {
         perform!(self, async {
             let time = match self.snapshot_time() {
                 Ok(time) => time,
-                Err(_) => self.latest_time().await?,
+                Err(_) => self.settled_time().await?,
             };
             let (worker, pin) = (self.worker.clone(), self.worker.process().pins.pin(time));
             self.worker.spawn(async move {
@@ -47,39 +60,62 @@ impl Operation {
         })
     }
 
-    /// The groups that hold the collection's documents of this operation's snapshot.
-    pub async fn snapshot_groups(&mut self, namespace: &str) -> Result<Vec<String>> {
+    pub async fn list_snapshot(&mut self) -> Result<SnapshotListing> {
         perform!(self, async {
-            self.snapshot_time()?;
-            loop {
-                let route = self.route(namespace, false).await?.ok_or_else(|| missing(namespace))?;
-                let plan = ScanPlan { query: everything(), yields: Yield::Ids, limit: Some(1), first_page: 1 };
-                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan).await)? {
-                    return Ok(scan.streams.iter().map(|stream| GroupEntry::name_of(stream.group)).collect());
+            let (time, mut listing) = (self.snapshot_time()?, SnapshotListing::default());
+            let entries = self.entries_at(time, rawdoc! {}).await?;
+            let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
+            let renamed: BTreeSet<_> = arriving.map(|entry| entry.id).collect();
+            for entry in entries.iter().filter(|entry| !is_temporary(&entry.namespace)) {
+                match entry.stage {
+                    Stage::Leaving(_) if renamed.contains(&entry.id) => {}
+                    Stage::Dropping | Stage::Dropped => {
+                        listing.views.extend(entry.view().map(|view| (entry.namespace.clone(), view)));
+                    }
+                    _ => listing.collections.push(CollectionInfo::of(entry)?),
                 }
             }
+            for user in self.worker.read_catalog_at(SystemCollection::Users, rawdoc! {}, time).await? {
+                listing.users.push(User::from_document(trusted(&user))?);
+            }
+            Ok(listing)
         })
     }
 
+    /// The documents that the group then owned, of the collection that then had this name.
     pub async fn read_snapshot(&mut self, namespace: &str, group: &str, resume: Option<Bytes>) -> Result<SnapshotPage> {
         perform!(self, async {
-            let (time, group) = (ReadTime::At(self.snapshot_time()?), GroupEntry::id_of(group)?);
+            let (time, group) = (self.snapshot_time()?, GroupEntry::id_of(group)?);
             if !self.worker.find_groups(&[group]).await? {
                 return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
             }
+            let entry = self.entries_at(time, rawdoc! { "_id": namespace }).await?.pop();
+            let entry = entry.filter(|entry| entry.stage != Stage::Dropped).ok_or_else(|| missing(namespace))?;
+            let route = Route::new(entry)?;
+            // A document with no valid key, which only an earlier release can have stored, counts as having the least.
+            let owner =
+                |document: &Document| route.owner(trusted(document)).unwrap_or(route.entry().layout.ranges[0].group);
             let (mut gathered, mut bytes) = (SnapshotPage { documents: Vec::new(), resume }, 0);
             let mut pages = 0;
             while pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES {
-                let route = self.route(namespace, false).await?.ok_or_else(|| missing(namespace))?;
-                let read = Read { resume: gathered.resume.clone(), ..whole(route.reference(), time) };
-                let Some(page) = Fault::unless_moved(self.ask_read(&route, group, read).await)? else { continue };
+                let (resume, yields) = (gathered.resume.clone(), Yield::Stored);
+                let read = Read { resume, yields, ..whole(route.reference(), ReadTime::At(time)) };
+                let page = match self.worker.call(group, Request::Read(read), None).await.result {
+                    Ok(Reply::Page(page)) => page,
+                    Err(Failure::Error(cause)) => return Err(cause),
+                    Err(Failure::StaleRouting) => {
+                        let message = "the group that held the documents of that time has been removed";
+                        return Err(Cause::new(Code::SnapshotUnavailable, message));
+                    }
+                    _ => return Err(unexpected_reply()),
+                };
                 let size: usize = page.documents.iter().map(Bytes::len).sum();
                 // A page of very large documents waits for a reply of its own.
                 if bytes > 0 && size > 8 * REPLY_BYTES {
                     break;
                 }
                 (pages, bytes, gathered.resume) = (pages + 1, bytes + size, page.resume);
-                gathered.documents.extend(page.documents);
+                gathered.documents.extend(page.documents.into_iter().filter(|document| owner(document) == group));
                 if gathered.resume.is_none() {
                     break;
                 }
@@ -88,13 +124,51 @@ impl Operation {
         })
     }
 
+    /// A recent time at which the catalog was right about who owned every key. It lags for a moment whenever a donor
+    /// gives ranges up, and a time that may have fallen in such a moment is passed over.
+    async fn settled_time(&self) -> Result<Timestamp, Cause> {
+        'pick: loop {
+            let time = self.latest_time().await?;
+            for entry in self.entries_at(time, rawdoc! { "stage": { "$ne": "dropped" } }).await? {
+                let donor = match (&entry.stage, &entry.moves.current) {
+                    (Stage::Relocating(relocation), _) => relocation.donor,
+                    (_, Some(current)) => current.donor,
+                    _ => continue,
+                };
+                // After this read, the donor can choose only a later time.
+                self.read_nothing(donor, ReadTime::At(time)).await?;
+                let held = self.worker.holding(donor, entry.id).await?;
+                // With no holding, it may have chosen and then dropped the collection.
+                let is_current = match held {
+                    Some(held) => held.collection.version <= entry.version,
+                    None => self.worker.load_route(&entry.namespace).await?.is_some_and(|now| *now.entry() == entry),
+                };
+                if !is_current {
+                    self.worker.end_move(&entry, None).await?;
+                    self.worker.load_finished(&entry.namespace).await?;
+                    continue 'pick;
+                }
+            }
+            return Ok(time);
+        }
+    }
+
+    async fn entries_at(&self, time: Timestamp, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
+        let documents = self.worker.read_catalog_at(SystemCollection::Collections, filter, time).await?;
+        documents.iter().map(|document| CollectionEntry::from_document(trusted(document))).collect()
+    }
+
+    async fn read_nothing(&self, group: GroupId, time: ReadTime) -> Result<(), Cause> {
+        let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
+        let page = self.ask_read(&nothing, group, whole(nothing.reference(), time)).await;
+        Fault::unless_moved(page)?.map(drop).ok_or_else(unexpected_reply)
+    }
+
     /// A commit's time is the latest of its groups' clocks, so the latest of all clocks covers every commit.
     async fn latest_time(&self) -> Result<Timestamp, Cause> {
-        let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
         let fresh = ReadTime::Fresh { floor: self.worker.floor() };
         let groups = self.worker.load_groups().await?;
-        let reads = groups.iter().map(|group| self.ask_read(&nothing, group.id, whole(nothing.reference(), fresh)));
-        Fault::unless_moved(try_join_all(reads).await)?.ok_or_else(unexpected_reply)?;
+        try_join_all(groups.iter().map(|group| self.read_nothing(group.id, fresh))).await?;
         Ok(self.worker.tick())
     }
 

@@ -69,7 +69,7 @@ impl Worker {
         }
     }
 
-    pub(super) async fn holding(&self, group: GroupId, collection: CollectionId) -> Result<Option<Holding>, Cause> {
+    pub(crate) async fn holding(&self, group: GroupId, collection: CollectionId) -> Result<Option<Holding>, Cause> {
         Ok(self.usage(group).await?.collections.into_iter().find(|holding| holding.collection.id == collection))
     }
 

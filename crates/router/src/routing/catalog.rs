@@ -8,7 +8,7 @@ use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Change, CollectionId, Document, GroupId, Image, Query, Statement, StatementResult, Target, Yield,
+    Change, CollectionId, Document, GroupId, Image, Query, Statement, StatementResult, Target, Timestamp, Yield,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -34,14 +34,40 @@ impl Worker {
         .boxed_local()
     }
 
+    /// As it was at `time`.
+    pub(crate) async fn read_catalog_at(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        time: Timestamp,
+    ) -> Result<Vec<Document>, Cause> {
+        let mut documents = Vec::new();
+        let keep = async |document| {
+            documents.push(document);
+            Ok(())
+        };
+        Box::pin(self.walk_catalog_in(Scope::Snapshot(Some(time)), collection, filter, keep)).await?;
+        Ok(documents)
+    }
+
     /// Holds one page at a time.
     pub(crate) async fn walk_catalog(
         &self,
         collection: SystemCollection,
         filter: RawDocumentBuf,
+        visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
+        self.walk_catalog_in(Scope::Plain, collection, filter, visit).await
+    }
+
+    async fn walk_catalog_in(
+        &self,
+        scope: Scope,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
         mut visit: impl AsyncFnMut(Document) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
-        let mut operation = self.operation(Scope::Plain);
+        let mut operation = self.operation(scope);
         let plan = ScanPlan::whole(query(filter), Yield::Documents);
         let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
         let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;

@@ -75,9 +75,7 @@ impl Operation {
     async fn drop_abandoned(&mut self, database: &str) -> Result<(), Cause> {
         let before = self.worker.date().timestamp_millis() - TEMPORARY_LIFETIME.as_millis() as i64;
         for CollectionInfo { namespace, .. } in self.list_collections(Some(database)).await? {
-            let id =
-                namespace[database.len() + 1..].strip_prefix(TEMPORARY).and_then(|id| ObjectId::parse_str(id).ok());
-            if id.is_some_and(|id| id.timestamp().timestamp_millis() < before) {
+            if temporary_id(&namespace).is_some_and(|id| id.timestamp().timestamp_millis() < before) {
                 self.drop_collection(&namespace).await?;
             }
         }
@@ -163,6 +161,15 @@ impl Operation {
         }
         Ok(Some(batch).filter(|batch| !batch.is_empty()))
     }
+}
+
+/// Whether it is one that `$out` is filling, or has abandoned.
+pub(crate) fn is_temporary(namespace: &str) -> bool {
+    temporary_id(namespace).is_some()
+}
+
+fn temporary_id(namespace: &str) -> Option<ObjectId> {
+    ObjectId::parse_str(namespace.split_once('.')?.1.strip_prefix(TEMPORARY)?).ok()
 }
 
 /// The fields that `$merge` matches on, which something must keep unique. By default, `_id` and the shard key.

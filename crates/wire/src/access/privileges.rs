@@ -65,7 +65,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "rolesInfo" => Need::Database(&[ViewUsers]),
         "createRole" => Need::Database(&[ManageUsers]),
 
-        "holdSnapshot" => Need::Cluster(Backup),
+        "holdSnapshot" | "listSnapshot" => Need::Cluster(Backup),
         "readSnapshot" => Need::Database(&[Read]),
 
         "configureFailPoint" => Need::Cluster(Test),

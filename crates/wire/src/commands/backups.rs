@@ -1,11 +1,15 @@
 //! What `waybill backup` and `waybill restore` need beyond MongoDB's commands.
 
-use bson::RawBsonRef;
-use bytes::Bytes;
-use waybill_document::{Code, Error};
-use waybill_router::{Operation, Result};
+use std::collections::BTreeSet;
 
+use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
+use bytes::Bytes;
+use waybill_document::{Code, Error, trusted};
+use waybill_router::{CollectionInfo, Operation, Result};
+
+use super::reads::listing_cursor_option;
 use crate::call::Call;
+use crate::reply;
 use crate::writer::Writer;
 
 /// `{holdSnapshot: 1}` picks a time. With read concern snapshot at that time, it renews the hold.
@@ -16,20 +20,46 @@ pub(super) async fn hold_snapshot(call: &mut Call<'_>, operation: &mut Operation
     Ok(())
 }
 
-/// `{readSnapshot: "collection"}` lists the groups to read. With `group`, and then `resume`, it reads one of them.
+/// `{listSnapshot: 1}` gives a cursor over the collections, views and users of the snapshot's time.
+pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let batching = listing_cursor_option(&mut call.arguments)?;
+    call.finish_arguments()?;
+    let listing = operation.list_snapshot().await?;
+    let views = listing.views.iter().map(|(name, view)| rawdoc! { "ns": name.as_str(), "options": view.to_options() });
+    let users = listing.users.iter().map(|user| {
+        let mut described = user.describe();
+        described.append(cstr!("credentials"), user.credentials());
+        described
+    });
+    let entries = listing.collections.iter().map(describe).chain(views).chain(users);
+    let namespace = "admin.$cmd.listSnapshot";
+    let batch = operation.cursor_over(namespace, entries.map(|it| it.into_bytes().into()).collect(), batching).await?;
+    reply::first_batch(call.reply, namespace, &batch, None);
+    Ok(())
+}
+
+fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
+    let groups: BTreeSet<_> = collection.ranges.iter().map(|range| range.group.as_str()).collect();
+    let mut entry = rawdoc! {
+        "ns": collection.namespace.as_str(),
+        "options": trusted(&collection.options).to_owned(),
+        "indexes": collection.indexes.iter().map(|index| trusted(index)).collect::<RawArrayBuf>(),
+        "groups": groups.into_iter().collect::<RawArrayBuf>(),
+        "boundaries": collection.ranges[1..].iter().map(|range| trusted(&range.min)).collect::<RawArrayBuf>(),
+    };
+    collection.shard_key.iter().for_each(|key| entry.append(cstr!("key"), trusted(key)));
+    entry
+}
+
+/// `{readSnapshot: "collection", group}` reads one group's part, and goes on from `resume`.
 pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let (namespace, group) = (call.namespace()?, call.arguments.optional::<&str>("group")?);
+    let (namespace, group) = (call.namespace()?, call.arguments.required::<&str>("group")?);
     let resume = match call.arguments.optional("resume")? {
         Some(RawBsonRef::Binary(resume)) => Some(Bytes::copy_from_slice(resume.bytes)),
         Some(_) => return Err(Error::new(Code::TypeMismatch, "'resume' must be as an earlier reply gave it").into()),
         None => None,
     };
     call.finish_arguments()?;
-    let Some(group) = group else {
-        let groups = operation.snapshot_groups(&namespace).await?;
-        call.reply.array("groups", groups.iter().map(String::as_str), Writer::string);
-        return Ok(());
-    };
     let page = operation.read_snapshot(&namespace, group, resume).await?;
     call.reply.array("documents", page.documents.iter().map(|document| &document[..]), Writer::document);
     if let Some(resume) = page.resume {

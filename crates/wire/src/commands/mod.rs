@@ -147,6 +147,7 @@ commands! {
     "locate": Other, any, operation(sharding::locate);
 
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
+    "listSnapshot": Read, admin, operation(backups::list_snapshot);
     "readSnapshot": Read, any, operation(backups::read_snapshot);
 
     "hello": Handshake, any, direct(handshake::hello);
