@@ -9,6 +9,7 @@ use crate::client::{ADMIN, Client, code_of, documents};
 const LIFETIME: &str = "expireAfterSeconds";
 const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
+const INDEX_NOT_FOUND: i32 = 27;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Definition {
@@ -78,6 +79,13 @@ impl Definition {
         run(client, &self.database, command)
     }
 
+    /// Whether or not it can be read: views that were defined at the same moment may form a cycle, or too long a chain.
+    pub(crate) fn create_view_as_it_was(&self, client: &mut Client) -> Result<()> {
+        let mut command = doc! {"create": &self.name, "checkNesting": false};
+        command.extend(self.options.clone());
+        run(client, &self.database, command).with_context(|| format!("cannot create {}", self.namespace()))
+    }
+
     pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &Document> {
         self.indexes.iter().filter(|index| index.get_str("name").ok() != Some("_id_"))
     }
@@ -112,7 +120,19 @@ impl Definition {
         run(client, ADMIN, doc! {"shardCollection": self.namespace(), "key": key})
     }
 
-    /// Gives each group an equal run of these ranges. For a user who may not, the balancer spreads them later.
+    /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
+    pub(crate) fn shard_without_index(&self, client: &mut Client) -> Result<()> {
+        self.shard(client)?;
+        for index in client.all(&self.database, &rawdoc! {"listIndexes": self.name.as_str()})?.iter().skip(1) {
+            match run(client, &self.database, doc! {"dropIndexes": &self.name, "index": index.get_str("name")?}) {
+                Err(error) if code_of(&error) == Some(INDEX_NOT_FOUND) => {}
+                outcome => outcome?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each group an equal run of these ranges. If that is refused, the balancer spreads them later.
     pub(crate) fn spread(&self, client: &mut Client, boundaries: &[Document]) -> Result<()> {
         let first_field = self.shard_key.as_ref().and_then(|key| key.values().next());
         if boundaries.is_empty() || first_field.is_none_or(|kind| kind.as_str().is_some()) {
@@ -129,11 +149,18 @@ impl Definition {
             let (min, max) = (bounds[place * ranges / groups.len()], bounds[(place + 1) * ranges / groups.len()]);
             let command = doc! {"moveRange": &namespace, "min": min, "max": max, "toShard": group.get_str("_id")?};
             match (min != max).then(|| run(client, ADMIN, command)) {
-                Some(Err(error)) if code_of(&error) == Some(UNAUTHORIZED) => break,
+                Some(Err(error)) if code_of(&error).is_some() => {}
                 outcome => outcome.unwrap_or(Ok(()))?,
             }
         }
         Ok(())
+    }
+
+    /// Frees the name, if the cluster has a view under it. A rename replaces only a collection.
+    pub(crate) fn drop_if_view(&self, client: &mut Client) -> Result<()> {
+        let filter = rawdoc! {"name": self.name.as_str(), "type": "view"};
+        let views = client.all(&self.database, &rawdoc! {"listCollections": 1, "nameOnly": true, "filter": filter})?;
+        if views.is_empty() { Ok(()) } else { self.drop(client) }
     }
 
     pub(crate) fn drop(&self, client: &mut Client) -> Result<()> {

@@ -8,6 +8,7 @@ mod client;
 mod definition;
 mod exchange;
 mod json;
+mod local_path;
 mod progress;
 mod records;
 mod threads;

@@ -67,12 +67,7 @@ impl CollectionEntry {
             if let Some(key) = shard_key.as_ref().filter(|key| !may_be_sharded_by(spec, key)) {
                 return Err(Error::new(Code::CannotCreateIndex, unique_needs_prefix(spec, key)));
             }
-            if present.len() >= INDEXES_MAX {
-                return Err(Error::new(
-                    Code::CannotCreateIndex,
-                    format!("a collection may have {INDEXES_MAX} indexes"),
-                ));
-            }
+            check_room(&present)?;
             let id = IndexId(next.last_index.0 + 1);
             next.last_index = id;
             next.indexes.push(IndexEntry { id, spec: shared(&spec.to_document()), building: true });
@@ -168,6 +163,7 @@ impl CollectionEntry {
         }
         let spec = IndexSpec::parse(&spec)?;
         find_equivalent(&spec, &specs)?;
+        check_room(&specs)?;
         Ok(Some(IndexEntry { id: IndexId(self.last_index.0 + 1), spec: shared(&spec.to_document()), building: false }))
     }
 
@@ -176,6 +172,13 @@ impl CollectionEntry {
         let others = self.indexes.iter().map(|index| Ok((index.id, IndexSpec::parse(trusted(&index.spec))?)));
         std::iter::once(Ok((IndexId::PRIMARY, IndexSpec::primary().clone()))).chain(others).collect()
     }
+}
+
+fn check_room(present: &[(IndexId, IndexSpec)]) -> Result<()> {
+    if present.len() < INDEXES_MAX {
+        return Ok(());
+    }
+    Err(Error::new(Code::CannotCreateIndex, format!("a collection may have {INDEXES_MAX} indexes")))
 }
 
 /// Fails if `spec` has the name of a different index, or differs from one only in its name.

@@ -26,7 +26,7 @@ mod worker;
 mod write;
 
 pub use access::{AccessConfig, Account, OPERATOR, Owner, Signature};
-pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo};
+pub use ddl::{CollectionInfo, GroupInfo, IndexesCreated, RangeInfo, ViewChange};
 pub use error::{Advice, Error, Result};
 pub use inspect::{GroupPlan, GroupSize, Validation};
 pub use memory::{ReplyMemory, Tenant};

@@ -64,6 +64,10 @@ impl Manifest {
     }
 
     pub(super) fn read(directory: &Path, sums: &Sums) -> Result<Self> {
+        Self::parse(directory, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))
+    }
+
+    fn parse(directory: &Path, sums: &Sums) -> Result<Self> {
         let (mut file, mut text) = (Summed::open(&directory.join(MANIFEST))?, Vec::new());
         file.read_to_end(&mut text)?;
         sums.check(MANIFEST, file)?;

@@ -8,6 +8,7 @@
 
 mod checksums;
 mod manifest;
+mod rehearsal;
 mod restore;
 mod take;
 mod verify;

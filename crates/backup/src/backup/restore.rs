@@ -14,9 +14,11 @@ use waybill_bench::Deployment;
 
 use super::checksums::Sums;
 use super::manifest::{DataFile, MANIFEST, Manifest, plain};
-use super::verify::{read_file, verify_contents};
+use super::rehearsal::rehearse;
+use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, InsertMode, Target, code_of, documents};
 use crate::definition::{Definition, STAGING, list_names, run};
+use crate::local_path::local_path;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
 
@@ -25,9 +27,9 @@ pub struct RestoreArgs {
     #[command(flatten)]
     target: Target,
     /// What `waybill backup` made
-    #[arg(long, alias = "dir", alias = "in", value_name = "DIR")]
+    #[arg(long, alias = "dir", alias = "in", value_name = "DIR", value_parser = local_path())]
     from: PathBuf,
-    /// Only verify the backup; no cluster is needed
+    /// Only verify that the backup is whole and can be restored; no cluster is needed
     #[arg(long, visible_alias = "dry-run")]
     check: bool,
     /// Replace collections that the cluster has already. They stay as they are until the whole backup is loaded
@@ -62,7 +64,8 @@ impl RestoreArgs {
     pub fn run(self) -> Result<()> {
         let refused = || format!("the backup in {} is refused, and nothing was changed", self.from.display());
         let sums = Sums::read(&self.from).with_context(refused)?;
-        let manifest = verify_contents(&self.from, &sums, self.jobs).with_context(refused)?;
+        let manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
+        rehearse(&self.from, &sums, &manifest, self.jobs).with_context(refused)?;
         let summary = manifest.summary();
         if self.check {
             println!("The backup is whole: {summary}");
@@ -119,8 +122,8 @@ impl Restore<'_> {
             let staged = Definition { database: STAGING.into(), name: staged_name(run_name, place), ..real.clone() };
             let client = &mut self.client;
             (staged.create(client))
+                .and_then(|()| staged.shard_without_index(client))
                 .and_then(|()| staged.create_indexes_without_expiry(client))
-                .and_then(|()| staged.shard(client))
                 .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
                 .with_context(|| format!("cannot create {}", real.namespace()))?;
             files.extend(collection.files.iter().map(|file| (real.namespace(), staged.name.clone(), file)));
@@ -152,13 +155,15 @@ impl Restore<'_> {
             let name = staged_name(run_name, place);
             if staged.contains(&name) {
                 let what = || format!("cannot put {} in place", definition.namespace());
+                if self.args.drop {
+                    definition.drop_if_view(&mut self.client).with_context(what)?;
+                }
                 self.rename(&name, &definition.database, &definition.name).with_context(what)?;
             }
         }
         let views = || definitions.iter().filter(|definition| definition.is_view());
-        // All are dropped first, since an old view and a new one could make a cycle.
         views().filter(|_| self.args.drop).try_for_each(|view| view.drop(&mut self.client))?;
-        views().try_for_each(|view| view.create(&mut self.client))?;
+        views().try_for_each(|view| view.create_view_as_it_was(&mut self.client))?;
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         let own_account = self.restore_users()?;
         let marker = staged.iter().find(|name| name.starts_with(PUBLISHING) && name.ends_with(run_name));

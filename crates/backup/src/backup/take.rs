@@ -19,6 +19,7 @@ use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of, documents};
 use crate::definition::{Definition, STAGING};
+use crate::local_path::local_path;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
 
@@ -27,7 +28,7 @@ pub struct BackupArgs {
     #[command(flatten)]
     target: Target,
     /// A directory to make, or an empty one
-    #[arg(long, short, visible_alias = "to", alias = "dir", value_name = "DIR")]
+    #[arg(long, short, visible_alias = "to", alias = "dir", value_name = "DIR", value_parser = local_path())]
     out: PathBuf,
     /// How many groups to read at once
     #[arg(long, default_value_t = 4)]

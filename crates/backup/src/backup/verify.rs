@@ -7,14 +7,14 @@ use anyhow::{Context, Result, ensure};
 use bson::RawDocumentBuf;
 
 use super::checksums::{Summed, Sums};
-use super::manifest::{DataFile, MANIFEST, Manifest};
+use super::manifest::{DataFile, Manifest};
 use crate::progress::Progress;
 use crate::records::{Format, Records};
 use crate::threads::share;
 
 /// Reads every byte.
-pub(super) fn verify_contents(directory: &Path, sums: &Sums, jobs: u16) -> Result<Manifest> {
-    let manifest = Manifest::read(directory, sums).with_context(|| format!("{MANIFEST} is damaged or missing"))?;
+pub(super) fn verify_contents(directory: &Path, sums: &Sums, jobs: u16) -> Result<()> {
+    let manifest = Manifest::read(directory, sums)?;
     let (files, progress) = (Vec::from_iter(manifest.files()), Progress::new(manifest.bytes(), None));
     let verify = |_: &mut (), file: &&DataFile, failure: &crate::threads::Failure| {
         read_file(directory, sums, file, |document| {
@@ -22,8 +22,7 @@ pub(super) fn verify_contents(directory: &Path, sums: &Sums, jobs: u16) -> Resul
             failure.check()
         })
     };
-    progress.show_during("Verifying checksums", || share(&files, jobs, |_| Ok(()), verify))?;
-    Ok(manifest)
+    progress.show_during("Verifying checksums", || share(&files, jobs, |_| Ok(()), verify)).map(drop)
 }
 
 /// An error may come after some documents have been passed on.

@@ -14,6 +14,7 @@ use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write
 use crate::client::{Client, Target};
 use crate::definition::{Definition, STAGING};
 use crate::json;
+use crate::local_path::local_path;
 use crate::progress::Progress;
 use crate::records::Format;
 use crate::threads::{Failure, share};
@@ -24,7 +25,7 @@ pub struct ExportArgs {
     target: Target,
     /// A directory, laid out as by mongodump. For one collection, it may be a file that ends in .bson, .json or .jsonl,
     /// with or without .gz; or - for standard output
-    #[arg(long, short, visible_alias = "to", alias = "dir", alias = "file", value_name = "PATH")]
+    #[arg(long, short, visible_alias = "to", alias = "dir", alias = "file", value_name = "PATH", value_parser = local_path())]
     out: PathBuf,
     /// Only this database
     #[arg(long, short, visible_alias = "database")]

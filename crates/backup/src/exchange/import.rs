@@ -11,6 +11,7 @@ use super::layout::{Name, STANDARD_STREAM, find_metadata, is_internal, open, rea
 use crate::client::{Batch, Client, InsertMode, Target, code_of};
 use crate::definition::{Definition, list_names};
 use crate::json;
+use crate::local_path::local_path;
 use crate::progress::Progress;
 use crate::records::{Format, Position, Records};
 use crate::threads::{Failure, share};
@@ -21,7 +22,7 @@ pub struct ImportArgs {
     target: Target,
     /// A directory that mongodump or `waybill export` made, or one database's directory in it; a .bson, .json or .jsonl
     /// file, with or without .gz; or - for standard input
-    #[arg(long, alias = "dir", alias = "file", alias = "in", value_name = "PATH")]
+    #[arg(long, alias = "dir", alias = "file", alias = "in", value_name = "PATH", value_parser = local_path())]
     from: PathBuf,
     /// The database to load into [default: the name of each file's directory]. Of a whole dump, only this database
     #[arg(long, short, visible_alias = "database")]

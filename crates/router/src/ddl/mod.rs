@@ -16,6 +16,7 @@ pub use describe::{CollectionInfo, RangeInfo};
 pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;
+pub use views::ViewChange;
 pub(crate) use views::check_not_view;
 
 use crate::error::Cause;

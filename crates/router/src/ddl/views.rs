@@ -14,10 +14,24 @@ use crate::{Operation, Result, Worker};
 
 const DEPTH_MAX: usize = 20;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewChange {
+    /// The view must not exist, unless it is the same.
+    Create,
+    /// As `Create`, even if it makes a cycle or too long a chain, as views that are defined at the same moment can.
+    /// Reading such a view fails.
+    Restore,
+    /// The view must exist.
+    Replace,
+}
+
 impl Operation {
-    /// With `replace`, the view must exist; without, it must not, unless it is the same.
-    pub async fn define_view(&mut self, namespace: &str, view: View, replace: bool) -> Result<()> {
-        perform!(self, async { self.check_view(namespace, &view).await })?;
+    pub async fn define_view(&mut self, namespace: &str, view: View, change: ViewChange) -> Result<()> {
+        perform!(self, async {
+            self.check_view(namespace, &view)?;
+            if change == ViewChange::Restore { Ok(()) } else { self.worker.check_nesting(namespace, &view).await }
+        })?;
+        let replace = change == ViewChange::Replace;
         self.change(namespace, async move |worker, namespace| {
             loop {
                 let route = worker.load_or_vacancy(namespace).await?;
@@ -42,7 +56,7 @@ impl Operation {
         perform!(self, self.worker.list_views(database))
     }
 
-    async fn check_view(&self, namespace: &str, view: &View) -> Result<(), Cause> {
+    fn check_view(&self, namespace: &str, view: &View) -> Result<(), Cause> {
         let database = database_of(namespace);
         let source = format!("{database}.{}", view.source);
         check_namespace(namespace).and_then(|()| check_namespace(&source))?;
@@ -61,34 +75,38 @@ impl Operation {
         }
         let (database, resources) = (database.to_owned(), self.resources());
         let environment = Environment { database, resources, seed: 0.into(), given: Default::default() };
-        Pipeline::parse(Some(&source), &stages, environment)?;
-        self.worker.resolve_view(&source, Some(namespace)).await.map(drop)
+        Pipeline::parse(Some(&source), &stages, environment).map(drop)
     }
 }
 
 impl Worker {
-    /// The collection beneath any number of views, and the stages that lead from it to `namespace`. `outer` is a view
-    /// that is about to be defined on it.
-    pub(crate) async fn resolve_view(
-        &self,
-        namespace: &str,
-        outer: Option<&str>,
-    ) -> Result<(String, Vec<Document>), Cause> {
+    /// Fails if, with this definition, the view or any that is built on it could not be read.
+    async fn check_nesting(&self, namespace: &str, view: &View) -> Result<(), Cause> {
+        let database = database_of(namespace);
+        let views = self.list_views(Some(database)).await?;
+        let mut sources: BTreeMap<&str, &str> =
+            views.iter().map(|(name, view)| (&name[database.len() + 1..], view.source.as_str())).collect();
+        let name = &namespace[database.len() + 1..];
+        sources.insert(name, &view.source);
+        let chain = |top| std::iter::successors(Some(top), |view| sources.get(view).copied()).take(DEPTH_MAX + 2);
+        if chain(name).skip(1).any(|beneath| beneath == name) {
+            return Err(Cause::new(Code::GraphContainsCycle, format!("the view {namespace} would depend on itself")));
+        }
+        let is_too_deep = |top| chain(top).any(|view| view == name) && chain(top).count() > DEPTH_MAX + 1;
+        if sources.keys().copied().any(is_too_deep) { Err(too_deep()) } else { Ok(()) }
+    }
+
+    /// The collection beneath any number of views, and the stages that lead from it to `namespace`.
+    pub(crate) async fn resolve_view(&self, namespace: &str) -> Result<(String, Vec<Document>), Cause> {
         let (mut namespace, mut stages) = (namespace.to_owned(), Vec::new());
-        for _ in 0..DEPTH_MAX {
-            if outer == Some(&namespace) {
-                return Err(Cause::new(
-                    Code::GraphContainsCycle,
-                    format!("the view {namespace} would depend on itself"),
-                ));
-            }
+        for _ in 0..=DEPTH_MAX {
             let Some(view) = self.load_view(&namespace).await?.and_then(|entry| entry.view()) else {
                 return Ok((namespace, stages));
             };
             stages.splice(..0, view.stages);
             namespace = format!("{}.{}", database_of(&namespace), view.source);
         }
-        Err(Cause::new(Code::ViewDepthLimitExceeded, format!("views may be nested {DEPTH_MAX} deep")))
+        Err(too_deep())
     }
 
     pub(super) async fn drop_view(&self, namespace: &str) -> Result<(), Cause> {
@@ -121,6 +139,10 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
     let message =
         format!("Namespace {} is a view, not a collection: it can only be queried, and not by a join", entry.namespace);
     Err(Cause::new(Code::CommandNotSupportedOnView, message))
+}
+
+fn too_deep() -> Cause {
+    Cause::new(Code::ViewDepthLimitExceeded, format!("views may be nested {DEPTH_MAX} deep"))
 }
 
 fn database_of(namespace: &str) -> &str {

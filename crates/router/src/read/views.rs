@@ -20,7 +20,7 @@ impl Operation {
         hint: Option<Document>,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        let (source, mut all) = self.worker.resolve_view(namespace, None).await?;
+        let (source, mut all) = self.worker.resolve_view(namespace).await?;
         all.extend_from_slice(stages);
         self.run_pipeline(namespace, &source, &all, hint, BTreeMap::new(), batching).await
     }

@@ -168,7 +168,11 @@ fn a_new_group_is_given_every_fence_however_many() {
 fn a_view_is_not_forgotten_with_the_dropped_collections() {
     let mut cluster = Cluster::new(1);
     let view = waybill_catalog::View { source: "stock".into(), stages: Vec::new() };
-    cluster.run(0, async |client| client.begin().await?.define_view("freight.all", view, false).await).unwrap();
+    cluster
+        .run(0, async |client| {
+            client.begin().await?.define_view("freight.all", view, waybill_router::ViewChange::Create).await
+        })
+        .unwrap();
     pass_until_forgotten(&mut cluster);
     assert_eq!(cluster.run(1, async |client| client.begin().await?.list_views(None).await).unwrap().len(), 1);
 }

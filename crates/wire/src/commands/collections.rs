@@ -5,7 +5,7 @@ use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_catalog::Action;
 use waybill_document::{Code, Error, Filter, IndexSpec, Validator, field, trusted};
 use waybill_protocol::Document;
-use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result, View};
+use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result, View, ViewChange};
 
 use super::reads::listing_cursor_option;
 use super::statistics::database_entry;
@@ -18,8 +18,10 @@ use crate::writer::Writer;
 /// transaction too: one that aborts leaves its new collection behind, and must still be able to run again.
 pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
+    let checks_nesting = call.arguments.optional("checkNesting")?.unwrap_or(true);
     if let Some(view) = take_view(call)? {
-        return operation.define_view(&namespace, view, false).await;
+        let change = if checks_nesting { ViewChange::Create } else { ViewChange::Restore };
+        return operation.define_view(&namespace, view, change).await;
     }
     // Restoring tools spell out the index that every collection has.
     if let Some(index) = call.arguments.optional::<&RawDocument>("idIndex")?
@@ -44,7 +46,7 @@ pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Opera
 pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     if let Some(view) = take_view(call)? {
-        return operation.define_view(&namespace, view, true).await;
+        return operation.define_view(&namespace, view, ViewChange::Replace).await;
     }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     let index = call.arguments.optional::<&RawDocument>("index")?;

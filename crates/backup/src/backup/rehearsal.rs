@@ -1,0 +1,122 @@
+//! Finding, with no cluster, whatever a restore would refuse.
+//!
+//! Each collection is defined by the catalog's own code, in the order that a restore uses, and each document is put to
+//! the tests that a group puts an insert to.
+
+use std::collections::HashSet;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::digest::{self, SHA256};
+use bson::{Document, RawDocument, RawDocumentBuf};
+use parking_lot::Mutex;
+use waybill_catalog::{CollectionEntry, Layout, SystemCollection};
+use waybill_document::{EntryBytes, Error, IndexSpec, KeyPattern, check_stored, encode_id, field, show};
+
+use super::checksums::Sums;
+use super::manifest::{Collection, DataFile, Manifest};
+use super::verify::read_file;
+use crate::definition::Definition;
+use crate::progress::Progress;
+use crate::threads::{Failure, share};
+
+/// A larger collection is read several times, each for a share of its unique keys. Each key takes about 32 bytes.
+const KEYS_PER_PASS: u64 = 16 << 20;
+
+/// What a collection asks of its documents.
+struct Rules {
+    namespace: String,
+    shard_key: Option<KeyPattern>,
+    indexes: Vec<IndexSpec>,
+}
+
+/// Digests of the unique keys met so far, of those that fall to this pass.
+struct Seen {
+    digests: Mutex<HashSet<u128>>,
+    pass: u64,
+    passes: u64,
+}
+
+/// Reads every byte, and checks every sum too.
+pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs: u16) -> Result<()> {
+    let progress = Progress::new(manifest.bytes(), None);
+    let rehearse_one = |collection: &Collection| {
+        let rules = Rules::of(&collection.definition())?;
+        let documents: u64 = collection.files.iter().map(|file| file.documents).sum();
+        let unique_indexes = 1 + rules.indexes.iter().filter(|index| index.is_unique()).count() as u64;
+        let passes = documents.saturating_mul(unique_indexes).div_ceil(KEYS_PER_PASS).max(1);
+        (0..passes).try_for_each(|pass| {
+            let seen = Seen { digests: Mutex::default(), pass, passes };
+            let check = |_: &mut (), file: &DataFile, failure: &Failure| {
+                read_file(directory, sums, file, |document| {
+                    if pass == 0 {
+                        progress.add(1, document.as_bytes().len() as u64);
+                    }
+                    failure.check()?;
+                    rules.admit(&document, &seen).map_err(plainly).with_context(|| name_of(&document))
+                })
+            };
+            share(&collection.files, jobs, |_| Ok(()), check).map(drop)
+        })
+    };
+    progress.show_during("Verifying", || {
+        let mut collections = manifest.collections.iter().filter(|collection| !collection.definition().is_view());
+        collections.try_for_each(|collection| {
+            let what = || format!("{} cannot be restored", collection.definition().namespace());
+            rehearse_one(collection).with_context(what)
+        })
+    })
+}
+
+impl Rules {
+    fn of(definition: &Definition) -> Result<Self> {
+        let raw = |document: &Document| RawDocumentBuf::try_from(document);
+        let blank = SystemCollection::Nothing.route().entry().clone();
+        let mut entry = CollectionEntry::with_options(blank, &raw(&definition.options)?).map_err(plainly)?;
+        let mut shard_key = None;
+        if let Some(key) = definition.shard_key.as_ref().map(raw).transpose()? {
+            entry = entry.shard_in_place(&key, &entry.layout.groups()).map_err(plainly)?;
+            shard_key = Some(Layout::parse_shard_key(&key).map_err(plainly)?);
+        }
+        let indexes = definition.secondary_indexes().map(|index| IndexSpec::parse(&raw(index)?).map_err(plainly));
+        let indexes = indexes.collect::<Result<Vec<_>>>()?;
+        let (_, ids) = entry.begin_indexes(&indexes).map_err(plainly)?;
+        ensure!(ids.len() == indexes.len(), "it has a second index on _id");
+        Ok(Self { namespace: definition.namespace(), shard_key, indexes })
+    }
+
+    fn admit(&self, document: &RawDocument, seen: &Seen) -> Result<(), Error> {
+        check_stored(document, self.shard_key.as_ref())?;
+        let id = encode_id(field(document, "_id").expect("it has just been checked"))?;
+        if !seen.is_first(0, &id) {
+            return Err(IndexSpec::primary().duplicate_key_error(&self.namespace, document));
+        }
+        let mut entry_bytes = EntryBytes::new(&id);
+        for (number, index) in (1..).zip(&self.indexes) {
+            let keys = index.keys(document)?;
+            entry_bytes.add(&keys)?;
+            if index.is_unique() && !keys.keys.iter().all(|key| seen.is_first(number, key)) {
+                return Err(index.duplicate_key_error(&self.namespace, document));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Seen {
+    fn is_first(&self, index: u8, key: &[u8]) -> bool {
+        let mut digest = digest::Context::new(&SHA256);
+        digest.update(&[index]);
+        digest.update(key);
+        let digest = u128::from_le_bytes(*digest.finish().as_ref().first_chunk().expect("it has 32 bytes"));
+        digest as u64 % self.passes != self.pass || self.digests.lock().insert(digest)
+    }
+}
+
+fn name_of(document: &RawDocument) -> String {
+    field(document, "_id").map_or("a document".to_owned(), |id| format!("the document with _id {}", show(id)))
+}
+
+fn plainly(error: Error) -> anyhow::Error {
+    anyhow!(error.message)
+}
