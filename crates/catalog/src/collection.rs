@@ -97,7 +97,7 @@ impl CollectionEntry {
     }
 
     pub fn install(&self) -> Install {
-        Install { collection: self.definition(), unless_empty: None }
+        Install { collection: self.definition(), unless_empty: None, floor: Timestamp::ZERO }
     }
 
     /// What a group is told of a collection that has no entry any more.
@@ -172,7 +172,7 @@ impl CollectionEntry {
     /// Leaves the choice between the two outcomes to the donor, which makes it once.
     pub fn offer(&self, relocation: &Relocation) -> Install {
         let collection = self.relocated(relocation, Timestamp::ZERO).definition();
-        Install { collection, unless_empty: Some(self.redefined().definition()) }
+        Install { collection, unless_empty: Some(self.redefined().definition()), floor: Timestamp::ZERO }
     }
 
     /// `chosen` is what the donor holds after `offer`. Only giving the ranges up changes its `placed_at`.

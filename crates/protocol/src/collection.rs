@@ -61,15 +61,9 @@ pub struct Install {
     /// carry the same version, so the choice is made once, whoever asks. If `collection` is chosen, the group sets
     /// its `placed_at`.
     pub unless_empty: Option<Collection>,
-}
-
-impl Install {
-    /// Dates a drop no earlier than `time`, however slow the group's clock. A backup of a time at which the catalog
-    /// still listed the collection then keeps its documents.
-    pub fn no_earlier_than(mut self, time: Timestamp) -> Self {
-        self.collection.placed_at = self.collection.placed_at.max(time);
-        self
-    }
+    /// The router's clock, which the group's rises to. So whatever is done under a definition has a later time than
+    /// the catalog's record of it, and a backup can read the catalog and the documents at one time.
+    pub floor: Timestamp,
 }
 
 /// The answer to `Install`, sent once it is majority-committed.

@@ -17,6 +17,7 @@ const DELETED_EXAMINED_MAX: usize = 100_000;
 impl Shard {
     pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
         let id = install.collection.id;
+        self.timeline.observe(install.floor);
         if self.collections.was_dropped(id) {
             return Ok(self.placement(Collection { dropped: true, ..install.collection.clone() }));
         }

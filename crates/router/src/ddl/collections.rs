@@ -132,8 +132,9 @@ impl Worker {
                     continue;
                 }
                 Stage::Dropping => {
-                    let drop = entry.install().no_earlier_than(self.tick());
-                    self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(drop.clone())).all().await?;
+                    self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(entry.install()))
+                        .all()
+                        .await?;
                     entry.finish_drop(self.tick())
                 }
                 Stage::Relocating(relocation) => {

@@ -86,8 +86,7 @@ impl Worker {
         self.call_each(&holders, |_| Request::Install(target.install())).all().await?;
         self.find_groups(&arrival.holders).await?;
         if let Some(replaced) = &arrival.replaced {
-            let drop = target.evict(replaced).no_earlier_than(self.tick());
-            self.call_each(&arrival.holders, |_| Request::Install(drop.clone())).all().await?;
+            self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).all().await?;
         }
         let retries_after = target.retries_after.max(self.pass_on_receipts(&arrival.holders, &holders).await?);
         let time = self.tick();

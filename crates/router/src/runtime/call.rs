@@ -21,9 +21,12 @@ pub(crate) struct Call<'w> {
 pub(crate) struct Calls<'w>(SmallVec<[(GroupId, Call<'w>); 5]>);
 
 impl Worker {
-    pub(crate) fn call(&self, group: GroupId, request: Request, watch: Option<Watch>) -> Call<'_> {
+    pub(crate) fn call(&self, group: GroupId, mut request: Request, watch: Option<Watch>) -> Call<'_> {
         if !self.0.links.borrow().knows(group) {
             self.dial_new_groups();
+        }
+        if let Request::Install(install) = &mut request {
+            install.floor = self.floor();
         }
         let id = self.0.links.borrow_mut().send(self.now().instant, group, request, watch);
         Call { worker: self, id: Some(id) }

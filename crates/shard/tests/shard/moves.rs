@@ -11,7 +11,13 @@ fn a_recipients_clock_is_above_the_donors_even_after_an_election() {
     let moved = PastMove { keys: KeySpan::default(), from: GroupId(9), time: handover };
     primary.collection.ownership = Ownership { starts: vec![(Default::default(), GROUP)], moves: vec![moved] };
     primary.collection.version += 1;
-    primary.call(Request::Install(Install { collection: primary.collection.clone(), unless_empty: None })).unwrap();
+    primary
+        .call(Request::Install(Install {
+            collection: primary.collection.clone(),
+            unless_empty: None,
+            floor: Default::default(),
+        }))
+        .unwrap();
     primary.fail_over();
     assert!(primary.shard.cluster_time() > handover);
 }

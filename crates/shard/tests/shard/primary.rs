@@ -87,7 +87,12 @@ impl Primary {
     }
 
     fn install(&mut self) {
-        self.call(Request::Install(Install { collection: self.collection.clone(), unless_empty: None })).unwrap();
+        self.call(Request::Install(Install {
+            collection: self.collection.clone(),
+            unless_empty: None,
+            floor: Default::default(),
+        }))
+        .unwrap();
     }
 
     /// Starts the build, and returns the request that awaits it.
