@@ -183,6 +183,14 @@ def test_a_refused_shard_key_restricts_no_later_write(old):
     old.shop.things.insert_one({"site": [2]})
 
 
+def test_a_dropped_collections_shard_key_restricts_no_later_write(pair):
+    with pair[0].router(0) as first, pair[0].router(1) as second:
+        shard(first.shop.things, {"site": 1}).insert_one({"site": 1})
+        second.shop.things.drop()
+        first.shop.things.insert_one({"site": [1]})
+        first.shop.things.drop()
+
+
 def test_views_cannot_be_chained_too_deep_from_the_top(old, round_trip):
     for number in range(20):
         old.shop.command("create", f"v{99 - number}", viewOn=f"v{98 - number}")

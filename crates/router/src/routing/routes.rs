@@ -149,6 +149,14 @@ impl Worker {
         }
     }
 
+    /// Brings the cache up to date, for a route that no group has called stale.
+    pub(crate) async fn refresh_route(&self, route: &Route) -> Result<(), Cause> {
+        if self.load_route(&route.entry().namespace).await?.is_none() {
+            self.process().routes.remove(route.entry());
+        }
+        Ok(())
+    }
+
     /// Gives a dropped collection's last entry too. A relocation is finished only if the entry is not `good_enough`
     /// as it stands, so that its donor's outage does not stop the other groups' requests.
     async fn fetch_route(

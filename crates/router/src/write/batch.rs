@@ -32,6 +32,8 @@ struct Batch {
     again: BTreeMap<usize, bool>,
     outcomes: Vec<WriteOutcome>,
     stopped: bool,
+    /// The catalog has been asked whether the route is current.
+    route_checked: bool,
 }
 
 impl Operation {
@@ -68,6 +70,7 @@ impl Operation {
             next: 0,
             again: BTreeMap::new(),
             stopped: false,
+            route_checked: false,
         };
         // One id for every round, since a statement that is planned again may have run under its first plan.
         let lent = matches!(self.scope, Scope::Plain).then(|| self.worker.lend_id());
@@ -162,6 +165,12 @@ impl Operation {
                         break;
                     }
                     continue;
+                }
+                // No group is asked, so none can say that the key belonged to a collection which has been dropped.
+                Err(cause) if cause.code == Code::ShardKeyNotFound && !batch.route_checked => {
+                    batch.route_checked = true;
+                    Box::pin(self.worker.refresh_route(route)).await?;
+                    break;
                 }
                 Err(cause) if !batch.strict || round.is_empty() => {
                     batch.take(index);
