@@ -34,6 +34,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The stalls in the tail](stalls.md)
 - [Ten minutes on data beyond the cache](ten-minutes.md)
 - [Backups are snapshot reads](backups.md)
+- [Every state can be backed up, and every backup restores](every-backup-restores.md)
 
 **Routers and drivers**
 - [The router is async code on an executor of its own](router-core.md)

@@ -19,7 +19,8 @@ Ordinary cursors were not enough, for two reasons.
   readings for five minutes anyway. This needed no new record or message. The price is that any cursor's versions stay five
   minutes longer.
 
-The catalog is listed before the time is picked and after, until the two listings agree.
+At first the catalog was listed before the time was picked and after, until the two listings agreed. It is now
+[read at that time](every-backup-restores.md).
 
 With the pin's memory switched off, the test of the main job fails as it should. A second test, which pauses a router, found a
 bug: the renewal waited ten seconds for that router to be declared lost, longer than the test's groups remember. It now tries
