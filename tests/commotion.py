@@ -3,7 +3,6 @@
 Each works within a few databases and a few names, so that they keep meeting what the others have left.
 """
 
-import collections
 import datetime
 import random
 
@@ -37,15 +36,14 @@ def nested(levels):
 
 class Commotion:
     def __init__(self, client, seed):
-        self.client, self.dice = client, random.Random(seed)
-        self.accepted = collections.Counter()
+        self.client, self.dice, self.steps = client, random.Random(seed), 0
         self.groups = [group["_id"] for group in client.admin.command("listShards")["shards"]]
 
     def step(self):
         [method] = self.dice.choices(list(KINDS), list(KINDS.values()))
+        self.steps += 1
         try:
             method(self, self.collection())
-            self.accepted[method.__name__] += 1
         except OperationFailure as error:
             assert error.code != 1, f"{method.__name__} met an internal error: {error}"
 

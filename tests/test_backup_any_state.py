@@ -65,7 +65,7 @@ def differences(a, b):
 
 @contextlib.contextmanager
 def repeating(*steps):
-    """Repeats each in a thread of its own."""
+    """Repeats each in a thread of its own. Gives a test of whether any has failed."""
     stop = threading.Event()
 
     def repeat(step):
@@ -75,7 +75,7 @@ def repeating(*steps):
     with concurrent.futures.ThreadPoolExecutor(len(steps)) as pool:
         running = [pool.submit(repeat, step) for step in steps]
         try:
-            yield
+            yield lambda: any(each.done() for each in running)
         finally:
             stop.set()
         for each in running:
@@ -99,9 +99,10 @@ def test_random_commands_leave_a_state_that_restores_and_drains(seed, tmp_path):
         add_ballast(client)
 
         # These have times that fall in the middle of commands. What they should hold is unknown, but they must restore.
-        with repeating(*steps):
+        with repeating(*steps) as has_failed:
             for number in range(1, 4):
-                eventually(lambda: sum(each.accepted.total() for each in crowd) > 200 * number, "commands have run", 300)  # noqa: B023
+                due = 100 * number
+                eventually(lambda due=due: has_failed() or all(each.steps > due for each in crowd), "commands have run", 200)
                 assert "again" not in waybill("backup", "--uri", source.uri, "--out", tmp_path / str(number))
         for number in range(1, 4):
             restored(target, tmp_path / str(number))
