@@ -30,6 +30,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [How RocksDB is set up](rocksdb.md)
 - [Values inline against blob files](blob-files.md)
 - [A document updated a million times](worn-documents.md)
+- [Queues: scans that leap over the dead](queues.md)
 - [Long work beside live requests](long-work.md)
 - [The stalls in the tail](stalls.md)
 - [Ten minutes on data beyond the cache](ten-minutes.md)

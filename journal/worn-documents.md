@@ -21,7 +21,7 @@ same shape.
 **Options.** Starting a compaction when a scan meets many dead entries cannot help within the five minutes. Moving them
 to a table of their own would leave a tombstone in each one's place. Neither was built.
 
-**Chosen: the primary remembers runs of dead entries** (`shard/src/entries.rs`). A scan that walks 32 or more in a row
+**Chosen: the primary remembers runs of dead entries** (since [widened](queues.md), and now in `shard/src/dead_runs`). A scan that walks 32 or more in a row
 notes their range and the time by which all had died. A later scan, at or after that time, seeks past it. Any write to the
 index cuts the run that it falls in. It costs no log entries, and at most 1,024 runs are kept.
 

@@ -1,6 +1,7 @@
 //! Scans, on RocksDB's iterators.
 
-use rust_rocksdb::{ColumnFamily, DB, DBRawIterator, ReadOptions};
+use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+use rust_rocksdb::{ColumnFamily, DB, DBRawIterator, ErrorKind, ReadOptions};
 use waybill_storage::{Rows, Scan, StoreError};
 
 use crate::store_error;
@@ -10,11 +11,53 @@ pub(crate) struct RocksRows<'a> {
     reverse: bool,
     /// Whether `advance` has reported the row that the first seek found.
     started: bool,
+    /// Absent if they are not counted.
+    tombstones: Option<u64>,
+}
+
+thread_local! {
+    static COUNTERS: PerfContext = PerfContext::default();
+}
+
+/// RocksDB counts for the whole thread, and at a price, so it is told to only for the length of this call.
+fn counting_tombstones(count: &mut Option<u64>, work: impl FnOnce()) {
+    let Some(count) = count else { return work() };
+    let total = || COUNTERS.with(|counters| counters.metric(PerfMetric::InternalDeleteSkippedCount));
+    let before = total();
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    work();
+    set_perf_stats(PerfStatsLevel::Disable);
+    *count += total() - before;
+}
+
+pub(crate) fn holds_at_least(
+    database: &DB,
+    family: &ColumnFamily,
+    scan: Scan<'_>,
+    rows: u32,
+) -> Result<bool, StoreError> {
+    let mut options = ReadOptions::default();
+    options.set_max_skippable_internal_keys(rows.into());
+    let mut scan = RocksRows::open_with(database, family, Scan { reverse: false, ..scan }, options);
+    for found in 0..u64::from(rows) {
+        if found + scan.tombstones_passed() >= rows.into() {
+            break;
+        }
+        match scan.advance() {
+            Err(_) if scan.iterator.status().is_err_and(|error| error.kind() == ErrorKind::Incomplete) => break,
+            Ok(false) => return Ok(found + scan.tombstones_passed() >= rows.into()),
+            more => more?,
+        };
+    }
+    Ok(true)
 }
 
 impl<'a> RocksRows<'a> {
     pub(crate) fn open(database: &'a DB, family: &ColumnFamily, scan: Scan<'_>) -> Self {
-        let mut options = ReadOptions::default();
+        Self::open_with(database, family, scan, ReadOptions::default())
+    }
+
+    fn open_with(database: &'a DB, family: &ColumnFamily, scan: Scan<'_>, mut options: ReadOptions) -> Self {
         options.set_iterate_upper_bound(scan.end);
         if scan.reverse {
             options.set_iterate_lower_bound(scan.start);
@@ -24,18 +67,21 @@ impl<'a> RocksRows<'a> {
         options.set_total_order_seek(!scan.one_document || scan.reverse);
 
         let mut iterator = database.raw_iterator_cf_opt(family, options);
+        let mut tombstones = (!scan.one_document).then_some(0);
         // An iterator that was never positioned has no rows.
         if scan.start < scan.end {
-            if scan.reverse { iterator.seek_to_last() } else { iterator.seek(scan.start) }
+            let seek = || if scan.reverse { iterator.seek_to_last() } else { iterator.seek(scan.start) };
+            counting_tombstones(&mut tombstones, seek);
         }
-        Self { iterator, reverse: scan.reverse, started: false }
+        Self { iterator, reverse: scan.reverse, started: false, tombstones }
     }
 }
 
 impl Rows for RocksRows<'_> {
     fn advance(&mut self) -> Result<bool, StoreError> {
         if std::mem::replace(&mut self.started, true) && self.iterator.valid() {
-            if self.reverse { self.iterator.prev() } else { self.iterator.next() }
+            let step = || if self.reverse { self.iterator.prev() } else { self.iterator.next() };
+            counting_tombstones(&mut self.tombstones, step);
         }
         if self.iterator.valid() {
             return Ok(true);
@@ -50,5 +96,9 @@ impl Rows for RocksRows<'_> {
 
     fn value(&self) -> &[u8] {
         self.iterator.value().expect("`advance` found a row")
+    }
+
+    fn tombstones_passed(&self) -> u64 {
+        self.tombstones.unwrap_or(0)
     }
 }

@@ -11,7 +11,7 @@ use waybill_storage::{CheckpointFile, GivenUp, LogPosition, ReplicaStore, Rows, 
 
 use crate::database::Database;
 use crate::directories::{self, Directories};
-use crate::rows::RocksRows;
+use crate::rows::{self, RocksRows};
 use crate::upkeep::{Chore, Upkeep};
 use crate::writer::Writer;
 use crate::{Budget, given_up, io_error, store_error};
@@ -111,6 +111,11 @@ impl Store for RocksStore {
             Ok(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
             Err(error) => Box::new(error),
         }
+    }
+
+    fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
+        let database = self.database()?;
+        rows::holds_at_least(&database.rocks, database.family(scan.table), scan, rows)
     }
 
     fn estimate_bytes(&self, scan: Scan<'_>) -> Result<u64, StoreError> {

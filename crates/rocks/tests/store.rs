@@ -380,3 +380,22 @@ fn apply(store: &mut RocksStore, entry: Bytes, through: LogPosition) -> Result<(
         }
     }
 }
+
+#[test]
+fn tombstones_are_counted_and_a_probe_stops_among_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    let (table, mut batch) = (Table::Indexes, Batch::default());
+    batch.push(Mutation::Put { table, key: &[200], value: &[] });
+    (0..100).for_each(|key| batch.push(Mutation::Delete { table, key: &[key] }));
+    store.start_apply(vec![batch.into_entry()], position(1));
+    std::iter::repeat_with(|| store.finish_apply()).flatten().next().unwrap().unwrap();
+    for reverse in [false, true] {
+        let from = |start| Scan { table, start, end: &[255], reverse, one_document: false };
+        let mut rows = store.scan(from(&[0]));
+        while rows.advance().unwrap() {}
+        assert_eq!(rows.tombstones_passed(), 100);
+        assert!(store.holds_at_least(from(&[0]), 16).unwrap());
+        assert!(!store.holds_at_least(from(&[95]), 16).unwrap());
+    }
+}

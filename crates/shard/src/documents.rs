@@ -9,6 +9,7 @@ use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, version_key, versions_end};
 
 use crate::cache::Cache;
+use crate::dead_runs::LeapingRows;
 use crate::delta;
 use crate::halt::damaged;
 use crate::keys::DocumentKey;
@@ -114,15 +115,15 @@ fn assemble(rows: &mut ViewRows<'_>, key: &DocumentKey) -> Result<Version, Store
     Ok(Version { time, body: Some(body), deltas: deltas.len().try_into().unwrap_or(u8::MAX), reveal_after })
 }
 
-/// The documents in a range of keys, each as it was at one time. Deleted ones are included, without a body.
+/// The documents in a range of keys, each as it was at one time. Deleted ones are included, without a body, except for
+/// runs of them that are known.
 pub(crate) struct DocumentScan<'a> {
     view: View<'a>,
-    start: Vec<u8>,
-    end: Vec<u8>,
     reverse: bool,
     time: Timestamp,
-    /// Going forwards, the open rows and the document that they were last on.
-    position: Option<(ViewRows<'a>, DocumentKey)>,
+    rows: LeapingRows<'a>,
+    /// The document that the rows are on.
+    last: Option<DocumentKey>,
 }
 
 /// Stepping over this many versions costs about as much as seeking past them.
@@ -130,42 +131,55 @@ const STEPS_BEFORE_SEEK: usize = 16;
 
 impl<'a> DocumentScan<'a> {
     pub(crate) fn new(view: View<'a>, start: Vec<u8>, end: Vec<u8>, reverse: bool, time: Timestamp) -> Self {
-        Self { view, start, end, reverse, time, position: None }
+        let range = Scan { table: Table::Documents, start: &start, end: &end, reverse, one_document: false };
+        Self { view, reverse, time, rows: LeapingRows::new(view, range, time), last: None }
+    }
+
+    /// `rows_max` is the most that the caller will take.
+    pub(crate) fn paged(mut self, rows_max: u32) -> Self {
+        self.rows.set_rows_max(rows_max);
+        self
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<(DocumentKey, Version)>, StoreError> {
-        let Some(mut rows) = self.rows_on_next_document()? else { return Ok(None) };
-        let (document, newest, _) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
-        let key = DocumentKey::from_row(document).ok_or_else(|| damaged("a document's key"))?;
-        let version = if self.reverse || newest > self.time {
-            load(self.view, &key, self.time)?
-        } else {
-            assemble(&mut rows, &key)?
-        };
-        self.view.note_seen(version.reveal_after);
-        if self.reverse {
-            self.end = key.bytes().to_vec();
-        } else {
-            self.position = Some((rows, key.clone()));
+        if !self.advance_to_next_document()? {
+            return Ok(None);
         }
+        let rows = self.rows.rows();
+        let (document, first_met, _) = split_version(rows.key()).ok_or_else(|| damaged("a version's key"))?;
+        let key = DocumentKey::from_row(document).ok_or_else(|| damaged("a document's key"))?;
+        let newest = if first_met > self.time {
+            None
+        } else if self.reverse {
+            Some(load(self.view, &key, Timestamp::MAX)?).filter(|newest| newest.time <= self.time)
+        } else {
+            Some(assemble(rows, &key)?)
+        };
+        let deletion = newest.as_ref().filter(|newest| newest.body.is_none());
+        self.rows.pass(key.bytes(), deletion.map(|deletion| (deletion.time, deletion.reveal_after)));
+        let version = newest.map_or_else(|| load(self.view, &key, self.time), Ok)?;
+        self.view.note_seen(version.reveal_after);
+        self.last = Some(key.clone());
         Ok(Some((key, version)))
     }
 
-    fn rows_on_next_document(&mut self) -> Result<Option<ViewRows<'a>>, StoreError> {
-        if let Some((mut rows, last)) = self.position.take() {
-            for _ in 0..STEPS_BEFORE_SEEK {
-                if !rows.advance()? {
-                    self.start.clone_from(&self.end);
-                    return Ok(None);
-                } else if !rows.key().starts_with(last.bytes()) {
-                    return Ok(Some(rows));
+    pub(crate) fn leapt_dead_by(&self) -> Timestamp {
+        self.rows.leapt_dead_by()
+    }
+
+    fn advance_to_next_document(&mut self) -> Result<bool, StoreError> {
+        if let Some(last) = self.last.take() {
+            // Stepping backwards is as dear as a seek, and would fetch each version's value.
+            let steps = if self.reverse { 0 } else { STEPS_BEFORE_SEEK };
+            for _ in 0..steps {
+                if !self.rows.advance()? {
+                    return Ok(false);
+                } else if !self.rows.rows().key().starts_with(last.bytes()) {
+                    return Ok(true);
                 }
             }
-            self.start = versions_end(last.bytes());
+            self.rows.skip(last.bytes());
         }
-        let Self { start, end, reverse, .. } = self;
-        let mut rows =
-            self.view.scan(Scan { table: Table::Documents, start, end, reverse: *reverse, one_document: false });
-        Ok(rows.advance()?.then_some(rows))
+        self.rows.advance()
     }
 }

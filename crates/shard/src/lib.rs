@@ -12,6 +12,7 @@ mod collections;
 mod commit;
 mod config;
 mod contention;
+mod dead_runs;
 mod define;
 mod delta;
 mod describe;

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use waybill_protocol::encode;
 use waybill_storage::{Batch, Mutation, Rows, Scan, Store, StoreError, Table};
 
-use crate::entries::DeadRuns;
+use crate::dead_runs::DeadRuns;
 use crate::halt::decode_row;
 use crate::moves::SizeChanges;
 
@@ -128,9 +128,7 @@ impl Overlay {
     }
 
     fn remember(&mut self, table: Table, key: Bytes, value: Option<Bytes>, secrecy: Secrecy) {
-        if table == Table::Indexes {
-            self.dead_runs.get_mut().cut_at(&key);
-        }
+        self.dead_runs.get_mut().cut_at(table, &key);
         self.open_entry().rows.push((table, key.clone()));
         let written_in = self.latest();
         self.tables[table as usize].insert(key, Row { value, written_in, secrecy });
@@ -229,6 +227,10 @@ impl<'a> View<'a> {
         ViewRows { stored, stored_is: Stored::Used, staged, next_staged, current_staged: None, reverse: scan.reverse }
     }
 
+    pub(crate) fn stores_at_least(self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
+        self.store.holds_at_least(scan, rows)
+    }
+
     pub(crate) fn dead_runs(self) -> &'a RefCell<DeadRuns> {
         &self.overlay.dead_runs
     }
@@ -288,6 +290,10 @@ impl ViewRows<'_> {
 
     pub(crate) fn value(&self) -> &[u8] {
         self.current_staged.and_then(|(_, row)| row.value.as_deref()).unwrap_or_else(|| self.stored.value())
+    }
+
+    pub(crate) fn tombstones_passed(&self) -> u64 {
+        self.stored.tombstones_passed()
     }
 
     pub(crate) fn reveal_after(&self) -> EntryNumber {

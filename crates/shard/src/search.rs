@@ -379,11 +379,13 @@ impl Run<'_, '_, '_> {
         let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
         let own = self.source.own.map(|own| own.edits.range::<[u8], _>(bounds).map(|(key, _)| key));
         let mut own = in_direction(own.into_iter().flatten(), reverse).peekable();
-        let mut scan = DocumentScan::new(self.source.view, start, end, reverse, self.source.time);
+        let mut scan =
+            DocumentScan::new(self.source.view, start, end, reverse, self.source.time).paged(self.source.rows_max);
         let (mut stored, mut exhausted) = (None, false);
         loop {
             if stored.is_none() && !exhausted {
                 stored = scan.next()?;
+                self.searched.changed_at = self.searched.changed_at.max(scan.leapt_dead_by());
                 exhausted = stored.is_none();
             }
             let Some((key, version)) = merge(&mut stored, &mut own, reverse) else {
@@ -408,6 +410,7 @@ impl Run<'_, '_, '_> {
         loop {
             if stored.is_none() {
                 stored = scan.next()?;
+                self.searched.changed_at = self.searched.changed_at.max(scan.leapt_dead_by());
             }
             let Some((entry, dead_since)) = merge(&mut stored, &mut own, plan.reverse) else {
                 return Ok(ControlFlow::Continue(()));

@@ -50,6 +50,15 @@ pub trait Store {
     fn estimate_bytes(&self, _: Scan<'_>) -> Result<u64, StoreError> {
         Ok(0)
     }
+
+    /// Whether a scan would have to step over this many rows or tombstones. It costs no more than that many steps.
+    fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
+        let (mut scan, mut found) = (self.scan(scan), 0);
+        while found < rows && scan.advance()? {
+            found += 1;
+        }
+        Ok(found == rows)
+    }
 }
 
 pub trait Rows {
@@ -57,6 +66,11 @@ pub trait Rows {
     fn advance(&mut self) -> Result<bool, StoreError>;
     fn key(&self) -> &[u8];
     fn value(&self) -> &[u8];
+
+    /// How many removed rows it has had to step over so far. A scan of one document need not count them.
+    fn tombstones_passed(&self) -> u64 {
+        0
+    }
 }
 
 /// A scan that could not begin.

@@ -75,12 +75,13 @@ fn check(primary: &mut Primary, rng: &mut SmallRng, model: &Model, time: ReadTim
 }
 
 fn run(seed: u64) {
+    let history = if seed % 2 == 1 { 20 * HISTORY } else { HISTORY };
     let rng = &mut SmallRng::seed_from_u64(seed);
     let mut primary = Primary::new(ShardConfig {
         cache_bytes: rng.random_range(0..20_000),
         deltas_max: rng.random_range(0..5),
         rows_per_turn: rng.random_range(1..30),
-        history: HISTORY,
+        history,
         ..ShardConfig::default()
     });
     let mut indexes =
@@ -91,12 +92,14 @@ fn run(seed: u64) {
         match rng.random_range(0..20) {
             0 => drop(indexes.pop().map(|spec| primary.add_index(spec))),
             1 => primary.store.compact(),
+            // Long enough for deletions to count as settled.
+            19 if seed % 2 == 1 => primary.pass(1100),
             2 => primary.fail_over(),
             3 => {
                 let read = primary.read_request(query(rawdoc! {}), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
                 past = (model.clone(), page(primary.call(Request::Read(read))).time, primary.now.instant);
             }
-            4..7 if primary.now.instant - past.2 < HISTORY / 2 => {
+            4..7 if primary.now.instant - past.2 < history / 2 => {
                 check(&mut primary, rng, &past.0, ReadTime::At(past.1), None)
             }
             4..10 => check(&mut primary, rng, &model, ReadTime::Fresh { floor: Timestamp::ZERO }, None),
@@ -108,7 +111,7 @@ fn run(seed: u64) {
     for id in model.into_keys() {
         primary.write(delete(rawdoc! { "_id": id }));
     }
-    primary.pass(10_000);
+    primary.pass(10_000 + history.as_millis() as u64);
     primary.store.compact();
     for table in [Table::Documents, Table::Indexes] {
         let everything = Scan { table, start: &[], end: &[0xFF], reverse: false, one_document: false };
@@ -137,7 +140,7 @@ fn transact(primary: &mut Primary, rng: &mut SmallRng, model: &mut Model) {
 
 #[test]
 fn every_query_agrees_with_a_plain_map_and_history_is_cleaned_up() {
-    (0..200).for_each(run);
+    (0..400).for_each(run);
 }
 
 #[test]
@@ -169,6 +172,57 @@ fn a_run_of_dead_entries_is_walked_once_and_hides_nothing() {
         for a in [100, 1500] {
             primary.write(set(a));
             assert_eq!(values(&mut primary, fresh), [a]);
+        }
+    }
+}
+
+#[test]
+fn a_queue_is_read_in_one_page_however_much_has_passed_through_it() {
+    let mut primary = Primary::new(ShardConfig { rows_per_turn: 40, ..ShardConfig::default() });
+    let built = primary.add_index(rawdoc! { "key": { "due": 1 }, "name": "due" });
+    primary.call(built).unwrap();
+    let fresh = ReadTime::Fresh { floor: Timestamp::ZERO };
+    let now = |primary: &mut Primary| {
+        let read = primary.read_request(query(rawdoc! { "_id": -1 }), fresh, None);
+        ReadTime::At(page(primary.call(Request::Read(read))).time)
+    };
+    let insert = |primary: &mut Primary, id| primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "due": id })));
+    (0..2000).for_each(|id| _ = insert(&mut primary, id));
+    let full = now(&mut primary);
+    (0..2000).filter(|id| id % 500 != 100).for_each(|id| _ = primary.write(delete(rawdoc! { "_id": id })));
+    primary.pass(2000);
+
+    for sort in [rawdoc! { "_id": 1 }, rawdoc! { "_id": -1 }, rawdoc! { "due": 1 }, rawdoc! { "due": -1 }] {
+        primary.fail_over();
+        let sorted = Query { sort: Some(bytes(sort)), ..query(rawdoc! {}) };
+        let ids = |primary: &mut Primary, time| {
+            let (found, _) = primary.read(primary.read_request(sorted.clone(), time, None));
+            let mut ids: Vec<_> = found.iter().map(|document| trusted(document).get_i32("_id").unwrap()).collect();
+            ids.sort();
+            ids
+        };
+        let is_one_page = |primary: &mut Primary, time| {
+            // Turns are shorter just after other requests.
+            primary.pass(200);
+            let read = Read { page_documents_max: 100, ..primary.read_request(sorted.clone(), time, None) };
+            page(primary.call(Request::Read(read))).resume.is_none()
+        };
+        assert!(!is_one_page(&mut primary, fresh));
+        assert_eq!(ids(&mut primary, fresh), [100, 600, 1100, 1600]);
+        assert!(is_one_page(&mut primary, fresh));
+        assert_eq!(ids(&mut primary, full), Vec::from_iter(0..2000));
+
+        // A snapshot from just before the latest deletion cannot use the run that has taken that in.
+        for (round, id) in [300, 1300, 301].into_iter().enumerate() {
+            insert(&mut primary, id);
+            let behind = now(&mut primary);
+            primary.write(delete(rawdoc! { "_id": id }));
+            assert!(is_one_page(&mut primary, fresh));
+            assert_eq!(ids(&mut primary, fresh), [100, 600, 1100, 1600]);
+            assert!(round < 2 || is_one_page(&mut primary, behind));
+            let mut expected = vec![100, 600, 1100, 1600, id];
+            expected.sort();
+            assert_eq!(ids(&mut primary, behind), expected);
         }
     }
 }
