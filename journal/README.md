@@ -22,6 +22,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)
 - [Changing a shard key](changing-a-shard-key.md)
+- [One `_id` in two groups](twins.md)
 - [Late copies of a retryable write](late-copies.md)
 
 **Storage**

@@ -271,13 +271,12 @@ def test_a_move_shows_its_progress_and_can_be_aborted(cluster, client, stock):
     assert stored(stock) == {"g0": 3000}
 
 
-def test_a_move_that_would_join_two_documents_with_one_id_is_refused(stock):
+def test_a_move_that_joins_two_documents_with_one_id_keeps_both(stock):
     move(stock, "g1", min={"site": 100})
     stock.insert_one({"_id": 15, "site": 100})
-    with fails(11000, mentioning="_id"):
-        move(stock, "g1", min={"site": 10}, max={"site": 100})
+    move(stock, "g1", min={"site": 10}, max={"site": 100})
     assert sorted(found["site"] for found in stock.find({"_id": 15})) == [15, 100]
-    assert stored(stock) == {"g0": 3000, "g1": 1}
+    assert stored(stock) == {"g0": 1500, "g1": 1501}
 
 
 def test_a_collection_that_holds_data_can_be_sharded(client, db):

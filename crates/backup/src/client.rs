@@ -138,7 +138,7 @@ impl Client {
         &mut self,
         (database, collection): (&str, &str),
         batch: &Batch,
-        InsertMode { ordered, validated }: InsertMode,
+        InsertMode { ordered, validated, allows_twins }: InsertMode,
     ) -> Result<Vec<(usize, Refusal)>> {
         self.writes += 1;
         let mut command = rawdoc! {
@@ -148,6 +148,9 @@ impl Client {
             "writeConcern": {"w": "majority"},
             "documents": batch.documents.iter().collect::<RawArrayBuf>(),
         };
+        if allows_twins {
+            command.append(cstr!("allowTwins"), true);
+        }
         if self.has_retryable_writes()? {
             command.append(cstr!("txnNumber"), self.writes);
         }
@@ -174,6 +177,8 @@ impl Client {
 pub(crate) struct InsertMode {
     pub(crate) ordered: bool,
     pub(crate) validated: bool,
+    /// Only Waybill knows this: documents with different shard keys may share an `_id`, even in one group.
+    pub(crate) allows_twins: bool,
 }
 
 impl Refusal {

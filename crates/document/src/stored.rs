@@ -9,8 +9,8 @@ use crate::validate::{check_depth, check_id};
 use crate::value::Value;
 use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result};
 
-/// Of an `_id` as `key::encode` writes it.
-const ID_BYTES_MAX: usize = u16::MAX as usize;
+/// Of an `_id` as `key::encode` writes it. Its length must fit two bytes, with the six that a group may add to a twin's.
+const ID_BYTES_MAX: usize = u16::MAX as usize - 6;
 /// For all of one document's index entries.
 const ENTRY_BYTES_MAX: usize = 32 << 20;
 /// Each entry counts for this much beyond its key and its `_id`, so that the limit also bounds their number.

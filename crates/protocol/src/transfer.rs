@@ -73,8 +73,6 @@ pub enum Transferred {
     },
     Imported {
         busy: bool,
-        /// A document was left out, since its `_id` is taken. Until a later parcel mends that, there is no handover.
-        clash: Option<waybill_document::Error>,
     },
     Samples {
         samples: Vec<Sample>,
@@ -90,9 +88,11 @@ pub enum Transferred {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Parcel {
-    /// Each under the group's name for it. One without a body is no longer in the range.
+    /// Each replaces any earlier copy with its `_id` and shard key.
     #[serde(deserialize_with = "crate::well_formed")]
-    pub documents: Vec<(Bytes, Option<Document>)>,
+    pub documents: Vec<Document>,
+    /// Those that are no longer in the range: the groups' name for each `_id`, and the encoded shard key that it had.
+    pub departed: Vec<(Bytes, Bytes)>,
     pub sessions: Vec<LiveSession>,
 }
 

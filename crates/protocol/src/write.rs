@@ -80,13 +80,16 @@ pub enum Change {
     },
     /// Locks the document and changes nothing; see `Page::contended`.
     Lock(Target),
+    /// As `Insert`, but a document with the same `_id` is a duplicate only if it also has the same shard key. It is for
+    /// restoring what several groups held into one, and is not sent in transactions.
+    InsertTwin(#[serde(deserialize_with = "crate::well_formed")] Document),
 }
 
 /// The first document that matches the query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
     pub query: Query,
-    /// `{_id}`: consider only this document, which an earlier read found.
+    /// Consider only this document, which an earlier read found: `{_id}`, and perhaps the `key` of `Yield::Ids`.
     #[serde(deserialize_with = "crate::well_formed")]
     pub only: Option<Document>,
 }

@@ -32,6 +32,8 @@ pub struct Operation {
     pub(crate) needs_same_definition: bool,
     /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
     pub unvalidated: bool,
+    /// `allowTwins`: an insert may share its `_id` with a document that has another shard key, even in one group.
+    pub allows_twins: bool,
     /// `allowDiskUse`.
     pub may_spill: bool,
     /// Whose memory it uses. The router's own work is nobody's, and never waits for memory.
@@ -134,6 +136,7 @@ impl Worker {
             sent_after: None,
             needs_same_definition: false,
             unvalidated: false,
+            allows_twins: false,
             may_spill: true,
             tenant: None,
             borrower: OnceCell::new(),

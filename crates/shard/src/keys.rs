@@ -3,6 +3,7 @@
 //! ```text
 //! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
 //! Indexes    collection, index, key, _id, _id length  live, or dead since a time
+//!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //! Records    b, block                                 which of 128 collections have been dropped
 //!            c, collection                            its definition, and the state of its indexes
 //!            d, time, document                        a deletion whose versions await removal
@@ -43,6 +44,9 @@ const INDEX_PREFIX_BYTES: usize = COLLECTION_BYTES + 4;
 
 /// Follows the `_id`. A plan's ranges hold for keys followed by another encoded value, but not by arbitrary bytes.
 const ID_END: u8 = 0x80;
+/// Comes between an `_id` and the number of a twin's place. It sorts above all that can follow the `_id` in the first
+/// place's rows: `ID_END`, or the `_id`'s length.
+const TWIN_MARK: [u8; 2] = [0xFF; 2];
 
 /// Names a document within the group.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +59,18 @@ impl DocumentKey {
 
     pub(crate) fn for_id(collection: CollectionId, id: RawBsonRef<'_>) -> Result<Self, Error> {
         Ok(Self::new(collection, &encode_id(id)?))
+    }
+
+    /// Asked of a first place. Numbers start at 1.
+    pub(crate) fn numbered_place(&self, number: u32) -> Self {
+        Self::new(self.collection(), &[self.encoded_id(), &TWIN_MARK, &number.to_be_bytes()].concat())
+    }
+
+    /// Asked of a first place: the start and end of the rows of all the others.
+    pub(crate) fn numbered_places(&self) -> [Vec<u8>; 2] {
+        let start = [&self.0[..self.0.len() - 1], &TWIN_MARK].concat();
+        let end = prefix_end(&start);
+        [start, end]
     }
 
     /// Nothing if no document could have this key.
@@ -71,6 +87,7 @@ impl DocumentKey {
         CollectionId(u32::from_be_bytes(*self.0.first_chunk().expect("a document key starts with its collection")))
     }
 
+    /// With the number of its place, if it has one.
     pub(crate) fn encoded_id(&self) -> &[u8] {
         &self.0[COLLECTION_BYTES..self.0.len() - 1]
     }

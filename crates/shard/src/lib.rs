@@ -53,6 +53,7 @@ mod statement;
 mod status;
 mod timeline;
 mod turns;
+mod twins;
 mod upkeep;
 mod waiting;
 mod write;

@@ -23,6 +23,7 @@ use crate::locks::LockKey;
 use crate::open::Writes;
 use crate::overlay::View;
 use crate::sealed::SealedTransactions;
+use crate::statement::key_of;
 
 /// A search that fetches more documents than this is a scan, and the rest are not worth caching.
 const CACHED_PER_SEARCH: u32 = 32;
@@ -38,6 +39,10 @@ pub(crate) struct Search {
     planning_rows: usize,
     pub(crate) sort: Option<Sort>,
     access: Access,
+    /// Tells a document from its twins.
+    shard_key: Option<Vec<u8>>,
+    /// The plan's order takes an `_id` for unique, and in this group it is not.
+    twins_spoil_order: bool,
     /// The indexes that the plan was chosen among, and whether each was multikey.
     pub(crate) considered: Considered,
 }
@@ -65,6 +70,7 @@ pub(crate) struct Leg {
 pub(crate) struct Bookmark {
     considered: Considered,
     index: Option<IndexId>,
+    twins_spoil_order: bool,
     stop: Stop,
     /// The effort so far.
     pub(crate) rows: usize,
@@ -138,7 +144,15 @@ impl Search {
             plan.confine(spec.pattern(), min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
         }
         let considered = usable.iter().map(|&(index, multikey)| (index.id, multikey)).collect();
-        let access = match &plan.point {
+        let twinned = &collection.custody.twinned;
+        let point = plan.point.as_ref().filter(|id| !twinned.may_contain(id));
+        let goes_past_id =
+            |sort: &Sort| sort.paths().skip_while(|path| *path != "_id").nth(1).is_some() || plan.point.is_some();
+        let twins_spoil_order = match bookmark {
+            Some(bookmark) => bookmark.twins_spoil_order,
+            None => !twinned.is_empty() && point.is_none() && sort.as_ref().is_some_and(goes_past_id),
+        };
+        let access = match point {
             Some(id) => Access::Point(DocumentKey::new(collection.id(), id)),
             None => {
                 let leg = |plan: Plan| Leg { index: plan.index.map(|chosen| usable[chosen].0.clone()), plan };
@@ -157,7 +171,17 @@ impl Search {
         };
         drop((candidates, usable));
         let (filter_bytes, planning_rows) = (query.filter.clone(), rows_in(query.filter.len()));
-        let search = Self { collection, filter, filter_bytes, planning_rows, sort, access, considered };
+        let search = Self {
+            collection,
+            filter,
+            filter_bytes,
+            planning_rows,
+            sort,
+            access,
+            shard_key: None,
+            twins_spoil_order,
+            considered,
+        };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
             return Err(fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped"));
         }
@@ -172,20 +196,29 @@ impl Search {
         self.considered = smallvec![chosen];
     }
 
-    /// Tests one document against the filter.
+    /// Tests one document against the filter; see `Target::only`.
     pub(crate) fn only(
         collection: Arc<CollectionState>,
         query: &Query,
         filter: Arc<Filter>,
-        key: DocumentKey,
+        only: &Document,
     ) -> Result<Self> {
+        let first = key_of(&collection, only)?;
+        let access = if collection.custody.twinned.may_contain(first.encoded_id()) {
+            let leg = Leg { plan: Plan::of_id(first.encoded_id().to_vec()), index: None };
+            Access::Ranges { legs: smallvec![leg], union: None, hints_id: false }
+        } else {
+            Access::Point(first)
+        };
         Ok(Self {
             collection,
             filter,
             filter_bytes: query.filter.clone(),
             planning_rows: 0,
             sort: None,
-            access: Access::Point(key),
+            access,
+            shard_key: trusted(only).get_binary("key").ok().map(|key| key.bytes.to_vec()),
+            twins_spoil_order: false,
             considered: Considered::new(),
         })
     }
@@ -216,7 +249,7 @@ impl Search {
         *hints_id || legs.iter().any(|leg| leg.index.is_none() && (leg.plan.narrowed || is_sorted && leg.plan.ordered))
     }
 
-    /// The only document that can match, if the filter fixes its `_id`.
+    /// The only document that can match, if the filter fixes its `_id` and that has no twins.
     pub(crate) fn point(&self) -> Option<&DocumentKey> {
         match &self.access {
             Access::Point(key) => Some(key),
@@ -225,11 +258,17 @@ impl Search {
     }
 
     pub(crate) fn is_ordered(&self) -> bool {
-        self.legs().iter().all(|leg| leg.plan.ordered)
+        !self.twins_spoil_order && self.legs().iter().all(|leg| leg.plan.ordered)
     }
 
     pub(crate) fn bookmark(&self, stop: Stop, rows: usize) -> Bookmark {
-        Bookmark { considered: self.considered.clone(), index: self.index(), stop, rows }
+        Bookmark {
+            considered: self.considered.clone(),
+            index: self.index(),
+            twins_spoil_order: self.twins_spoil_order,
+            stop,
+            rows,
+        }
     }
 
     /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
@@ -350,7 +389,10 @@ impl Run<'_, '_, '_> {
             let flow = match index {
                 _ if start >= end => continue,
                 Some(index) => self.entries(plan, index, &start, &end)?,
-                None if plan.listed && *range == KeyRange::prefixed(range.start.clone()) => {
+                None if plan.listed
+                    && *range == KeyRange::prefixed(range.start.clone())
+                    && !self.search.collection.custody.twinned.may_contain(&range.start) =>
+                {
                     self.document(DocumentKey::new(self.search.collection.id(), &range.start), &start, &end)?
                 }
                 None => self.documents(plan.reverse, start, end)?,
@@ -464,7 +506,9 @@ impl Run<'_, '_, '_> {
         }
         let own = self.source.own.and_then(|own| own.edits.get(&key));
         let shown = committed.body.filter(|body| self.search.collection.shows(body, self.source.time));
-        let Some(body) = own.map_or(shown, |edit| edit.after.clone()) else {
+        let Search { collection, shard_key, .. } = self.search;
+        let has_key = |body: &Document| shard_key.as_ref().is_none_or(|key| *key == collection.shard_key_of(body));
+        let Some(body) = own.map_or(shown, |edit| edit.after.clone()).filter(has_key) else {
             return Ok(ControlFlow::Continue(()));
         };
         self.searched.documents += 1;

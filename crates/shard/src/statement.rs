@@ -22,6 +22,7 @@ use crate::open::Writes;
 use crate::read::id_of;
 use crate::search::{Search, Source};
 use crate::shard::Shard;
+use crate::twins::{Places, numbered_places};
 use crate::waiting::Wait;
 
 /// Where and when a statement runs.
@@ -107,8 +108,9 @@ impl Shard {
             ));
         }
         let (target, update) = match change {
-            Change::Insert(document) => {
-                let edit = Some(self.insert(context, document.clone())?);
+            Change::Insert(document) | Change::InsertTwin(document) => {
+                let may_be_twin = matches!(change, Change::InsertTwin(_)) && context.attempt.is_none();
+                let edit = Some(self.insert(context, document.clone(), may_be_twin)?);
                 return Ok(Executed { result: done(true, true, None), edit, unchanged: None });
             }
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
@@ -161,7 +163,7 @@ impl Shard {
                     context.validate(None, &new)?;
                     return Ok(depart(context, new, result, None));
                 }
-                (result, Some(self.insert(context, new)?))
+                (result, Some(self.insert(context, new, false)?))
             }
             (Located::Nothing, ..) => (done(false, false, None), None),
         };
@@ -187,7 +189,7 @@ impl Shard {
             Some(only) => {
                 let (filter, effort) = self.filters.parse(&target.query.filter)?;
                 self.effort += effort;
-                Search::only(collection, &target.query, filter, key_of(context.collection, only)?)
+                Search::only(collection, &target.query, filter, only)
             }
             None => Search::new(collection, &target.query, context.snapshot, None),
         }
@@ -207,7 +209,8 @@ impl Shard {
             documents: &mut self.documents,
             own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
             time: context.snapshot,
-            rows_max: self.config.rows_per_turn,
+            // A router that has named the document has no other way to find it among its twins.
+            rows_max: if target.only.is_some() { u32::MAX } else { self.config.rows_per_turn },
         };
         let sort = search.sort.as_ref().filter(|_| !search.is_ordered());
         let mut first: Option<(Vec<u8>, DocumentKey, Document)> = None;
@@ -248,18 +251,44 @@ impl Shard {
         if latest.time > context.snapshot { Err(conflict()) } else { Ok(latest) }
     }
 
-    fn insert(&mut self, context: Context<'_>, document: Document) -> Result<Edit> {
-        let key = key_of(context.collection, &document)?;
+    fn insert(&mut self, context: Context<'_>, document: Document, may_be_twin: bool) -> Result<Edit> {
+        let first = key_of(context.collection, &document)?;
         context.validate(None, &document)?;
-        let before = self.claim(context, &key)?;
-        let own = self.own_writes(context.attempt).and_then(|own| own.edits.get(&key));
-        if own.map_or_else(|| self.is_taken(context, &before), |edit| Ok(edit.after.is_some()))? {
-            let namespace = &context.collection.definition.namespace;
-            return Err(waybill_document::IndexSpec::primary()
-                .duplicate_key_error(namespace, trusted(&document))
-                .into());
+        // An earlier statement of the same batch may have made a twin.
+        let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
+        let is_duplicate =
+            |other: &Document| !may_be_twin || collection.shard_key_of(other) == collection.shard_key_of(&document);
+        let duplicate = || {
+            let namespace = &collection.definition.namespace;
+            waybill_document::IndexSpec::primary().duplicate_key_error(namespace, trusted(&document))
+        };
+        let (before, occupant) = self.claim_place(context, &first)?;
+        if occupant.as_ref().is_some_and(is_duplicate) {
+            return Err(duplicate().into());
         }
-        self.checked_edit(context, key, before, Some(document))
+        for (place, _) in numbered_places(self.overlay.view(context.store), &collection, &first)? {
+            if self.claim_place(context, &place)?.1.as_ref().is_some_and(is_duplicate) {
+                return Err(duplicate().into());
+            }
+        }
+        if occupant.is_none() {
+            return self.checked_edit(context, first, before, Some(document));
+        }
+        let view = self.overlay.view(context.store);
+        let (place, before) = Places::load(view, &mut self.documents, &collection, first.clone())?.vacant();
+        self.note_place(&first, &place);
+        self.checked_edit(context, place, before, Some(document))
+    }
+
+    /// As `claim`, and also returns the document that an insert finds there.
+    fn claim_place(&mut self, context: Context<'_>, place: &DocumentKey) -> Result<(Version, Option<Document>)> {
+        let latest = self.claim(context, place)?;
+        let occupant = match self.own_writes(context.attempt).and_then(|own| own.edits.get(place)) {
+            Some(edit) => edit.after.clone(),
+            None if self.is_taken(context, &latest)? => latest.body.clone(),
+            None => None,
+        };
+        Ok((latest, occupant))
     }
 
     /// Plans an edit, and checks it against all that must hold of a stored document. Every statement that writes one

@@ -48,9 +48,8 @@ pub struct RestoreArgs {
 
 const PUBLISHING: &str = "publishing.";
 const USER_EXISTS: i32 = 51003;
-const DUPLICATE_KEY: i32 = 11000;
-/// A document that was stored may break a validator that came later.
-const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false };
+/// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
+const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, allows_twins: true };
 
 struct Restore<'a> {
     args: &'a RestoreArgs,
@@ -225,12 +224,8 @@ fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
     if batch.documents.is_empty() {
         return Ok(());
     }
-    match client.insert((STAGING, collection), batch, AS_STORED)?.into_iter().next() {
-        Some((_, refusal)) if refusal.code == DUPLICATE_KEY => {
-            Err(refusal).context("two documents that were in different groups have one _id, and now share a group")
-        }
-        refused => refused.map_or(Ok(()), |(_, refusal)| Err(refusal.into())),
-    }
+    let refusals = client.insert((STAGING, collection), batch, AS_STORED)?;
+    refusals.into_iter().next().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
 }
 
 fn staged_name(run_name: &str, place: usize) -> String {

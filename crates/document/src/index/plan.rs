@@ -37,6 +37,20 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Finds one encoded `_id`.
+    pub fn of_id(id: Vec<u8>) -> Self {
+        Self {
+            index: None,
+            ranges: vec![KeyRange::prefixed(id.clone())],
+            reverse: false,
+            ordered: true,
+            point: Some(id),
+            listed: true,
+            narrowed: true,
+            rivals: Vec::new(),
+        }
+    }
+
     /// `min` and `max`: scans the keys from one up to the other, whatever the filter. `key` is that of the plan's index.
     pub fn confine(&mut self, key: &KeyPattern, min: Option<&RawDocument>, max: Option<&RawDocument>) -> Result<()> {
         let encode = |bound: &RawDocument| {
@@ -58,18 +72,7 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
     if !matches!(hint, Some(Hint::Index(_)))
         && let Some(id) = filter.equal_value("_id")
     {
-        let point = key::of(id.view());
-        let ranges = vec![KeyRange::prefixed(point.clone())];
-        return Ok(Plan {
-            index: None,
-            ranges,
-            reverse: false,
-            ordered: true,
-            point: Some(point),
-            listed: true,
-            narrowed: true,
-            rivals: Vec::new(),
-        });
+        return Ok(Plan::of_id(key::of(id.view())));
     }
     let filter = &filter.root;
     let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });

@@ -250,7 +250,7 @@ impl Balancer {
             let began = this.worker.now().instant;
             let failed = job(&this).await.inspect_err(|cause| tracing::warn!(%cause, "the balancer will try again"));
             let (mut memory, now) = (this.memory.borrow_mut(), this.worker.now().instant);
-            // A move that can never finish, as when two documents share an `_id`, must not be copied without end.
+            // A move that can never finish, as when its recipient's disks are full, must not be copied without end.
             let rest = match failed {
                 Ok(()) => this.period / 2,
                 Err(cause) if cause.code == waybill_document::Code::Interrupted => this.period,

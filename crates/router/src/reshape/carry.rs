@@ -16,8 +16,6 @@ const LEASE_MAX: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// If writes outrun this many parcels of changes, they are paused all the same.
 const CATCH_UP_PARCELS_MAX: u32 = 100;
-/// A transaction that was let through one pause may still take the document away. By then two really share an `_id`.
-const PAUSES_WITH_CLASH_MAX: u32 = 3;
 
 struct Carrier<'a> {
     worker: &'a Worker,
@@ -26,8 +24,6 @@ struct Carrier<'a> {
     step: Step,
     imported: u64,
     recipient_is_busy: bool,
-    clash: Option<Cause>,
-    pauses_with_clash: u32,
     last_took: Duration,
 }
 
@@ -53,19 +49,9 @@ impl Worker {
             self.sleep(RECIPIENT_PAUSE).await;
         };
         let step = Step { collection, term, sequence: 0 };
-        Carrier {
-            worker: self,
-            entry,
-            current,
-            step,
-            imported: 0,
-            recipient_is_busy: true,
-            clash: None,
-            pauses_with_clash: 0,
-            last_took: Duration::ZERO,
-        }
-        .run()
-        .await
+        Carrier { worker: self, entry, current, step, imported: 0, recipient_is_busy: true, last_took: Duration::ZERO }
+            .run()
+            .await
     }
 }
 
@@ -99,10 +85,6 @@ impl Carrier<'_> {
         self.park(HoldPoint::MovePaused).await;
         loop {
             if self.carry_parcel().await? == Backlog::Changes(0) {
-                if let Some(clash) = self.clash.clone() {
-                    self.pauses_with_clash += 1;
-                    return if self.pauses_with_clash < PAUSES_WITH_CLASH_MAX { Ok(None) } else { Err(clash) };
-                }
                 let handover = Transfer::HandOver { step: self.step, next: next.clone().into(), floor: worker.floor() };
                 if let Reply::Placement(placement) = worker.transfer_reply(donor, handover).await? {
                     return Ok(Some(placement));
@@ -120,14 +102,12 @@ impl Carrier<'_> {
         let Transferred::Parcel { parcel, left, busy } = worker.transfer(self.current.donor, export).await? else {
             return Err(unexpected_reply());
         };
-        if !(parcel.documents.is_empty() && parcel.sessions.is_empty()) {
+        if !(parcel.documents.is_empty() && parcel.departed.is_empty() && parcel.sessions.is_empty()) {
             let import = Transfer::Import { collection: self.step.collection, sequence: self.imported, parcel };
-            let Transferred::Imported { busy, clash } = worker.transfer(self.current.recipient, import).await? else {
+            let Transferred::Imported { busy } = worker.transfer(self.current.recipient, import).await? else {
                 return Err(unexpected_reply());
             };
             (self.imported, self.recipient_is_busy) = (self.imported + 1, busy);
-            self.pauses_with_clash *= u32::from(clash == self.clash);
-            self.clash = clash;
         }
         (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
         if left == Backlog::FirstPass && (busy || self.recipient_is_busy) {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Route, Standing};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Statement, StatementResult, TransactionId};
+use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::op::Path;
 use super::send::{Round, RunResult};
@@ -54,6 +54,12 @@ impl Operation {
     ) -> Result<Vec<WriteOutcome>, Cause> {
         if let Scope::Snapshot(_) = self.scope {
             return Err(Cause::new(Code::InvalidOptions, "a write cannot have read concern snapshot"));
+        }
+        if self.allows_twins && self.transaction().is_some() {
+            return Err(Cause::new(
+                Code::OperationNotSupportedInTransaction,
+                "allowTwins cannot be used in a transaction",
+            ));
         }
         let create = writes.iter().any(WriteOp::may_insert);
         if let Some(transaction) = self.transaction_mut() {
@@ -157,7 +163,10 @@ impl Operation {
                     if let WriteOp::Insert(document) = write {
                         self.worker.report_insert(route, trusted(document), group);
                     }
-                    let change = write.change(None, write.is_upsert().then(|| self.worker.object_id()));
+                    let change = match write.change(None, write.is_upsert().then(|| self.worker.object_id())) {
+                        Change::Insert(document) if self.allows_twins => Change::InsertTwin(document),
+                        change => change,
+                    };
                     round.push(group, Statement { number, change }, write.bytes());
                     let ends_round = has_followers && write.may_change_key(route);
                     batch.take(index);

@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bson::spec::BinarySubtype;
+use bson::{RawBinaryRef, cstr};
 use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, trusted};
@@ -211,14 +213,20 @@ impl Operation {
         }
     }
 
-    /// The group and the `{_id}` of the first match.
+    /// The group of the first match, and its name for `Target::only`.
     async fn search(&mut self, route: &Arc<Route>, write: &WriteOp) -> Result<Option<(GroupId, Document)>, Fault> {
         let query = write.query().ok_or_else(unexpected_reply)?.clone();
-        let yields = if query.sort.is_some() { Yield::Documents } else { Yield::Ids };
+        let sorted = query.sort.is_some();
+        let yields = if sorted { Yield::Documents } else { Yield::Ids };
         let mut scan =
             Scan::open(self, route.clone(), ScanPlan { query, yields, limit: Some(1), first_page: 1 }).await?;
         let Some((group, document)) = scan.next(self).await? else { return Ok(None) };
-        Ok(Some((group, id_of(&document)?)))
+        let mut only = trusted(&id_of(&document)?).to_owned();
+        // Another document with its `_id` may match too, and come later in the order.
+        if let Some(Ok(key)) = route.shard_key().filter(|_| sorted).map(|key| key.shard_key(trusted(&document))) {
+            only.append(cstr!("key"), RawBinaryRef { subtype: BinarySubtype::Generic, bytes: &key });
+        }
+        Ok(Some((group, only.into_bytes().into())))
     }
 
     /// `None` if the document had changed by the time that it was locked, and no longer matches.

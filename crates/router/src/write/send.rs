@@ -183,7 +183,7 @@ impl Operation {
 
 fn is_sorted(change: &Change) -> bool {
     match change {
-        Change::Insert(_) => false,
+        Change::Insert(_) | Change::InsertTwin(_) => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock(target) => {
             target.query.sort.is_some()
         }

@@ -2,11 +2,9 @@
 //!
 //! Invariant: a request at some time is shown a document only if this group owned its shard key at that time.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Error, Filter, trusted};
+use waybill_document::{Code, Filter, trusted};
 use waybill_protocol::{Change, Collection, CollectionId, GroupId, KeySpan, Rule, Timestamp};
 use waybill_storage::{Mutation, Table};
 
@@ -16,6 +14,7 @@ use crate::halt::{Result, fail};
 use crate::keys::{self, DocumentKey};
 use crate::shard::Shard;
 use crate::statement::Context;
+use crate::twins::TwinnedIds;
 use crate::waiting::Wait;
 
 const ARRIVAL_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
@@ -29,6 +28,7 @@ pub(crate) struct Custody {
     pub(super) sweep: Option<Bytes>,
     /// Earlier times may have spare copies too.
     pub(super) tidy_since: Timestamp,
+    pub(crate) twinned: TwinnedIds,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,8 +36,6 @@ pub(super) struct Inbound {
     pub(super) keys: KeySpan,
     /// How many parcels have been stored.
     pub(super) parcels: u64,
-    /// Copies that were left out because this group has a document of its own with that `_id`.
-    pub(super) clashes: BTreeMap<DocumentKey, Error>,
 }
 
 impl Custody {
@@ -76,7 +74,7 @@ impl CollectionState {
             return false;
         }
         let target = match change {
-            Change::Insert(document) => {
+            Change::Insert(document) | Change::InsertTwin(document) => {
                 let key = self.shard_key_of(document);
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }
@@ -100,6 +98,14 @@ impl Shard {
                 None => Wait::Until(self.now.instant + ARRIVAL_PAUSE).into(),
             }),
             body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
+        }
+    }
+
+    /// Must come before a document is put in `place`, which is one of those of `first`.
+    pub(crate) fn note_place(&mut self, first: &DocumentKey, place: &DocumentKey) {
+        let is_noted = |held: &CollectionState| held.custody.twinned.may_contain(first.encoded_id());
+        if place != first && !self.collections.known(first.collection()).is_some_and(|held| is_noted(held)) {
+            self.change_custody(first.collection(), |custody| custody.twinned.insert(first.encoded_id()));
         }
     }
 

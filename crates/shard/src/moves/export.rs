@@ -11,7 +11,7 @@ use bytes::Bytes;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
     Backlog, CollectionId, CollectionRef, Document, GroupId, Instant, KeySpan, Parcel, RouterId, Rule, Sending,
-    SessionCursor, SessionId, Step, Timestamp, Transferred,
+    SessionCursor, SessionId, Step, Transferred,
 };
 use waybill_storage::Store;
 
@@ -21,6 +21,8 @@ use crate::keys::DocumentKey;
 use crate::live_sessions::PAGE_BYTES;
 use crate::passed_on::ChangeCount;
 use crate::shard::Shard;
+use crate::statement::key_of;
+use crate::twins::Places;
 
 /// A mover that has asked for nothing in this long has given up.
 const IDLE_MAX: Duration = Duration::from_secs(15);
@@ -38,7 +40,8 @@ pub(super) struct Outbound {
     /// Where the first pass has got to, until it is over.
     next_document: Option<Bytes>,
     next_session: Option<SessionCursor>,
-    changed_documents: BTreeSet<DocumentKey>,
+    /// Each by the first place of its `_id`, and its shard key.
+    changed_documents: BTreeSet<(DocumentKey, Vec<u8>)>,
     changed_sessions: BTreeSet<SessionId>,
     /// The rest of a changed session whose receipts did not fit in the last parcel.
     unfinished_session: Option<SessionCursor>,
@@ -112,10 +115,12 @@ impl Shard {
         if let Some(outbound) = self.moves.outbound.get_mut(&key.collection())
             && let Some(collection) = self.collections.known(key.collection())
             && outbound.next_document.as_ref().is_none_or(|next| key.bytes() < next)
-            && before.iter().chain(&after).any(|body| outbound.keys.contains(&collection.shard_key_of(body)))
             && Rule::CatchUp.holds()
         {
-            outbound.changed_documents.insert(key.clone());
+            outbound.changed_documents.extend(before.iter().chain(&after).filter_map(|body| {
+                let shard_key = Some(collection.shard_key_of(body)).filter(|key| outbound.keys.contains(key))?;
+                Some((key_of(collection, body).ok()?, shard_key))
+            }));
         }
     }
 
@@ -168,8 +173,7 @@ impl Shard {
         if !Rule::CarryReceipts.holds() {
             parcel.sessions.clear();
         }
-        outbound.bytes_sent +=
-            parcel.documents.iter().flat_map(|(_, body)| body).map(|it| it.len() as u64).sum::<u64>();
+        outbound.bytes_sent += parcel.documents.iter().map(|it| it.len() as u64).sum::<u64>();
         outbound.parcels += 1;
         let answer = Transferred::Parcel { parcel, left: outbound.left(), busy: self.is_busy() };
         outbound.last = Some(answer.clone());
@@ -188,12 +192,12 @@ impl Shard {
     ) -> Result<()> {
         let stretch = self.stretch(store, collection.id(), start, rows, rows * PARCEL_BYTES_PER_ROW)?;
         outbound.next_document = stretch.next.map(|key| key.bytes().clone());
-        for (key, body) in stretch.documents {
+        for (_, body) in stretch.documents {
             outbound.bytes_examined += body.len() as u64;
             // One written just before its collection was sharded may have no key, and then no range could hold it.
             let shard_key = collection.shard_key.as_ref().map(|key| key.shard_key(trusted(&body))).transpose()?;
             if outbound.keys.contains(&shard_key.unwrap_or_default()) {
-                parcel.documents.push((key.bytes().clone(), Some(body)));
+                parcel.documents.push(body);
             }
         }
         Ok(())
@@ -208,14 +212,21 @@ impl Shard {
         parcel: &mut Parcel,
     ) -> Result<()> {
         let (mut bytes, bytes_max) = (0, rows * PARCEL_BYTES_PER_ROW);
-        while parcel.documents.len() < rows
+        while parcel.documents.len() + parcel.departed.len() < rows
             && bytes < bytes_max
-            && let Some(key) = outbound.changed_documents.pop_first()
+            && let Some((first, shard_key)) = outbound.changed_documents.pop_first()
         {
-            let body = self.documents.at(self.overlay.view(store), &key, Timestamp::MAX, false)?.body;
-            let body = body.filter(|body| outbound.keys.contains(&collection.shard_key_of(body)));
-            bytes += key.bytes().len() + body.as_ref().map_or(0, Bytes::len);
-            parcel.documents.push((key.bytes().clone(), body));
+            let places = Places::load(self.overlay.view(store), &mut self.documents, collection, first.clone())?;
+            match places.holding(collection, &shard_key).and_then(|(_, latest)| latest.body) {
+                Some(body) => {
+                    bytes += body.len();
+                    parcel.documents.push(body);
+                }
+                None => {
+                    bytes += first.bytes().len() + shard_key.len();
+                    parcel.departed.push((first.bytes().clone(), shard_key.into()));
+                }
+            }
         }
         let mut room = PAGE_BYTES;
         while parcel.sessions.len() < rows
@@ -228,7 +239,7 @@ impl Shard {
             outbound.unfinished_session = rest;
             self.sessions.put_back(session);
         }
-        self.effort += parcel.documents.len() + parcel.sessions.len();
+        self.effort += parcel.documents.len() + parcel.departed.len() + parcel.sessions.len();
         Ok(())
     }
 }

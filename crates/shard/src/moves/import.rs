@@ -6,24 +6,22 @@
 
 use std::time::Duration;
 
-use waybill_document::{Code, Error, trusted};
-use waybill_protocol::{CollectionRef, Document, KeySpan, Parcel, Timestamp, Transferred};
+use waybill_document::Code;
+use waybill_protocol::{CollectionRef, Document, KeySpan, Parcel, Transferred};
 use waybill_storage::Store;
 
 use super::custody::Inbound;
 use crate::collections::{Build, CollectionState};
 use crate::documents::Version;
-use crate::halt::{Halt, Result, fail};
+use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::LockKey;
 use crate::overlay::Secrecy;
-use crate::read::id_of;
 use crate::shard::Shard;
 use crate::statement::key_of;
+use crate::twins::Places;
 use crate::waiting::Wait;
 
-/// So many at once are no passing race.
-const CLASHES_MAX: usize = 100;
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 impl Shard {
@@ -36,7 +34,7 @@ impl Shard {
             if building || held.custody.sweep.is_some() {
                 return Ok(false);
             }
-            let inbound = Inbound { keys: keys.clone(), parcels: 0, clashes: Default::default() };
+            let inbound = Inbound { keys: keys.clone(), parcels: 0 };
             self.change_custody(collection.id, |custody| custody.inbound = Some(inbound));
         }
         Ok(true)
@@ -52,57 +50,52 @@ impl Shard {
         let held = self.collections.routed(&self.overlay, collection)?;
         let inbound = held.custody.inbound.as_ref().filter(|inbound| sequence <= inbound.parcels);
         let inbound = inbound.ok_or_else(|| fail(Code::Interrupted, "a parcel came out of turn"))?;
-        let mut clashes = inbound.clashes.clone();
         if sequence == inbound.parcels {
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
             } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4 {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
-            for (key, body) in &parcel.documents {
-                // A document stored under another's name could never be found, changed or deleted.
-                let is_its_own = |key: &DocumentKey| match body {
-                    Some(body) => key_of(&held, body).is_ok_and(|own| own == *key),
-                    None => key.collection() == collection.id,
-                };
-                let key = DocumentKey::from_row(key).filter(is_its_own);
-                let key = key.ok_or_else(|| fail(Code::BadValue, "a parcel has a document under a wrong name"))?;
-                // It may be one document, which a new shard key has brought here ahead of its copy. The donor will say so.
-                match self.import_document(store, &held, key.clone(), body.as_ref())? {
-                    Some(clash) if clashes.len() >= CLASHES_MAX => return Err(Halt::Fail(clash.into())),
-                    Some(clash) => drop(clashes.insert(key, clash)),
-                    None => drop(clashes.remove(&key)),
-                }
+            let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
+            // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
+            for (first, shard_key) in &parcel.departed {
+                let first = DocumentKey::from_row(first).filter(|key| key.collection() == collection.id);
+                let first = first.filter(|_| inbound.keys.contains(shard_key)).ok_or_else(misnamed)?;
+                self.import_document(store, first, shard_key, None)?;
+            }
+            for body in &parcel.documents {
+                let shard_key = Some(held.shard_key_of(body)).filter(|key| inbound.keys.contains(key));
+                self.import_document(store, key_of(&held, body)?, &shard_key.ok_or_else(misnamed)?, Some(body))?;
             }
             self.adopt_sessions(store, &parcel.sessions)?;
-            let inbound = Inbound { keys: inbound.keys.clone(), parcels: sequence + 1, clashes: clashes.clone() };
+            let inbound = Inbound { keys: inbound.keys.clone(), parcels: sequence + 1 };
             self.change_custody(collection.id, |custody| custody.inbound = Some(inbound));
         }
-        Ok(Transferred::Imported { busy: self.is_busy(), clash: clashes.into_values().next() })
+        Ok(Transferred::Imported { busy: self.is_busy() })
     }
 
-    /// Safe to repeat, as it is when a later document of the parcel has had to wait. Returns why it was left out, if it was.
+    /// Safe to repeat, as it is when a later document of the parcel has had to wait.
     fn import_document(
         &mut self,
         store: &dyn Store,
-        collection: &CollectionState,
-        key: DocumentKey,
+        first: DocumentKey,
+        shard_key: &[u8],
         body: Option<&Document>,
-    ) -> Result<Option<Error>> {
-        let before = self.documents.at(self.overlay.view(store), &key, Timestamp::MAX, false)?;
-        let is_copy = before.body.as_ref().is_some_and(|held| collection.is_arriving(held));
-        match body {
-            None if !is_copy => Ok(None),
-            // A prepared change of shard key may be what took it to the donor.
-            Some(body) if before.body.is_some() && !is_copy && self.sealed.edit_of(&key).is_none() => {
-                Ok(Some(clash(body)))
-            }
-            _ if before.body.as_ref() == body => Ok(None),
-            _ if !self.locks.holders(&LockKey::Document(key.clone())).is_empty() => {
-                Err(Wait::Until(self.now.instant + RETRY_PAUSE).into())
-            }
-            _ => self.write_unseen(collection, key, before, body.cloned()).map(|()| None),
+    ) -> Result<()> {
+        let collection = self.collections.known(first.collection()).expect("the caller found it").clone();
+        let places = Places::load(self.overlay.view(store), &mut self.documents, &collection, first.clone())?;
+        let (place, before) = places.holding(&collection, shard_key).unwrap_or_else(|| places.vacant());
+        if before.body.as_ref() == body {
+            return Ok(());
         }
+        // What looks like its twin may be the same document, which a prepared change of shard key took to the donor.
+        if self.sealed.edit_of(&first).is_some() && before.body.is_none()
+            || !self.locks.holders(&LockKey::Document(place.clone())).is_empty()
+        {
+            return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
+        }
+        self.note_place(&first, &place);
+        self.write_unseen(&collection, place, before, body.cloned())
     }
 
     /// Changes a document that no request can see, without pushing those that they use out of the cache.
@@ -120,13 +113,4 @@ impl Shard {
         self.overlay.mark_boundary();
         Ok(())
     }
-}
-
-fn clash(body: &Document) -> Error {
-    let id = id_of(body);
-    let id = bson::Document::try_from(trusted(&id)).unwrap_or_default();
-    Error::new(
-        Code::DuplicateKey,
-        format!("the recipient has another document with {id}, and an _id is unique within a group"),
-    )
 }

@@ -1,0 +1,112 @@
+"""Twins: documents with one `_id` and different shard keys, which moves and restores may put in one group."""
+
+import pytest
+from bson import MaxKey, MinKey
+from harness import Cluster, eventually, fails, locate, shard
+from pymongo import MongoClient, ReturnDocument
+from tools import waybill
+
+pytestmark = pytest.mark.waybill_only
+
+SITES = range(3)
+
+
+def put(pallets, site, group):
+    top = {"site": MaxKey() if site == SITES[-1] else site + 1}
+    bounds = {"min": {"site": site or MinKey()}, "max": top}
+    pallets.database.client.admin.command("moveRange", pallets.full_name, toShard=group, **bounds)
+
+
+def spread(db, count):
+    """Each site is in a group of its own, and has every `_id`. A lower site has a higher `rank`."""
+    pallets = shard(db.pallets, {"site": 1})
+    pallets.create_index("rank")
+    pallets.create_index([("site", 1), ("serial", 1)], unique=True)
+    for site in SITES:
+        put(pallets, site, f"g{site}")
+        pallets.insert_many({"_id": key, "site": site, "serial": key, "rank": -site, "n": 0} for key in range(count))
+    return pallets
+
+
+def names(documents):
+    return [(document["_id"], document["site"]) for document in documents]
+
+
+def every(count):
+    return [(key, site) for key in range(count) for site in SITES]
+
+
+@pytest.fixture
+def pallets(db):
+    pallets = spread(db, 5)
+    for site in SITES:
+        put(pallets, site, "g1")
+    return pallets
+
+
+def test_every_read_finds_them_all(pallets):
+    assert sorted(names(pallets.find(batch_size=2))) == every(5)
+    for filter in [{"_id": 2}, {"_id": {"$in": [2, 9]}}, {"_id": {"$gt": 1, "$lte": 2}}, {"rank": {"$lte": 0}, "serial": 2}]:
+        assert names(pallets.find(filter, sort=[("site", 1)])) == [(2, 0), (2, 1), (2, 2)]
+        assert names(pallets.find(filter, sort=[("site", -1)], limit=1)) == [(2, 2)]
+        assert pallets.count_documents(filter) == 3
+    assert names(pallets.find(sort=[("_id", 1), ("site", 1)])) == every(5)
+    assert names(pallets.find(sort=[("_id", -1), ("site", -1)], limit=4)) == every(5)[::-1][:4]
+    for site in SITES:
+        assert names(pallets.find({"_id": 2, "site": site})) == [(2, site)]
+
+
+def test_each_is_written_by_itself(client, pallets):
+    assert pallets.update_many({}, {"$inc": {"n": 1}}).modified_count == 15
+    with client.start_session() as session, session.start_transaction():
+        assert pallets.update_many({"_id": 1}, {"$inc": {"n": 1}}, session=session).modified_count == 3
+        assert pallets.delete_one({"_id": 1, "site": 0}, session=session).deleted_count == 1
+        assert sorted(names(pallets.find({"_id": 1}, session=session))) == [(1, 1), (1, 2)]
+    assert sorted(names(pallets.find({"n": 2}))) == [(1, 1), (1, 2)]
+    assert pallets.count_documents({"n": 1}) == 12
+    for order, site in [(1, 2), (-1, 0)]:
+        change, after = {"$set": {"taken": True}}, ReturnDocument.AFTER
+        assert pallets.find_one_and_update({"_id": 3}, change, sort=[("rank", order)], return_document=after)["site"] == site
+    assert pallets.delete_many({"site": 1}).deleted_count == 5
+    assert pallets.delete_many({}).deleted_count == 9
+
+
+def test_an_insert_that_meets_any_of_them_is_refused(db, pallets):
+    for site in [1, 0, 2]:
+        for new_site in [site, 7]:
+            with fails(11000):
+                pallets.insert_one({"_id": 4, "site": new_site, "serial": 99})
+        twin = {"_id": 4, "site": site, "serial": 99}
+        assert db.command("insert", "pallets", documents=[twin], allowTwins=True)["writeErrors"][0]["code"] == 11000
+        assert pallets.delete_one({"_id": 4, "site": site}).deleted_count == 1
+    pallets.insert_one({"_id": 4, "site": 7})
+    assert names(pallets.find({"_id": 4})) == [(4, 7)]
+
+
+def test_they_outlive_an_election_and_part_again(cluster, pallets):
+    with cluster.killed(cluster.primary("g1")):
+        assert pallets.count_documents({"_id": 0}) == 3
+    for site in SITES:
+        put(pallets, site, f"g{site // 2 * 2}")
+        assert sorted(names(pallets.find())) == every(5)
+        assert sorted(names(pallets.find({"rank": {"$lte": 0}}))) == every(5)
+
+
+def test_they_stop_neither_a_restore_nor_the_removal_of_a_group(tmp_path):
+    count = 1200
+    with Cluster.running(groups=3) as source, MongoClient(source.uri) as client:
+        client.admin.command("balancerStop")
+        pallets = spread(client.freight, count)
+        waybill("backup", "--uri", source.uri, "--out", tmp_path / "backup")
+        client.admin.command("balancerStart")
+        eventually(
+            lambda: {client.admin.command("removeShard", group)["state"] for group in ["g1", "g2"]} == {"completed"},
+            "both groups have gone",
+            seconds=120,
+        )
+        assert set(locate(pallets, ({"site": site} for site in SITES))) == {"g0"}
+        assert sorted(names(pallets.find())) == every(count)
+        pallets.drop()
+        waybill("restore", "--uri", source.uri, "--from", tmp_path / "backup")
+        assert sorted(names(pallets.find())) == every(count)
+        assert pallets.count_documents({"_id": count - 1}) == 3
