@@ -48,6 +48,8 @@ pub enum Rule {
     HideOrphans,
     /// A transaction cannot write, at its snapshot, to a range that has moved since.
     MoveConflicts,
+    /// An `updateMany` follows a document that changes its shard key.
+    FollowDocuments,
     /// A removed group's ledger is kept.
     KeepLedger,
     /// A member syncs its log before it acknowledges or votes.
@@ -84,6 +86,7 @@ impl Rule {
         Rule::CarryReceipts,
         Rule::HideOrphans,
         Rule::MoveConflicts,
+        Rule::FollowDocuments,
         Rule::KeepLedger,
         Rule::SyncBeforeAcknowledging,
         Rule::RestartGate,

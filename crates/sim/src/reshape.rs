@@ -15,7 +15,7 @@ use crate::coverage::Path;
 use crate::dice::{Dice, millis, seconds};
 use crate::disk::rows_after_compaction;
 use crate::violation::{Promise, Violation, ensure};
-use crate::workload::Sharding;
+use crate::workload::{Sharding, TWIN_ID};
 use crate::world::{Shape, World};
 
 /// What a seed's operator does.
@@ -122,7 +122,9 @@ impl Shift {
                 break;
             }
         }
-        let mut keepers = BTreeMap::new();
+        // Twins in different groups rightly have the same key.
+        let (mut keepers, mut twin_id) = (BTreeMap::new(), Vec::new());
+        waybill_document::key::encode(TWIN_ID.into(), &mut twin_id);
         for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
             let Some(store) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else {
                 continue;
@@ -131,6 +133,7 @@ impl Shift {
             let documents = rows.iter().filter(|(table, ..)| *table == Table::Documents);
             let mut versions: Vec<_> = documents.filter_map(|(_, key, _)| split_version(key)).collect();
             versions.dedup_by_key(|(document, ..)| *document);
+            versions.retain(|(document, ..)| !document.windows(twin_id.len()).any(|part| part == twin_id));
             for (document, ..) in versions.into_iter().filter(|(.., kind)| *kind != VersionKind::Deleted) {
                 let other = keepers.insert(document.to_vec(), store.name());
                 ensure!(other.is_none(), Promise::NothingLeft, "{document:?} is in {} and {other:?}", store.name());

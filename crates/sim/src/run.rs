@@ -12,7 +12,7 @@ use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
 use crate::violation::{Promise, Violation, violation};
-use crate::workload::{Client, Workload};
+use crate::workload::{Client, PALLETS, Sharding, Workload};
 use crate::world::{ClientId, Shape, Stage, World};
 
 /// A run that kept every promise.
@@ -30,6 +30,9 @@ pub const MEMBERSHIP_SEEDS: std::ops::Range<u64> = 700_000_000..800_000_000;
 /// These also move ranges, and add and remove groups.
 pub const RESHAPE_SEEDS: std::ops::Range<u64> = 600_000_000..700_000_000;
 
+/// These also update many documents at once while their shard keys change. The even ones move ranges too.
+pub const STOCKTAKE_SEEDS: std::ops::Range<u64> = 500_000_000..600_000_000;
+
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
 
@@ -46,7 +49,8 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
     let mut shape = Shape { has_zones: MEMBERSHIP_SEEDS.contains(&seed), ..Shape::draw(&mut dice.fork()) };
-    let reshapes = RESHAPE_SEEDS.contains(&seed);
+    let takes_stock = STOCKTAKE_SEEDS.contains(&seed);
+    let reshapes = RESHAPE_SEEDS.contains(&seed) || takes_stock && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
@@ -65,8 +69,18 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     world.register_groups(workload.groups)?;
     let installer = spawn(&mut world, &workload, patient, Client::set_up);
     world.finish(&[installer], PROGRESS_LIMIT, "creating the collections")?;
+    let pallets = takes_stock.then(|| dice.pick(&[Sharding::HashedSite, Sharding::RangedSite]));
+    if let Some(sharding) = pallets {
+        let installer = spawn(&mut world, &workload, patient, |client| client.set_up_pallets(sharding));
+        world.finish(&[installer], PROGRESS_LIMIT, "creating the pallets")?;
+    }
 
     let mut clients = vec![spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep)];
+    if pallets.is_some() {
+        let habits = Habits { timeout: seconds(3), ..patient };
+        clients.push(spawn(&mut world, &workload, habits, Client::take_stock));
+        clients.extend((0..3).map(|_| spawn(&mut world, &workload, habits, Client::shift_pallets)));
+    }
     if workload.changes_indexes {
         clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
     }
@@ -82,7 +96,8 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
             Habits { causal: dice.chance(0.6), timeout, time_limit_max, retries: dice.pick(&[1, 1, 4]), ..patient };
         clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
     }
-    let collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
+    let mut collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
+    collections.extend(pallets.map(|sharding| (PALLETS, sharding)));
     let reshaping =
         reshapes.then(|| Reshaping { collections, groups: workload.groups, changes_groups: dice.chance(0.5) });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));

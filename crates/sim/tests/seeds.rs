@@ -2,7 +2,9 @@
 
 use std::num::NonZero;
 
-use waybill_sim::{Batch, COUNTER_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS, run, run_batch};
+use waybill_sim::{
+    Batch, COUNTER_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
+};
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -42,6 +44,11 @@ fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
 fn so_does_a_batch_that_moves_ranges_and_replaces_members() {
     let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(RESHAPE_SEEDS.take(120)).chain(MOVING_COUNTER_SEEDS.take(40)));
     assert_reached(&batch, RESHAPING_PATHS.into_iter());
+}
+
+#[test]
+fn a_write_to_many_reaches_each_document_once_wherever_it_goes() {
+    passing(STOCKTAKE_SEEDS.take(60));
 }
 
 #[test]

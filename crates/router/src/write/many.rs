@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{Code, field, key, trusted};
-use waybill_protocol::{Document, GroupId, Query, Statement, StatementResult, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, Query, Rule, Statement, StatementResult, Timestamp, Yield};
 
 use super::op::id_of;
 use super::send::Round;
@@ -79,7 +79,7 @@ impl ManyWrite<'_> {
             let missed = self.write_each(&ids).await?;
             // To a transaction, a document that has left since its snapshot is a write conflict.
             let may_travel = self.route.shard_key().is_some_and(|key| key.paths().any(|path| path != "_id"));
-            if may_travel && !in_transaction && !missed.is_empty() {
+            if may_travel && !in_transaction && !missed.is_empty() && Rule::FollowDocuments.holds() {
                 self.follow(&missed).await?;
             }
         }

@@ -5,6 +5,7 @@ mod client;
 mod placement;
 mod reads;
 mod schema;
+mod stocktake;
 mod transactions;
 mod writes;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub(crate) use client::Client;
 pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
+pub(crate) use stocktake::{PALLETS, TWIN_ID};
 
 use crate::client::ClusterTime;
 use crate::coverage::Coverage;

@@ -21,8 +21,8 @@ pub(crate) enum Sharding {
 impl Client {
     pub(crate) async fn set_up(mut self) -> Result<(), Violation> {
         let workload = self.workload.clone();
-        self.shard(Collection::Accounts, workload.accounts_sharding).await?;
-        self.shard(Collection::Items, workload.items_sharding).await?;
+        self.shard(Collection::Accounts.name(), workload.accounts_sharding).await?;
+        self.shard(Collection::Items.name(), workload.items_sharding).await?;
         self.must(DATABASE, create_index(Collection::Items, doc! {"site": 1, "code": 1}, true)).await?;
         for collection in [Collection::Accounts, Collection::Items] {
             self.must(DATABASE, create_index(collection, doc! {"tag": 1}, false)).await?;
@@ -64,8 +64,8 @@ impl Client {
         Ok(())
     }
 
-    async fn shard(&mut self, collection: Collection, sharding: Sharding) -> Result<(), Violation> {
-        let namespace = format!("{DATABASE}.{}", collection.name());
+    pub(super) async fn shard(&mut self, collection: &str, sharding: Sharding) -> Result<(), Violation> {
+        let namespace = format!("{DATABASE}.{collection}");
         let key = match sharding {
             Sharding::Unsharded => return Ok(()),
             Sharding::HashedSite => doc! {"site": "hashed"},
@@ -81,7 +81,7 @@ impl Client {
         Ok(())
     }
 
-    async fn must(&mut self, database: &str, command: Document) -> Result<(), Violation> {
+    pub(super) async fn must(&mut self, database: &str, command: Document) -> Result<(), Violation> {
         self.driver.switch_router();
         let reply = self.driver.call(database, command.clone()).await?;
         ensure!(reply.success().is_some(), Promise::Progress, "with no faults, {command} got {reply:?}");
