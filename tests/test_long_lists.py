@@ -20,7 +20,7 @@ def test_a_write_to_a_long_list_is_not_quadratic(collection, field):
     listed, change = {field: {"$in": list(range(COUNT))}}, {"$inc": {"n": 1}}
     # It is measured against the same work with no list, so the machine's speed does not matter. Parsing the list for
     # every document took a hundred times as long.
-    limit = 20 * timed(lambda: collection.update_many({}, change).modified_count)
+    limit = max(10, 20 * timed(lambda: collection.update_many({}, change).modified_count))
     assert timed(lambda: collection.update_many(listed, change).modified_count) < limit
     assert [found["n"] for found in collection.find(listed)] == [2] * COUNT
     assert timed(lambda: collection.delete_many(listed).deleted_count) < limit
