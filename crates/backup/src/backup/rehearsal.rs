@@ -88,7 +88,9 @@ impl Rules {
     fn admit(&self, document: &RawDocument, seen: &Seen) -> Result<(), Error> {
         check_stored(document, self.shard_key.as_ref())?;
         let id = encode_id(field(document, "_id").expect("it has just been checked"))?;
-        if !seen.is_first(0, &id) {
+        // Documents with different shard keys may share an `_id`.
+        let shard_key = self.shard_key.as_ref().map(|key| key.shard_key(document)).transpose()?;
+        if !seen.is_first(0, &[&id[..], &shard_key.unwrap_or_default()].concat()) {
             return Err(IndexSpec::primary().duplicate_key_error(&self.namespace, document));
         }
         let mut entry_bytes = EntryBytes::new(&id);
