@@ -80,6 +80,17 @@ def test_a_stranger_cannot_make_a_router_keep_a_large_message(strict):
         assert stranger.command("admin", {"ping": 1})["ok"]
 
 
+def test_a_strangers_commands_end_with_its_connection(strict, admin):
+    router, version = strict.process("router-0"), admin.admin.command("hello")["topologyVersion"]
+    waiting = {"hello": 1, "topologyVersion": version, "maxAwaitTimeMS": 10**9, "pad": "x" * 15_000, "$db": "admin"}
+    before = peak_mib(router)
+    for _ in range(5000):
+        with raw.Connection(strict.ports[0]) as stranger:
+            stranger.send(raw.message({"ping": 1, "$db": "admin"}) + raw.message(waiting, flags=raw.MORE_TO_COME))
+            stranger.receive()
+    assert peak_mib(router) - before < 40, "it sent 75 MB"
+
+
 def test_one_user_may_open_half_of_the_cursors(strict, admin):
     admin.db.things.insert_many({} for _ in range(5))
     others = []

@@ -147,7 +147,8 @@ impl Frontend {
         let Some((connection, task)) = self.connections.remove(&id) else { return };
         self.host.shared.connections_open.fetch_sub(1, Ordering::Relaxed);
         self.host.shared.activities.close(&connection);
-        if connection.owes_reply() {
+        // Nobody else's commands may outlive their connections, which are what bounds them.
+        if connection.owes_reply() || !connection.may_change_anything() {
             self.host.worker.cancel(task);
         } else {
             connection.close();

@@ -10,7 +10,7 @@ mod throttle;
 use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_catalog::{Action, STAGING_DATABASE, User, UserName};
+use waybill_catalog::{Action, Role, STAGING_DATABASE, User, UserName};
 use waybill_document::{Code, Error, Result, trusted};
 use waybill_protocol::SessionId;
 use waybill_router::{Account, Owner, Tenant};
@@ -50,6 +50,17 @@ impl Connection {
         self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.owner)
     }
 
+    /// Whether it could have sent an unacknowledged write that is allowed.
+    pub(crate) fn may_change_anything(&self) -> bool {
+        let changes = |role: &Role| [Action::Write, Action::Define].iter().any(|it| role.allows(*it, &role.database));
+        !self.enforces_access() || self.ask_user(|user| user.roles.iter().any(changes))
+    }
+
+    /// False for a stranger.
+    fn ask_user(&self, question: impl FnOnce(&User) -> bool) -> bool {
+        self.login.borrow().account.as_ref().and_then(|account| account.with_user(question)) == Some(true)
+    }
+
     pub(crate) fn tenant(&self) -> Tenant {
         self.owner().map_or(self.address.into(), Tenant::from)
     }
@@ -63,8 +74,7 @@ impl Connection {
 impl Call<'_> {
     /// For a handler whose needs depend on what it finds. Always true without authentication.
     pub(crate) fn user_may(&self, allows: impl FnOnce(&User) -> bool) -> bool {
-        !self.connection.enforces_access()
-            || self.connection.login.borrow().account.as_ref().and_then(|it| it.with_user(allows)) == Some(true)
+        !self.connection.enforces_access() || self.connection.ask_user(allows)
     }
 
     pub(crate) fn require(&self, allows: impl FnOnce(&User) -> bool) -> Result<()> {
