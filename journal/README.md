@@ -51,7 +51,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 **Security**
 - [Logins, signed times, and whose a session is](logins.md)
 - [TLS, and what it costs](tls.md)
-- [Limits on clients and on regular expressions](limits.md)
+- [Limits on clients, their memory and logins, and on regular expressions](limits.md)
 
 **Operating it**
 - [Watching a cluster](watching.md)

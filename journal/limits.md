@@ -31,3 +31,53 @@ A node whose limit is lowered beneath its own needs still stops, with the cause 
 
 `python3 benchmarks/security.py crowd` opens 10,000 connections to one router and runs a query on each. The router's peak
 memory went from 42 to 84 MiB, and with TLS and logins from 49 to 167 MiB.
+
+## Results on their way to a client
+
+An independent check took a router with `query_memory_mib=64` past 800 MiB with 100 finds. The budget counted sorts and
+idle cursors, but not pages from the groups, batches or replies. Our own version of the check has 100 threads each read
+30 MB from three groups (a test build, on a crowded 32-core machine):
+
+| | Peak memory | Finds that failed | Time |
+|---|---|---|---|
+| Before | 1,873 MiB | 65 | 4 s |
+| Waiting for room, first try | 1,367 MiB | 0 | 10 s |
+| With cursors counted during a `getMore` | 188 MiB | 0 | 11 s |
+
+The router held 144 MiB before the finds began. The first try had a hole: a cursor gave back its reservation when a
+`getMore` took it, which had been harmless while a `getMore` never waited. The ledger read 12 MiB throughout. We blamed
+the allocator first, and turning off its delay in returning memory changed nothing.
+
+Three ways to count a page were weighed, and only the last was built:
+
+- *Reserve the largest page before each read.* That is 4 MiB for every lookup of the main job, so 64 would fill the default pool.
+- *Tell the group how many bytes to send.* A page always has one document, which may be 16 MiB.
+- *Count it on arrival; if it does not fit, drop it, wait, and read it again.* Reads can be repeated, and one under 16 KiB
+  touches no shared state. Later pages are paid for in advance, by the size of the last. Under pressure a first page is read twice.
+
+Commands wait while they hold pages, so they could deadlock. Letting the router's oldest command overdraw would mend that,
+until its client stopped reading. So each user has one such command, and nobody waits for another user.
+
+Waiting cannot help with idle cursors, which may stay ten minutes, so a `find`'s leftover documents go to the disk. What
+cannot go there is limited by the *dynamic threshold* that switches use for their shared buffers (Choudhury and Hahne):
+a client may hold some multiple of what is still free. A fixed half would waste memory with one user, and fail with two.
+A pipeline's own pages are not spilled, so a crowd of large, idle pipelines is still refused.
+
+## A crowd on the HTTP port
+
+The port gave each connection a thread and refused the 33rd, so 32 idle sockets failed `/health`. Any limit that refuses
+the newcomer can be filled. Now hyper reads requests on one thread, and the newcomer displaces the oldest connection of the
+address that has most. hyper alone would not have mended it, but it replaces our own parsing, for five more crates.
+
+## Guessing passwords
+
+Locking an account lets a stranger lock out its user. So does a strict queue for each address, since behind a load balancer
+all clients have one address. Delaying only failures is no use against a guesser who takes silence for a no. So both
+answers are delayed, for that address and name, by 2 s at most. The price is that more connections still buy more guesses.
+
+## What else a stranger or a user with no role could spend
+
+- A command sent with `moreToCome` outlived its connection, as an unacknowledged write must. A waiting `hello` could be sent
+  that way with no login: 8,000 closed sockets held 158 MiB for good. Now only a user who may write has that right.
+- A user with no role left 700 permanent status records a second, and opened 2,000 transactions a second. Such users now
+  share 100 commands a second. A user with any role at all is not paced.

@@ -91,6 +91,16 @@ def test_a_strangers_commands_end_with_its_connection(strict, admin):
     assert peak_mib(router) - before < 40, "it sent 75 MB"
 
 
+def test_a_user_with_no_role_is_paced(strict, admin):
+    admin.db.command("createUser", "nobody", pwd=PASSWORD, roles=[])
+    with strict.router(0, username="nobody", password=PASSWORD, authSource="db") as nobody:
+        nobody.admin.command("ping")
+        began = time.monotonic()
+        for _ in range(101):
+            nobody.admin.command("killSessions", [])
+        assert time.monotonic() - began >= 0.99
+
+
 def test_one_user_may_open_half_of_the_cursors(strict, admin):
     admin.db.things.insert_many({} for _ in range(5))
     others = []
@@ -124,7 +134,7 @@ def test_a_users_idle_cursors_leave_memory_for_others():
         admin.db.command("createUser", "nobody", pwd=PASSWORD, roles=[])
         nobody = stack.enter_context(cluster.router(0, username="nobody", password=PASSWORD, authSource="db"))
         held = []
-        for size in (1 << 20, 30_000, 10):
+        for size in (1 << 20, 200_000, 30_000, 10):
             with fails(146):
                 while True:
                     held.append(nobody.db.aggregate([{"$documents": [{"a": "x" * size}] * 2}], batchSize=0))

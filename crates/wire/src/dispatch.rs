@@ -116,6 +116,10 @@ async fn run(
         if let Some(owner) = connection.owner() {
             call.options.bind_to(&owner);
         }
+        if command.kind != Kind::Handshake && connection.has_no_role() {
+            let worker = call.worker();
+            worker.sleep(connection.host.shared.roleless.take_turn(worker.now().instant)?).await;
+        }
     }
 
     if connection.host.shared.leaving.is_set() {

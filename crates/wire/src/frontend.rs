@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use waybill_router::{ReplyMemory, TaskId, Worker};
 
-use crate::access::{LoginAttempt, LoginThrottle};
+use crate::access::{LoginAttempt, LoginThrottle, Ration};
 use crate::activity::{Activities, Review};
 use crate::connection::Connection;
 use crate::fail_point::FailPoints;
@@ -71,6 +71,7 @@ pub(crate) struct Shared {
     pub(crate) connections_opened: AtomicU64,
     pub(crate) connections_open: AtomicU64,
     pub(crate) logins: LoginThrottle,
+    pub(crate) roleless: Ration,
 }
 
 /// What the connections of one thread share.

@@ -5,6 +5,7 @@
 
 mod pipelines;
 mod privileges;
+mod ration;
 mod throttle;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use waybill_scram::Challenge;
 use crate::call::Call;
 use crate::connection::Connection;
 use privileges::{Need, need_of};
+pub(crate) use ration::Ration;
 pub use throttle::LoginAttempt;
 pub(crate) use throttle::LoginThrottle;
 
@@ -54,6 +56,10 @@ impl Connection {
     pub(crate) fn may_change_anything(&self) -> bool {
         let changes = |role: &Role| [Action::Write, Action::Define].iter().any(|it| role.allows(*it, &role.database));
         !self.enforces_access() || self.ask_user(|user| user.roles.iter().any(changes))
+    }
+
+    pub(crate) fn has_no_role(&self) -> bool {
+        self.ask_user(|user| user.roles.is_empty())
     }
 
     /// False for a stranger.
