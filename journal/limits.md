@@ -58,10 +58,11 @@ Three ways to count a page were weighed, and only the last was built:
 Commands wait while they hold pages, so they could deadlock. Letting the router's oldest command overdraw would mend that,
 until its client stopped reading. So each user has one such command, and nobody waits for another user.
 
-Waiting cannot help with idle cursors, which may stay ten minutes, so a `find`'s leftover documents go to the disk. What
+Waiting cannot help with idle cursors, which may stay ten minutes, so their leftover documents go to the disk. What
 cannot go there is limited by the *dynamic threshold* that switches use for their shared buffers (Choudhury and Hahne):
 a client may hold some multiple of what is still free. A fixed half would waste memory with one user, and fail with two.
-A pipeline's own pages are not spilled, so a crowd of large, idle pipelines is still refused.
+A pipeline's pages spill as they arrive if memory is tight; before that, 97 of the same 100 reads failed as pipelines.
+What a pipeline is in the middle of computing can neither wait nor spill, so a crowd that builds large values is still refused.
 
 ## A crowd on the HTTP port
 

@@ -117,9 +117,16 @@ def test_idle_cursors_go_to_the_disk_and_lose_nothing(large, sort):
         cursor.close()
 
 
-def test_a_crowd_of_large_finds_waits_for_memory(small, large):
+READS = {
+    "find": lambda large, wanted: large.find(wanted, batch_size=150),
+    "aggregate": lambda large, wanted: large.aggregate([{"$match": wanted}, {"$set": {"seen": True}}]),
+}
+
+
+@pytest.mark.parametrize("start", READS.values(), ids=READS)
+def test_a_crowd_of_large_reads_waits_for_memory(small, large, start):
     def read(_):
-        with large.find({"_id": {"$lt": 200}}, batch_size=150) as cursor:
+        with start(large, {"_id": {"$lt": 200}}) as cursor:
             return len({document["_id"] for document in cursor})
 
     take_peak_bytes(small)
@@ -156,7 +163,7 @@ def test_cursors_are_refused_until_others_close(large):
     cursors = []
     with fails(146, mentioning="cursors"):
         for _ in range(100):
-            cursors.append(large.aggregate([{"$limit": 40}, {"$set": {"seen": True}}], batchSize=30))
+            cursors.append(large.database.aggregate([{"$documents": [{"text": "x" * 500_000}] * 2}], batchSize=0))
     assert large.find_one({"_id": 1}) and large.count_documents({}) == COUNT
     for cursor in cursors:
         cursor.close()

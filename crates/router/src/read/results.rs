@@ -68,40 +68,37 @@ impl Results {
                 self.aggregation = None;
                 break;
             };
+            let with_it = bytes + document.len() + ELEMENT_BYTES;
+            let is_full = with_it > DOCUMENT_BYTES_MAX && !documents.is_empty();
+            if !is_full && (operation.batch_loan.covers(with_it) || operation.tenant.is_none()) {
+                documents.push(document);
+                bytes = with_it;
+                continue;
+            }
+            self.ready.put_back(document);
             let may_stop = may_end_early && bytes >= LOAN_STEP_BYTES / 2;
-            bytes += document.len() + ELEMENT_BYTES;
-            let is_full = bytes > DOCUMENT_BYTES_MAX && !documents.is_empty();
-            if is_full
-                || !operation.batch_loan.covers(bytes)
-                    && !Box::pin(self.borrow(operation, bytes, &document, may_stop)).await?
-            {
-                self.ready.put_back(document);
+            if is_full || !Box::pin(self.borrow(operation, with_it, may_stop)).await? {
                 break;
             }
-            documents.push(document);
         }
         Ok(documents)
     }
 
-    /// Makes room for a batch of `bytes` that ends with `next`, unless it is short and the batch `may_stop`.
-    async fn borrow(
-        &self,
-        operation: &mut Operation,
-        bytes: usize,
-        next: &Document,
-        may_stop: bool,
-    ) -> Result<bool, Cause> {
-        let Some(borrower) = operation.borrower().cloned() else { return Ok(true) };
+    /// Makes room for a batch of `bytes`, unless memory is short and the batch `may_stop`.
+    async fn borrow(&mut self, operation: &mut Operation, bytes: usize, may_stop: bool) -> Result<bool, Cause> {
+        let borrower = operation.borrower().expect("only a tenant's batch borrows").clone();
         let bytes = bytes.next_power_of_two().min(bytes.next_multiple_of(LOAN_STEP_BYTES));
         if may_stop {
             return Ok(borrower.try_grow(&mut operation.batch_loan, bytes));
         }
         if !borrower.grow_now(&mut operation.batch_loan, bytes) {
-            // A scan's document is counted with its page. One that was made here is counted nowhere yet.
-            let mut made = operation.share().reserve();
-            if self.aggregation.is_some() || self.found.projection.is_some() {
-                made.resize(next.len())?;
+            // The next document may be large, and may have been made here or read from the disk, so no page counts it.
+            let share = operation.share();
+            if share.is_tight(self.ready.memory_bytes()) {
+                self.ready.spill(&share);
             }
+            let mut waiting = share.reserve();
+            waiting.resize(self.ready.memory_bytes())?;
             borrower.grow(&mut operation.batch_loan, bytes, &operation.worker).await;
         }
         Ok(true)
@@ -133,7 +130,9 @@ impl Found {
                 Next::Document(_, document) => return self.shape(document).map(Some),
                 Next::NeedsPages => {
                     Box::pin(scan.fetch(operation)).await?;
-                    self.pages.as_mut().map(|pages| pages.resize(scan.bytes())).transpose()?;
+                    if self.pages.take().is_some() {
+                        self.count_pages(&operation.resources())?;
+                    }
                 }
                 Next::End => (self.scan, self.pages) = (None, None),
             }
@@ -141,7 +140,11 @@ impl Found {
         Ok(None)
     }
 
+    /// A pipeline's pages cannot be reached once its cursor is idle, so if memory is tight they go to the disk now.
     pub(super) fn count_pages(&mut self, resources: &Resources) -> Result<(), Cause> {
+        if let Some(scan) = self.scan.as_mut().filter(|scan| resources.is_tight(scan.bytes())) {
+            scan.spill(resources);
+        }
         self.pages.insert(resources.reserve()).resize(self.scan.as_ref().map_or(0, Scan::bytes))
     }
 
