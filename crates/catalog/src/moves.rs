@@ -26,6 +26,8 @@ pub struct Moves {
     pub by_hand_at: u32,
     /// Stands for the groups over which the collection was last made even. Zero while the balancer is at it.
     pub even_over: u32,
+    /// Why the balancer last failed to drain a group of it, if no range has moved since. Any router can then tell.
+    pub failure: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +63,10 @@ impl CollectionEntry {
         Self { moves: Moves { even_over: fingerprint(groups), ..self.moves.clone() }, ..self.revised() }
     }
 
+    pub fn with_failure(&self, failure: String) -> Self {
+        Self { moves: Moves { failure: Some(failure), ..self.moves.clone() }, ..self.revised() }
+    }
+
     /// A move that this entry, which is about to be stored, would pull the ground from under.
     pub fn disturbed_move(&self) -> Option<&Move> {
         self.moves.current.as_ref().filter(|current| current.version != self.version || self.stage != Stage::Ready)
@@ -76,7 +82,7 @@ impl CollectionEntry {
 
     pub fn handed_over(&self, current: &Move, time: Timestamp) -> Result<Self> {
         let mut next = self.called_off();
-        next.layout = self.layout.after(current)?;
+        (next.layout, next.moves.failure) = (self.layout.after(current)?, None);
         next.moves.past.push(PastMove { keys: self.layout.keys_of(current)?, from: current.donor, time });
         if next.moves.past.len() > PAST_MOVES_MAX {
             next.placed_at = next.placed_at.max(next.moves.past.remove(0).time);
@@ -158,6 +164,9 @@ impl Moves {
             "byHandAt": i64::from(self.by_hand_at),
             "evenOver": i64::from(self.even_over),
         };
+        if let Some(failure) = &self.failure {
+            document.append(cstr!("failure"), failure.as_str());
+        }
         if let Some(current) = &self.current {
             let current = rawdoc! {
                 "donor": i64::from(current.donor.0),
@@ -200,6 +209,7 @@ impl Moves {
             cancelled: number(document, "cancelled")?,
             by_hand_at: number(document, "byHandAt")?,
             even_over: number(document, "evenOver")?,
+            failure: document.get_str("failure").ok().map(str::to_owned),
         })
     }
 }

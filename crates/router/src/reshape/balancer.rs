@@ -171,7 +171,11 @@ impl Balancer {
         let (entry, bytes) = (entry.clone(), census.holdings.bytes(shift.donor, entry.id));
         let groups = if is_small { Vec::new() } else { vec![shift.donor, shift.recipient] };
         self.start(Subject::Collection(entry.id), groups, async move |this| {
-            if !this.shift(&entry, shift, samples).await? {
+            let shifted = this.shift(&entry, shift, samples).await;
+            if let (true, Err(cause)) = (shift.draining, &shifted) {
+                this.worker.record_failure(&entry.namespace, shift, cause).await?;
+            }
+            if !shifted? {
                 this.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), (bytes, shift.bytes_max));
             }
             Ok(())

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Shift, Stage, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Transfer, Transferred};
 
+use super::census::Census;
 use super::progress::time_to_move;
 use crate::error::{Cause, unexpected_reply};
 use crate::{Operation, Result, Worker};
@@ -20,6 +21,7 @@ const SETTLING_TIME: Duration = Duration::from_millis(1500);
 /// How long a cursor that still reads the group can hold up its removal. It can read on until the nodes are stopped.
 const READERS_TIME_MAX: Duration = Duration::from_secs(20);
 const CLOSE_PAUSE: Duration = Duration::from_millis(100);
+const FAILURE_CHARS_MAX: usize = 500;
 
 #[derive(Clone, Debug)]
 pub struct Removal {
@@ -28,7 +30,8 @@ pub struct Removal {
     pub unsharded: usize,
     pub bytes: u64,
     pub time_left: Option<Duration>,
-    pub balancer_is_stopped: bool,
+    /// What is holding the removal up, if anything is known to be.
+    pub obstacle: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +66,31 @@ impl Operation {
             Ok(())
         })
         .await
+    }
+}
+
+impl Census {
+    fn obstacle_to_removing(&self, group: GroupId, balancer_is_stopped: bool) -> Option<String> {
+        let mut held = self.entries.iter().filter(|entry| entry.layout.groups().contains(&group)).peekable();
+        if held.peek().is_some() && balancer_is_stopped {
+            return Some("the balancer is stopped, so nothing will move until balancerStart".into());
+        }
+        let mut members = self.groups.iter().filter(|other| !other.joining && other.standing != Standing::Removed);
+        if let Some(silent) = members.find(|other| !self.holdings.0.contains_key(&other.id)) {
+            return Some(format!("group {} does not answer, and the removal needs it", GroupEntry::name_of(silent.id)));
+        }
+        if self.groups.iter().any(|other| other.id == group && other.standing == Standing::Closing) {
+            return Some("the group is empty, and is waiting for its last transactions and cursors to end".into());
+        }
+        held.find_map(|entry| {
+            let namespace = &entry.namespace;
+            if entry.building().is_empty() {
+                let failure = entry.moves.failure.as_ref()?;
+                Some(format!("the last move of {namespace} failed, and the balancer keeps trying. It was {failure}"))
+            } else {
+                Some(format!("an index of {namespace} is being built, and none of it can move until that ends"))
+            }
+        })
     }
 }
 
@@ -102,8 +130,19 @@ impl Worker {
             unsharded: held().filter(|it| it.layout.shard_key.is_none()).count(),
             bytes,
             time_left: time_to_move(bytes.saturating_sub(moves.iter().map(|it| it.bytes_copied).sum()), &moves),
-            balancer_is_stopped: settings.stopped,
+            obstacle: census.obstacle_to_removing(group, settings.stopped),
         })
+    }
+
+    /// Leaves word for `removeShard`, which any router may be answering, of why a move out of a draining group failed.
+    pub(super) async fn record_failure(&self, namespace: &str, shift: Shift, cause: &Cause) -> Result<(), Cause> {
+        let (from, to) = (GroupEntry::name_of(shift.donor), GroupEntry::name_of(shift.recipient));
+        let failure = format!("from {from} to {to}: {:.FAILURE_CHARS_MAX$}", cause.message);
+        let route = self.load_route(namespace).await?;
+        if let Some(route) = route.filter(|route| route.entry().moves.failure.as_ref() != Some(&failure)) {
+            self.store_entry(&route.entry().with_failure(failure)).await?;
+        }
+        Ok(())
     }
 
     /// For a group that seems to own nothing. It may be repeated, by any router, from any point.

@@ -106,3 +106,26 @@ fn a_move_does_not_take_one_document_that_is_changing_its_shard_key_for_two() {
         assert_eq!(cluster.counts(), [0; 3]);
     }
 }
+
+#[test]
+fn a_removal_that_is_stuck_says_why_on_any_router() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    fill(&mut cluster, 0, 0..10);
+    cluster.add_group(1);
+    let ask = |cluster: &mut Cluster, router| {
+        cluster.run(router, async |client| client.begin().await?.remove_group("g0").await).unwrap()
+    };
+    cluster.set_disk_full(G1, true);
+    ask(&mut cluster, 0);
+    cluster.pass(10_000);
+    for router in 0..3 {
+        let obstacle = ask(&mut cluster, router).obstacle.unwrap();
+        assert!(obstacle.contains(STOCK) && obstacle.contains("to g1") && obstacle.contains("full"), "{obstacle}");
+    }
+    cluster.lose_primary(G1);
+    assert!(ask(&mut cluster, 1).obstacle.unwrap().contains("g1 does not answer"));
+    cluster.elect(G1);
+    cluster.set_disk_full(G1, false);
+    cluster.pass(60_000);
+    assert_eq!(ask(&mut cluster, 1).state, RemovalState::Completed);
+}

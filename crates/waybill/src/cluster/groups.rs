@@ -111,6 +111,7 @@ pub(crate) fn remove(target: &Target, name: &str) -> anyhow::Result<()> {
         let (ranges, whole) = (left.get_i64("chunks")?, left.get_i64("collectionsToMove")?);
         let note = reply.get_str("note").map_or_else(|_| estimate(&reply), |note| format!("; {note}"));
         match ranges + whole {
+            0 if reply.contains_key("note") => eprintln!("{name} has no data left{note}"),
             0 => eprintln!("{name} is empty, and is handing in its record of transactions"),
             _ => eprintln!(
                 "{name} has {} in {ranges} ranges and {whole} unsharded collections{note}",

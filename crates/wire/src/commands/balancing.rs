@@ -141,8 +141,8 @@ pub(super) async fn remove_shard(call: &mut Call<'_>, operation: &mut Operation)
         remaining.long("collectionsToMove", removal.unsharded as i64).long("bytes", removal.bytes as i64);
     });
     seconds_left(call.reply, removal.time_left);
-    if removal.balancer_is_stopped && removal.ranges + removal.unsharded > 0 {
-        call.reply.string("note", "the balancer is stopped, so nothing will move until balancerStart");
+    if let Some(obstacle) = &removal.obstacle {
+        call.reply.string("note", obstacle);
     }
     Ok(())
 }
