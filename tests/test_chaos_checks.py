@@ -300,8 +300,7 @@ def test_orphans_are_left():
     assert not rules(Record(stored={"lists": [7, 7]}))
     assert rules(Record(stored={"lists": [8, 7]})) == {"no-orphans"}
     election = [Fault("fault", ["g0"], 1)]
-    assert not rules(Record(stored={"lists": [5005, 5000]}, faults=election))
-    assert rules(Record(stored={"lists": [5006, 5000]}, faults=election)) == {"no-orphans"}
+    assert rules(Record(stored={"lists": [5001, 5000]}, faults=election)) == {"no-orphans"}
     assert not rules(Record(indexed={"g0": [5000, 5000]}, faults=election))
     assert rules(Record(indexed={"g0": [5001, 5000]}, faults=election)) == {"no-orphans"}
 

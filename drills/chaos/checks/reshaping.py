@@ -10,8 +10,6 @@ from .history import History, Violation
 
 # How long after the cluster is well again a driver may still hold a dead connection, or a request's retry be pending.
 AFTERMATH_S = 3
-# Each election may put a group's tally out by a thousandth. Up to this size, that is less than one document.
-TALLY_EXACT_MAX = 500
 
 
 def check(history: History) -> Iterator[Violation]:
@@ -23,7 +21,7 @@ def check(history: History) -> Iterator[Violation]:
             near = [each for each in record.faults if each.start < operation.end and operation.start < each.end]
             yield Violation("unnoticed", f"an application got {operation.error}", [operation, *near])
     for name, (stored, visible) in record.stored.items():
-        if abs(stored - visible) > (0 if visible <= TALLY_EXACT_MAX else visible * len(record.faults) / 1000):
+        if stored != visible:
             yield Violation("no-orphans", f"the groups hold {stored} documents of {name}, and show {visible}")
     for group, (entries, visible) in record.indexed.items():
         if entries != visible:
