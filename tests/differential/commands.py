@@ -148,7 +148,7 @@ def aggregate(stages, **case):
 
 
 def expression(main):
-    return aggregate([{"$match": {"_id": choice(main)["_id"]}}, {"$project": {"v": pipelines.expression()}}])
+    return aggregate([{"$match": {"_id": choice(main)["_id"]}}, {"$project": {"v": choice([pipelines.expression] * 3 + [pipelines.edge_expression])()}}])
 
 
 def ordered_join(depth=1):

@@ -62,6 +62,8 @@ def reason(case, layout, answer, peer):
         return "MongoDB's $floor of a huge or infinite decimal is NaN"
     if mentions("$round", "$trunc") and "1E+400" in text and canonical(expected, True) == canonical(answer, True):
         return "MongoDB pads a huge decimal with zeros when it rounds it"
+    if mentions("$pow", "$ln", "$log", "$log10") and "$numberDecimal" in text and agrees({**case, "loose": True}, layout, answer):
+        return "a decimal power or logarithm has other trailing digits"
     if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
         return "a date that overflows is an error"
     unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])

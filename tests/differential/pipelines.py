@@ -56,6 +56,8 @@ O, Z, U = typed(fields), one_of(*ZONES), one_of(*UNITS)
 LETTERS = "aabé😀 \0"
 TEXT, PIECE = (typed(lambda most=most: "".join(some(lambda: choice(LETTERS), 0, most))) for most in (7, 2))
 INDEX = typed(lambda: randint(-1, 6) if chance(0.85) else choice(ODD_NUMBERS))
+EDGE_NUMBERS = [0, -1, 19, 20, -20, 100, 101, 9999, 10000, 32768, 0.5, -0.5, 1.5, 2.0**31, 5e-324, Int64(2**31), Decimal128("1.5")]
+EDGE_TEXTS = ["", " 1", "1 ", "+1", "-0", "0x10", "1.", ".5", "1e400", "1e-400", "inf", "NaN", "2147483648", "É", "😀", "a\0", "a.b"]
 PLAIN = one_of(0, 1, -1, 2, 0.5, 10, 100.0, float("nan"), float("inf"))
 PAIRS = one_of([], [["a", 1], ["b", 2], ["a", 3]], [{"k": "a", "v": 1}, {"v": [], "k": "b.c"}], [["a"]], [{"k": 1, "v": 1}])
 REGEX = one_of(*queries.PATTERNS, "(a)(x)?", "", "b*", Regex("(B)", "i"))
@@ -128,6 +130,17 @@ OPERATORS = [("$" + name, make) for names, make in OPERATORS.items() for name in
 def expression():
     name, make = choice(OPERATORS)
     return {name: make()}
+
+
+def edge_expression():
+    """An expression with one argument at the edge of its type, or of another type."""
+    [(name, operand)] = expression().items()
+    edge = literal(choice(choice([ODD_NUMBERS, ODD_NUMBERS, EDGE_NUMBERS, EDGE_TEXTS, OTHERS, [None, [], {}, [[]], [None]]])))
+    if isinstance(operand, list) and operand:
+        operand[randint(0, len(operand) - 1)] = edge
+    elif isinstance(operand, dict) and operand and "$literal" not in operand:
+        operand[choice(list(operand))] = edge
+    return {name: operand}
 
 
 def computed():

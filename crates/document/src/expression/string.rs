@@ -63,16 +63,25 @@ fn coerced(call: &Call, index: usize) -> Result<String> {
     match value.kind() {
         _ if value.view().is_nullish() => Ok(String::new()),
         Kind::Symbol | Kind::Code => Ok(String::from_utf8_lossy(value.view().text()).into_owned()),
-        // As C prints them, where `$toString` spells them out.
-        Kind::Double
-            if let Some(double) = value.view().number().map(|it| it.to_double()).filter(|it| !it.is_finite()) =>
-        {
-            Ok(double.to_string().to_ascii_lowercase())
-        }
+        Kind::Double if let Some(number) = value.view().number() => Ok(six_digits(number.to_double())),
         kind => {
             let text = if matches!(kind, Kind::Bool | Kind::ObjectId) { None } else { to_text(value.view())? };
             text.ok_or_else(|| error!(16007, "can't convert from BSON type {kind} to String"))
         }
+    }
+}
+
+/// As C's `%g` prints it. `$toString` keeps every digit instead.
+fn six_digits(double: f64) -> String {
+    let trimmed = |digits: &str| match digits.contains('.') {
+        true => digits.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        false => digits.to_owned(),
+    };
+    let scientific = format!("{double:.5e}");
+    match scientific.split_once('e').and_then(|(digits, exponent)| Some((digits, exponent.parse::<i32>().ok()?))) {
+        Some((_, exponent @ -4..6)) => trimmed(&format!("{double:.*}", (5 - exponent) as usize)),
+        Some((digits, exponent)) => format!("{}e{exponent:+03}", trimmed(digits)),
+        None => scientific.to_ascii_lowercase(),
     }
 }
 
