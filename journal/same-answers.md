@@ -23,3 +23,22 @@ the rest, and for good: 100,119 documents became 100,074. Recounting after each 
 every collection just when a group is weakest, and is wrong until it ends. The saving was a false choice, since writes
 share log entries. Each entry now ends with one row for each collection whose size it changed. The size is then as
 durable as the documents, and there is nothing to heal.
+
+## Arguments
+
+`{dropDatabase: "other"}` dropped the current database. Unknown *fields* were already refused, but three things slipped
+past that rule: the value under the command's name, options that we accept and ignore, and numbers given for booleans.
+Checking the listed commands alone would have left the next one open. Now a handler that never reads its command's value
+gets it only if it is 1, an ignored option still has a type, and a boolean is strict unless MongoDB's is not.
+
+Which are strict follows no rule: `update` refuses `upsert: 1` and `findAndModify` takes it. So we asked MongoDB, with 31
+values for every argument. Of the first 6,183 commands, 562 differed. With the operands of operators and stages added there
+are 11,130, and those that still differ are listed with their reasons in `tests/differential/arguments.py`. We stay stricter
+where MongoDB guesses: to it, a delete with `limit: "1"` has no limit.
+
+## Expressions at their edges
+
+Putting one odd value into each of 24,000 expressions found one more wrong answer: `$substr`, `$toLower` and their kin print
+a double to six digits, as C does. These are left. MongoDB 6.0.5 pads the result of a decimal `$pow` with zeros, may differ
+in a decimal logarithm's 34th digit, and has an older table of time zones before 1970. With a null argument and an invalid
+one together, it sometimes fails where we give null, or the reverse.

@@ -78,3 +78,11 @@ def test_a_missing_feature_is_refused_by_name(db, feature):
 def test_fail_points_are_off_by_default():
     with Cluster.running(groups=1, test_commands=False) as cluster, MongoClient(cluster.uri) as client, fails(59):
         client.admin.command("configureFailPoint", "failCommand", mode="off")
+
+
+@pytest.mark.waybill_only
+@pytest.mark.parametrize("command", ["dropAllUsersFromDatabase", "balancerStart", "balancerStop"])
+@pytest.mark.parametrize("value", [0, False, "other"])
+def test_a_command_that_takes_no_value_refuses_one(client, command, value):
+    with fails(2, mentioning=command):
+        client.admin.command(command, value)

@@ -1,7 +1,7 @@
 //! The fields of a command, or of a document inside one, taken by name and type.
 //!
-//! Invariant: no option is silently ignored. A command takes each field that it honours, and `finish` refuses the
-//! command, naming the field, if any is left.
+//! Invariant: no option is silently ignored or coerced. A command takes each field as the type that it must have, even
+//! one that changes nothing here, and `finish` refuses the command, naming the field, if any is left.
 
 use bson::raw::CStr;
 use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
@@ -95,6 +95,21 @@ impl<'a> Arguments<'a> {
         Ok(self.optional(name)?.unwrap_or(false))
     }
 
+    /// As `flag`, for the older options that MongoDB also takes as a number.
+    pub(crate) fn loose_flag(&mut self, name: &str) -> Result<bool> {
+        Ok(self.optional(name)?.is_some_and(|LooseBool(is_set)| is_set))
+    }
+
+    /// For options that MongoDB does not let null stand in for, as a filter that an application failed to build would.
+    pub(crate) fn refuse_null(&self, names: &[&str]) -> Result<()> {
+        match self.fields.iter().find(|(name, value)| matches!(value, RawBsonRef::Null) && names.contains(name)) {
+            Some((name, _)) => {
+                Err(Error::new(Code::TypeMismatch, format!("BSON field '{}.{name}' must not be null", self.owner)))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// A document, unless it is absent or empty.
     pub(crate) fn nonempty(&mut self, name: &str) -> Result<Option<Document>> {
         Ok(self.optional::<Document>(name)?.filter(|document| !trusted(document).is_empty()))
@@ -111,9 +126,9 @@ impl<'a> Arguments<'a> {
         Ok(fields.collect::<Result<Vec<_>>>()?.into_iter().collect())
     }
 
-    /// Accepts options that cannot change any answer that Waybill gives.
-    pub(crate) fn ignore(&mut self, names: &[&str]) {
-        self.fields.retain(|(name, _)| !names.contains(name));
+    /// Accepts options of this type that cannot change any answer that Waybill gives.
+    pub(crate) fn ignore<T: Argument<'a>>(&mut self, names: &[&str]) -> Result<()> {
+        names.iter().try_for_each(|name| self.optional::<T>(name).map(drop))
     }
 
     /// Refuses whatever was not taken. An unsupported option passes only when it asks for nothing.
@@ -149,8 +164,10 @@ impl<'a> Arguments<'a> {
 pub(crate) const EMPTY_DOCUMENT: Document = Bytes::from_static(&[5, 0, 0, 0, 0]);
 
 fn asks_for_nothing(name: &str, value: RawBsonRef) -> bool {
+    let is_flag = ["awaitData", "capped", "clusteredIndex", "returnKey", "showRecordId", "tailable"].contains(&name);
     match value {
-        RawBsonRef::Null | RawBsonRef::Boolean(false) => true,
+        RawBsonRef::Null => true,
+        _ if is_flag => value == RawBsonRef::Boolean(false),
         // The simple collation compares bytes, as Waybill does.
         RawBsonRef::Document(collation) if name == "collation" && !collation.is_empty() => {
             collation.get_str("locale").is_ok_and(|locale| locale == "simple")
@@ -179,8 +196,18 @@ impl<'a> Argument<'a> for RawBsonRef<'a> {
 impl Argument<'_> for bool {
     const EXPECTED: &'static str = "a boolean";
 
+    fn convert(value: RawBsonRef, _: &Bytes) -> Option<Self> {
+        value.as_bool()
+    }
+}
+
+pub(crate) struct LooseBool(pub(crate) bool);
+
+impl Argument<'_> for LooseBool {
+    const EXPECTED: &'static str = "a boolean or a whole number";
+
     fn convert(value: RawBsonRef, source: &Bytes) -> Option<Self> {
-        value.as_bool().or_else(|| Some(i64::convert(value, source)? != 0))
+        value.as_bool().or_else(|| Some(i64::convert(value, source)? != 0)).map(Self)
     }
 }
 
@@ -192,7 +219,9 @@ impl Argument<'_> for i64 {
             RawBsonRef::Int32(number) => Some(number.into()),
             RawBsonRef::Int64(number) => Some(number),
             // Shells send every number as a double.
-            RawBsonRef::Double(number) if number.fract() == 0.0 => Some(number as i64),
+            RawBsonRef::Double(number) if number.fract() == 0.0 && number.abs() < i64::MAX as f64 => {
+                Some(number as i64)
+            }
             _ => None,
         }
     }

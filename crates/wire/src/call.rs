@@ -1,5 +1,7 @@
 //! One command in progress, as its handler sees it.
 
+use std::cell::Cell;
+
 use bson::RawBsonRef;
 use smallvec::SmallVec;
 use waybill_catalog::{Action, User};
@@ -7,7 +9,7 @@ use waybill_document::{Code, Error, Result};
 use waybill_protocol::Document;
 use waybill_router::Worker;
 
-use crate::arguments::{Argument, Arguments};
+use crate::arguments::{Argument, Arguments, LooseBool};
 use crate::connection::Connection;
 use crate::frame::Sequence;
 use crate::options::Options;
@@ -22,8 +24,7 @@ const NAMESPACE_BYTES_MAX: usize = 255;
 pub(crate) struct Call<'a> {
     pub(crate) connection: &'a Connection,
     pub(crate) name: &'a str,
-    /// The value under the command's name: usually a collection.
-    pub(crate) subject: RawBsonRef<'a>,
+    pub(crate) subject: Subject<'a>,
     pub(crate) database: &'a str,
     pub(crate) options: Options<'a>,
     pub(crate) arguments: Arguments<'a>,
@@ -36,6 +37,34 @@ pub(crate) struct Call<'a> {
     pub(crate) streams: bool,
 }
 
+/// The value under the command's name: usually a collection. If the handler has no use for it, it must be 1, so that
+/// `{dropAllUsersFromDatabase: "other"}` does not act on this database, nor `{balancerStart: false}` start anything.
+pub(crate) struct Subject<'a> {
+    value: RawBsonRef<'a>,
+    is_read: Cell<bool>,
+}
+
+impl<'a> Subject<'a> {
+    pub(crate) fn new(value: RawBsonRef<'a>) -> Self {
+        Self { value, is_read: Cell::new(false) }
+    }
+
+    pub(crate) fn get(&self) -> RawBsonRef<'a> {
+        self.is_read.set(true);
+        self.value
+    }
+
+    /// For a command that changes nothing, and that MongoDB runs with any value.
+    pub(crate) fn ignore(&self) {
+        self.is_read.set(true);
+    }
+
+    fn is_accounted_for(&self) -> bool {
+        use RawBsonRef::{Boolean, Double, Int32, Int64};
+        self.is_read.get() || matches!(self.value, Int32(1) | Int64(1) | Double(1.0) | Boolean(true))
+    }
+}
+
 impl<'a> Call<'a> {
     pub(crate) fn worker(&self) -> &'a Worker {
         &self.connection.host.worker
@@ -46,13 +75,13 @@ impl<'a> Call<'a> {
     }
 
     pub(crate) fn subject<T: Argument<'a>>(&self) -> Result<T> {
-        self.arguments.convert(self.name, self.subject)
+        self.arguments.convert(self.name, self.subject.get())
     }
 
     /// `database.collection`, for a command whose subject is a collection.
     pub(crate) fn namespace(&self) -> Result<String> {
         let not_a_name = || Error::new(Code::InvalidNamespace, "a collection's name must be a string");
-        let collection = self.subject.as_str().ok_or_else(not_a_name)?;
+        let collection = self.subject.get().as_str().ok_or_else(not_a_name)?;
         check_namespace(self.database, collection)?;
         Ok([self.database, ".", collection].concat())
     }
@@ -83,9 +112,9 @@ impl<'a> Call<'a> {
 
     /// As `bypasses_validation`, for a command that writes to another database than its own.
     pub(crate) fn bypasses_validation_in(&mut self, database: &str) -> Result<bool> {
-        let bypasses = self.arguments.flag("bypassDocumentValidation")?;
+        let bypasses = self.arguments.loose_flag("bypassDocumentValidation")?;
         // Restoring tools send this beside it. Waybill always stores an empty timestamp as it is.
-        self.arguments.ignore(&["bypassEmptyTsReplacement"]);
+        self.arguments.ignore::<LooseBool>(&["bypassEmptyTsReplacement"])?;
         // `bulkWrite` runs on admin, and may write to any database.
         let is_allowed = |user: &User| match self.name {
             "bulkWrite" => user.may_on_any_database(Action::Administer),
@@ -99,6 +128,9 @@ impl<'a> Call<'a> {
 
     /// Refuses any field that the handler has not taken. It must be called before the command has any effect.
     pub(crate) fn finish_arguments(&self) -> Result<()> {
+        if !self.subject.is_accounted_for() {
+            return Err(Error::new(Code::BadValue, format!("{0} takes only the value 1, as {{{0}: 1}}", self.name)));
+        }
         match self.sequences.first() {
             Some(sequence) => Err(self.arguments.unknown(sequence.name())),
             None => self.arguments.finish(),

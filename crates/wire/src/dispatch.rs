@@ -13,7 +13,7 @@ use waybill_protocol::SessionId;
 use waybill_router::{Advice, Context, Mode, Result};
 
 use crate::arguments::{Argument, Arguments};
-use crate::call::Call;
+use crate::call::{Call, Subject};
 use crate::commands::{self, Command, Handler, Kind};
 use crate::connection::Connection;
 use crate::finished::Outcome;
@@ -107,7 +107,7 @@ async fn run(
         None if legacy => "admin",
         None => return Err(arguments.missing("$db").into()),
     };
-    let sequences = message.sequences.iter().collect();
+    let (subject, sequences) = (Subject::new(subject), message.sequences.iter().collect());
     let mut call =
         Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams: false };
 

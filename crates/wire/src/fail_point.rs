@@ -88,7 +88,7 @@ impl Fault {
             labels: data.optional("errorLabels")?.map(owned),
         };
         // There are no internal clients to spare.
-        data.ignore(&["failInternalCommands"]);
+        data.ignore::<bool>(&["failInternalCommands"])?;
         data.finish()?;
         Ok(fault)
     }

@@ -10,7 +10,7 @@ use waybill_document::{Code, Error, Result, field};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 use waybill_router::{Context, Mode, Owner, RecoveryToken};
 
-use crate::arguments::Arguments;
+use crate::arguments::{Arguments, LooseBool};
 use crate::commands::Kind;
 
 /// How many members are sure to have a write when it is acknowledged: a majority of three.
@@ -189,12 +189,13 @@ impl<'a> Options<'a> {
 impl<'a> ReadConcern<'a> {
     fn read(document: &'a RawDocument, command: &Arguments<'a>) -> Result<Self> {
         let mut fields = command.nested("readConcern", document)?;
+        fields.refuse_null(&["level"])?;
         let concern = Self {
             level: fields.optional("level")?,
             after: fields.optional("afterClusterTime")?,
             at: fields.optional("atClusterTime")?,
         };
-        fields.ignore(&["provenance"]);
+        fields.ignore::<&str>(&["provenance"])?;
         fields.finish()?;
         match concern {
             Self { after: Some(_), at: Some(_), .. } => {
@@ -219,7 +220,9 @@ impl<'a> WriteConcern<'a> {
             Some(count) => Self::Members(fields.convert("w", count)?),
         };
         // Every write is synced. None is applied before a majority has it, so `wtimeout` has no wait to cut short.
-        fields.ignore(&["j", "fsync", "wtimeout", "provenance"]);
+        fields.ignore::<LooseBool>(&["j", "fsync"])?;
+        fields.ignore::<RawBsonRef>(&["wtimeout"])?;
+        fields.ignore::<&str>(&["provenance"])?;
         fields.finish()?;
         Ok(concern)
     }

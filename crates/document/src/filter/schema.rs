@@ -182,6 +182,8 @@ impl<'a> Operand<'a> {
                     FailedToParse,
                     "$jsonSchema keyword 'multipleOf' must be positive"
                 );
+                let is_finite = divisor.is_decimal() && !divisor.is_nan() || divisor.to_double().is_finite();
+                ensure!(is_finite, BadValue, "$jsonSchema keyword 'multipleOf' must be finite");
                 Keyword::MultipleOf(divisor)
             }
             "minLength" => self.length(Kind::String, Comparison::Gte)?,

@@ -93,7 +93,10 @@ impl IndexSpec {
             }
             "unique" => self.unique = flag()?,
             "sparse" => self.sparse = flag()?,
-            "hidden" => self.hidden = flag()?,
+            "hidden" => {
+                self.hidden =
+                    value.boolean().ok_or_else(|| error!(TypeMismatch, "The field 'hidden' must be a boolean"))?
+            }
             "background" => self.background = Some(flag()?),
             "dropDups" => drop(flag()?),
             "expireAfterSeconds" => {

@@ -113,7 +113,7 @@ impl Call<'_> {
             _ if error.code != Code::DuplicateKey => return,
             Some(Need::Database(_)) => self.database,
             Some(Need::Namespace(_) | Need::Cluster(_) | Need::Rename) => {
-                self.subject.as_str().and_then(|namespace| namespace.split('.').next()).unwrap_or_default()
+                self.subject.get().as_str().and_then(|namespace| namespace.split('.').next()).unwrap_or_default()
             }
             _ => return,
         };

@@ -35,7 +35,7 @@ pub(super) async fn update_settings(
     updates: &[Document],
 ) -> Result<()> {
     call.require(|user| user.may_on_cluster(Action::ManageCluster))?;
-    call.arguments.ignore(&["ordered"]);
+    call.arguments.ignore::<bool>(&["ordered"])?;
     call.finish_arguments()?;
     for statement in updates.iter().map(|statement| trusted(statement)) {
         let (filter, update) = (statement.get_document("q").map_err(Error::from)?, document(statement, "u"));

@@ -37,7 +37,7 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
 pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (from, to) = (writable(call.subject()?)?, writable(call.arguments.required("to")?)?);
     let drop_target = call.arguments.flag("dropTarget")?;
-    call.arguments.ignore(&["stayTemp"]);
+    call.arguments.ignore::<bool>(&["stayTemp"])?;
     call.finish_arguments()?;
     operation.rename_collection(from, to, drop_target).await
 }
@@ -71,6 +71,7 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
 /// If the command defines a view, it may do nothing else.
 fn take_view(call: &mut Call) -> Result<Option<View>, Error> {
     let Some(source) = call.arguments.optional::<&str>("viewOn")? else { return Ok(None) };
+    call.arguments.refuse_null(&["pipeline"])?;
     let stages = call.arguments.optional("pipeline")?.unwrap_or_default();
     call.finish_arguments()?;
     if call.options.in_transaction {
@@ -123,6 +124,10 @@ pub(super) async fn drop(call: &mut Call<'_>, operation: &mut Operation) -> Resu
 
 pub(super) async fn drop_database(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     check_database(call.database)?;
+    if call.subject::<i64>()? != 1 {
+        let message = "dropDatabase takes only the value 1, and drops the database that it is sent to";
+        return Err(Error::new(Code(5255100), message).into());
+    }
     call.finish_arguments()?;
     operation.drop_database(call.database).await?;
     call.reply.string("dropped", call.database);
@@ -131,9 +136,10 @@ pub(super) async fn drop_database(call: &mut Call<'_>, operation: &mut Operation
 
 pub(super) async fn list_collections(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     check_database(call.database)?;
+    call.subject.ignore();
     let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
     let (name_only, batching) = (call.arguments.flag("nameOnly")?, listing_cursor_option(&mut call.arguments)?);
-    call.arguments.ignore(&["authorizedCollections"]);
+    call.arguments.ignore::<bool>(&["authorizedCollections"])?;
     call.finish_arguments()?;
 
     let collections = operation.list_collections(Some(call.database)).await?;
@@ -174,8 +180,9 @@ pub(super) fn uuid(collection: &CollectionInfo) -> Binary {
 }
 
 pub(super) async fn list_databases(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.subject.ignore();
     let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
-    let name_only = call.arguments.flag("nameOnly")?;
+    let name_only = call.arguments.loose_flag("nameOnly")?;
     let own_only = call.arguments.optional("authorizedDatabases")?;
     call.finish_arguments()?;
     call.require(|user| own_only != Some(false) || user.may_on_cluster(Action::ListDatabases))?;

@@ -61,7 +61,7 @@ pub(super) async fn get_parameter(call: &mut Call<'_>) -> Result<()> {
         "transactionLifetimeLimitSeconds": config.transaction_lifetime.as_secs() as i64,
         "cursorTimeoutMillis": config.cursor_idle_limit.as_millis() as i64,
     };
-    let wants_all = match call.subject {
+    let wants_all = match call.subject.get() {
         RawBsonRef::Document(options) => options.get_bool("allParameters").unwrap_or(false),
         subject => subject.as_str() == Some("*"),
     };
@@ -102,7 +102,7 @@ pub(super) async fn get_default_concerns(call: &mut Call<'_>) -> Result<()> {
 
 /// Every acknowledged write has been synced already.
 pub(super) async fn fsync(call: &mut Call<'_>) -> Result<()> {
-    if call.arguments.flag("lock")? {
+    if call.arguments.loose_flag("lock")? {
         return Err(Error::unsupported("fsync with lock; `waybill backup` needs no lock").into());
     }
     Ok(())

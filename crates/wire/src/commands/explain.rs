@@ -3,7 +3,7 @@
 //! The plans and the figures are the groups' own, from running the query. A write is explained by its query, and
 //! changes nothing. A pipeline is explained by the query that feeds it, and by which stages the groups run.
 
-use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
+use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Source, Variables, trusted};
 use waybill_protocol::{Document, Query};
 use waybill_router::{GroupPlan, Operation, Result, WriteOp};
@@ -12,7 +12,7 @@ use super::reads::{hint, read_count, read_find, unsorted_query};
 use super::variables;
 use super::writes::{read_delete, read_find_and_modify, read_update};
 use crate::arguments::Arguments;
-use crate::call::Call;
+use crate::call::{Call, Subject};
 
 pub(super) async fn explain(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let with_statistics = match call.arguments.optional("verbosity")? {
@@ -20,14 +20,22 @@ pub(super) async fn explain(call: &mut Call<'_>, operation: &mut Operation) -> R
         None | Some("executionStats" | "allPlansExecution") => true,
         Some(other) => return Err(Error::new(Code::BadValue, format!("'{other}' is not a verbosity")).into()),
     };
+    let command: &RawDocument = call.subject()?;
     call.finish_arguments()?;
 
     // From here on, the call is the command that is being explained.
-    let command: &RawDocument = call.subject()?;
     let (name, subject) = command.iter().flatten().next().ok_or_else(|| call.arguments.missing("explain"))?;
-    (call.name, call.subject) = (name.as_str(), subject);
+    (call.name, call.subject) = (name.as_str(), Subject::new(subject));
     call.arguments = call.arguments.nested(call.name, command)?;
-    call.arguments.ignore(&[call.name, "$db", "lsid", "comment", "maxTimeMS", "readConcern", "writeConcern"]);
+    call.arguments.ignore::<RawBsonRef>(&[
+        call.name,
+        "$db",
+        "lsid",
+        "comment",
+        "maxTimeMS",
+        "readConcern",
+        "writeConcern",
+    ])?;
     describe(call, operation, with_statistics).await
 }
 
@@ -100,7 +108,7 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
 fn read_query(call: &mut Call, variables: &Variables) -> Result<(Query, u64, Option<u64>), Error> {
     let namespace = call.namespace()?;
     let arguments = &mut call.arguments;
-    arguments.ignore(&["ordered", "cursor", "allowDiskUse", "bypassDocumentValidation"]);
+    arguments.ignore::<RawBsonRef>(&["ordered", "cursor", "allowDiskUse", "bypassDocumentValidation"])?;
     let write = match call.name {
         "find" => return read_find(arguments).map(|(find, _)| (find.query, find.skip, find.limit)),
         "count" => return read_count(arguments).map(|find| (find.query, find.skip, find.limit)),

@@ -45,7 +45,7 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
     };
     call.reply.boolean(if call.name == "hello" { "isWritablePrimary" } else { "ismaster" }, true);
     call.reply.fields(&description).count("connectionId", call.connection.serial);
-    if call.arguments.flag("helloOk")? {
+    if call.arguments.loose_flag("helloOk")? {
         call.reply.boolean("helloOk", true);
     }
     let mut compressors: Vec<&str> = call.arguments.optional("compression")?.unwrap_or_default();

@@ -6,17 +6,28 @@ use waybill_protocol::{Document, Query};
 use waybill_router::{Context, IndexChoice, Operation, Result, Worker};
 
 use super::reads::listing_cursor_option;
-use crate::arguments::EMPTY_DOCUMENT;
+use crate::arguments::{EMPTY_DOCUMENT, LooseBool};
 use crate::call::Call;
 use crate::reply;
+
+const MEMBERS: u64 = 3;
 
 pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
     let specs: Vec<Document> = call.arguments.required("indexes")?;
     // An index is built through its group's log, so every member has it as it has any write.
-    call.arguments.ignore(&["commitQuorum"]);
+    match call.arguments.optional("commitQuorum")? {
+        None | Some(RawBsonRef::String("majority" | "votingMembers")) => {}
+        Some(RawBsonRef::String(tag)) => {
+            return Err(
+                Error::new(Code::UnknownReplWriteConcern, format!("No commit quorum named '{tag}' found")).into()
+            );
+        }
+        Some(count) if call.arguments.convert::<u64>("commitQuorum", count)? <= MEMBERS => {}
+        Some(_) => return Err(Error::new(Code(278), format!("a group has only {MEMBERS} members")).into()),
+    }
     // Restoring tools send this. An unknown option is refused all the same, since it may be a constraint.
-    call.arguments.ignore(&["ignoreUnknownIndexOptions"]);
+    call.arguments.ignore::<LooseBool>(&["ignoreUnknownIndexOptions"])?;
     call.finish_arguments()?;
     if specs.is_empty() {
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());

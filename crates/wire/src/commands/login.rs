@@ -11,7 +11,7 @@ use waybill_router::Result;
 use waybill_scram::{MECHANISM, Opening, to_base64};
 
 use crate::access::{Exchange, LoginAttempt};
-use crate::arguments::Arguments;
+use crate::arguments::{Arguments, LooseBool};
 use crate::call::Call;
 use crate::writer::Writer;
 
@@ -44,7 +44,7 @@ pub(super) async fn greet(call: &mut Call<'_>) -> Result<()> {
 pub(super) async fn sasl_continue(call: &mut Call<'_>) -> Result<()> {
     let exchange = call.connection.login.borrow_mut().exchange.take();
     let proof = payload(&mut call.arguments)?;
-    call.arguments.ignore(&["conversationId", "mechanism"]);
+    call.arguments.ignore::<RawBsonRef>(&["conversationId", "mechanism"])?;
     call.finish_arguments()?;
     let (challenge, name, account, skips_last_round) = match exchange.map(|exchange| *exchange) {
         Some(Exchange::Challenged { challenge, name, account, skips_last_round }) => {
@@ -94,7 +94,7 @@ fn read_start(arguments: &mut Arguments) -> Result<(Opening, bool), Error> {
         return Err(Error::new(Code::MechanismUnavailable, format!("the only mechanism is {MECHANISM}")));
     }
     let options = arguments.optional::<&RawDocument>("options")?;
-    arguments.ignore(&["autoAuthorize"]);
+    arguments.ignore::<LooseBool>(&["autoAuthorize"])?;
     let opening = Opening::parse(&payload(arguments)?).map_err(|_| failed())?;
     Ok((opening, options.is_some_and(|options| options.get_bool("skipEmptyExchange").unwrap_or(false))))
 }

@@ -14,7 +14,7 @@ use waybill_router::{OpenTransaction, Result};
 
 use super::collections::matching;
 use crate::activity::{Activity, InProgress, lock};
-use crate::arguments::Arguments;
+use crate::arguments::{Arguments, LooseBool};
 use crate::call::Call;
 use crate::frontend::Host;
 use crate::writer::Writer;
@@ -32,8 +32,8 @@ const COMMAND_BYTES_MAX: usize = 2 << 10;
 const REPLY_BYTES_MAX: usize = 15 << 20;
 
 pub(super) async fn current_op(call: &mut Call<'_>) -> Result<()> {
-    let all_users = !call.arguments.flag("$ownOps")?;
-    call.arguments.ignore(&["$all", "$truncateOps"]);
+    let all_users = !call.arguments.loose_flag("$ownOps")?;
+    call.arguments.ignore::<LooseBool>(&["$all", "$truncateOps"])?;
     let filter = Filter::parse(&call.arguments.take_rest()?)?;
     call.finish_arguments()?;
     let mut bytes = 0;
@@ -50,7 +50,7 @@ pub(super) async fn current_op(call: &mut Call<'_>) -> Result<()> {
 pub(super) async fn current_op_stage(call: &Call<'_>, mut options: Arguments<'_>) -> Result<Vec<RawDocumentBuf>> {
     let (all_users, is_local) = (options.flag("allUsers")?, options.flag("localOps")?);
     let wants_idle = options.optional("idleSessions")?.unwrap_or(true);
-    options.ignore(&["idleConnections", "idleCursors", "backtrace", "truncateOps", "targetAllNodes"]);
+    options.ignore::<bool>(&["idleConnections", "idleCursors", "backtrace", "truncateOps", "targetAllNodes"])?;
     options.finish()?;
     let mut operations = visible(call, all_users, !is_local).await?;
     operations.retain(|operation| wants_idle || operation.get_bool("active").unwrap_or(true));
@@ -70,8 +70,11 @@ pub(super) async fn local_sessions_stage(call: &Call<'_>, mut options: Arguments
 
 /// As in MongoDB, it succeeds whether or not there is such an operation, and does not wait for its end.
 pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
-    // No operation has a number for its ID.
-    let opid = call.arguments.required::<RawBsonRef>("op")?.as_str().unwrap_or_default();
+    let opid = match call.arguments.required("op")? {
+        RawBsonRef::String(opid) => opid,
+        // No operation has a number for its ID.
+        number => call.arguments.convert::<i64>("op", number).map(|_| "")?,
+    };
     call.finish_arguments()?;
     let may_kill_any = |user: &User| user.may_on_cluster(Action::ManageHosts);
     if !call.user_may(may_kill_any)

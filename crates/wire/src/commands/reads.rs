@@ -14,6 +14,7 @@ use crate::writer::Writer;
 
 pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
+    call.arguments.refuse_null(&["allowDiskUse"])?;
     operation.may_spill = call.arguments.optional("allowDiskUse")?.unwrap_or(true);
     let (mut find, batching) = read_find(&mut call.arguments)?;
     variables::bind_find(&variables::take(call, operation)?, &mut find)?;
@@ -30,6 +31,9 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
 }
 
 pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), Error> {
+    arguments.refuse_null(&["filter", "sort", "projection", "min", "max", "collation"])?;
+    arguments.refuse_null(&["singleBatch", "noCursorTimeout", "allowPartialResults", "oplogReplay"])?;
+    arguments.refuse_null(&["tailable", "awaitData", "returnKey", "showRecordId"])?;
     let filter = arguments.document_or_empty("filter")?;
     let find = Find {
         query: Query { filter, sort: arguments.nonempty("sort")?, hint: confined_hint(arguments)? },
@@ -43,17 +47,18 @@ pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), E
         keep_when_idle: arguments.flag("noCursorTimeout")?,
     };
     // These permit what Waybill never does: a query that misses a group fails.
-    arguments.ignore(&["allowPartialResults", "oplogReplay"]);
+    arguments.ignore::<bool>(&["allowPartialResults", "oplogReplay"])?;
     Ok((find, batching))
 }
 
 pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.arguments.refuse_null(&["explain", "cursor", "allowDiskUse"])?;
     if call.arguments.flag("explain")? {
         return explain::explain_aggregate(call, operation).await;
     }
     let mut stages: Vec<Document> = call.arguments.required("pipeline")?;
     variables::bind_stages(&variables::take(call, operation)?, &mut stages)?;
-    let namespace = match call.subject {
+    let namespace = match call.subject.get() {
         RawBsonRef::String(_) => call.namespace()?,
         _ if call.subject::<i64>() == Ok(1) => [call.database, ".", NO_COLLECTION].concat(),
         _ => return Err(Error::new(Code::FailedToParse, "aggregate takes a collection's name, or 1").into()),
@@ -99,7 +104,8 @@ pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Res
 }
 
 pub(super) fn read_count(arguments: &mut Arguments) -> Result<Find, Error> {
-    arguments.ignore(&["fields"]);
+    arguments.ignore::<RawBsonRef>(&["fields"])?;
+    arguments.refuse_null(&["limit"])?;
     Ok(Find {
         query: unsorted_query(arguments, "query")?,
         projection: None,
@@ -111,6 +117,9 @@ pub(super) fn read_count(arguments: &mut Arguments) -> Result<Find, Error> {
 pub(super) async fn distinct(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
     let (path, mut query) = (call.arguments.required("key")?, unsorted_query(&mut call.arguments, "query")?);
+    if str::is_empty(path) {
+        return Err(Error::new(Code(40352), "the key of distinct must not be empty").into());
+    }
     variables::bind_filter(&variables::take(call, operation)?, &mut query.filter)?;
     call.finish_arguments()?;
     if call.database == CONFIG_DATABASE {
@@ -139,6 +148,8 @@ pub(super) async fn get_more(call: &mut Call<'_>, operation: &mut Operation) -> 
 }
 
 pub(super) async fn kill_cursors(call: &mut Call<'_>) -> Result<()> {
+    // A cursor's ID is unique by itself, and a listing's cursor bears a name that no collection may.
+    call.subject::<&str>()?;
     let cursors: Vec<i64> = call.arguments.required("cursors")?;
     call.finish_arguments()?;
     if let Some(owner) = call.connection.owner() {
@@ -163,6 +174,7 @@ pub(super) fn unsorted_query(arguments: &mut Arguments, name: &str) -> Result<Qu
 
 /// As `Query::hint` holds it.
 pub(super) fn hint(arguments: &mut Arguments) -> Result<Option<Document>, Error> {
+    arguments.refuse_null(&["hint"])?;
     match arguments.optional("hint")? {
         None => Ok(None),
         Some(RawBsonRef::Document(pattern)) if pattern.is_empty() => Ok(None),

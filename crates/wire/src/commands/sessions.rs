@@ -66,16 +66,16 @@ pub(super) async fn refresh_sessions(call: &mut Call<'_>) -> Result<()> {
 }
 
 pub(super) async fn end_sessions(call: &mut Call<'_>) -> Result<()> {
-    call.finish_arguments()?;
     let given: Vec<SessionId> = call.subject()?;
+    call.finish_arguments()?;
     call.worker().end_sessions(&given.into_iter().map(|id| call.connection.own_session(id)).collect::<Vec<_>>());
     Ok(())
 }
 
 /// An empty list means all of the caller's sessions, and without users that is everyone's.
 pub(super) async fn kill_sessions(call: &mut Call<'_>) -> Result<()> {
-    call.finish_arguments()?;
     let (given, owner) = (call.subject::<Vec<SessionId>>()?, call.connection.owner());
+    call.finish_arguments()?;
     if given.is_empty() {
         return kill_sessions_where(call, Reach::Posted, |session| owner.is_none_or(|it| it.owns(session))).await;
     }
@@ -84,9 +84,9 @@ pub(super) async fn kill_sessions(call: &mut Call<'_>) -> Result<()> {
 
 /// Those of the users that it lists, or with an empty list everyone's.
 pub(super) async fn kill_all_sessions(call: &mut Call<'_>) -> Result<()> {
-    call.finish_arguments()?;
     let users: &RawArray = call.subject()?;
-    let owners = if users.is_empty() { Vec::new() } else { owners(call, call.subject).await? };
+    call.finish_arguments()?;
+    let owners = if users.is_empty() { Vec::new() } else { owners(call, call.subject.get()).await? };
     if owners.is_empty() {
         return kill_sessions_where(call, Reach::Posted, |_| true).await;
     }
@@ -95,9 +95,10 @@ pub(super) async fn kill_all_sessions(call: &mut Call<'_>) -> Result<()> {
 
 /// A pattern is `{lsid}`. As for `killAllSessions`, an empty list or an empty pattern means every session.
 pub(super) async fn kill_by_pattern(call: &mut Call<'_>) -> Result<()> {
+    let patterns: Vec<&bson::RawDocument> = call.subject()?;
     call.finish_arguments()?;
     let mut sessions = Vec::new();
-    for pattern in call.subject::<Vec<&bson::RawDocument>>()? {
+    for pattern in patterns {
         let mut fields = call.arguments.nested("pattern", pattern)?;
         sessions.push(fields.optional::<SessionId>("lsid")?);
         fields.finish()?;

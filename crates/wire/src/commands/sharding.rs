@@ -1,6 +1,6 @@
 //! Groups, which MongoDB calls shards, and the ranges of collections that they own.
 
-use bson::RawDocumentBuf;
+use bson::{RawBsonRef, RawDocumentBuf};
 use waybill_document::{Code, Error};
 use waybill_protocol::Document;
 use waybill_router::{Operation, RangeChoice, Result};
@@ -50,7 +50,7 @@ pub(super) async fn shard_collection(call: &mut Call<'_>, operation: &mut Operat
     let namespace = writable(call.subject()?)?;
     let (key, unique) = (call.arguments.required("key")?, call.arguments.flag("unique")?);
     // A hashed key is spread over every group at once.
-    call.arguments.ignore(&["numInitialChunks"]);
+    call.arguments.ignore::<u64>(&["numInitialChunks"])?;
     call.finish_arguments()?;
     operation.shard_collection(namespace, key, unique).await?;
     call.reply.string("collectionsharded", namespace);
@@ -96,8 +96,8 @@ pub(super) async fn move_collection(call: &mut Call<'_>, operation: &mut Operati
 
 async fn move_to(call: &mut Call<'_>, operation: &mut Operation, range: RangeChoice, field: &str) -> Result<()> {
     let (namespace, group) = (writable(call.subject()?)?, call.arguments.required(field)?);
-    let waits = call.arguments.flag("_waitForDelete")? | call.arguments.flag("waitForDelete")?;
-    call.arguments.ignore(MOVE_TUNING);
+    let waits = call.arguments.loose_flag("_waitForDelete")? | call.arguments.loose_flag("waitForDelete")?;
+    call.arguments.ignore::<RawBsonRef>(MOVE_TUNING)?;
     call.finish_arguments()?;
     let began = call.worker().now().instant;
     operation.move_range(namespace, range, group).await?;

@@ -18,7 +18,7 @@ pub(super) async fn documents(
     let Some((stage, (name, options))) = stage.and_then(|it| Some((it, trusted(it).iter().flatten().next()?))) else {
         return Ok(None);
     };
-    let (name, has_collection) = (name.as_str(), call.subject.as_str().is_some());
+    let (name, has_collection) = (name.as_str(), call.subject.get().as_str().is_some());
     let misplaced = match name {
         "$collStats" | "$indexStats" => (!has_collection).then_some("on a collection"),
         "$currentOp" | "$shardedDataDistribution" => {

@@ -9,7 +9,7 @@ use waybill_document::{Code, Error, trusted};
 use waybill_protocol::Query;
 use waybill_router::{CollectionInfo, GroupSize, Operation, Result};
 
-use crate::arguments::{Arguments, EMPTY_DOCUMENT};
+use crate::arguments::{Arguments, EMPTY_DOCUMENT, LooseBool};
 use crate::call::{Call, check_database};
 
 const READ_DOCUMENTS_MAX: u64 = 100_000;
@@ -29,7 +29,7 @@ struct Figures {
 pub(super) async fn coll_stats(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
     let scale = read_scale(&mut call.arguments)?;
-    call.arguments.ignore(&["verbose"]);
+    call.arguments.ignore::<LooseBool>(&["verbose"])?;
     call.finish_arguments()?;
     let collection = operation.describe_collection(&namespace).await?;
     let groups = match &collection {
@@ -117,8 +117,11 @@ pub(super) async fn distribution_stage(
 
 pub(super) async fn db_stats(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     check_database(call.database)?;
+    if call.subject.get().as_str().is_some() {
+        return Err(Error::new(Code::InvalidNamespace, "dbStats describes the database that it is sent to").into());
+    }
     let scale = read_scale(&mut call.arguments)?;
-    call.arguments.ignore(&["freeStorage"]);
+    call.arguments.ignore::<LooseBool>(&["freeStorage"])?;
     call.finish_arguments()?;
     let collections = operation.list_collections(Some(call.database)).await?;
     let views = operation.list_views(Some(call.database)).await?.len();
@@ -158,14 +161,14 @@ pub(super) async fn database_entry(operation: &mut Operation, name: &str) -> Res
 
 pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.namespace()?;
-    if call.arguments.flag("repair")? {
+    if call.arguments.loose_flag("repair")? {
         return Err(Error::unsupported("validate with repair; a member mends damage by itself").into());
     }
-    if call.arguments.flag("background")? && call.arguments.flag("full")? {
+    if call.arguments.loose_flag("background")? && call.arguments.loose_flag("full")? {
         return Err(Error::new(Code::CommandNotSupported, "validate cannot have both background and full").into());
     }
     // It always reads everything, and never blocks anyone.
-    call.arguments.ignore(&["full", "scandata", "checkBSONConformance"]);
+    call.arguments.ignore::<LooseBool>(&["full", "scandata", "checkBSONConformance"])?;
     call.finish_arguments()?;
     let mut found = operation.validate(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
     if found.noncompliant > 0 {

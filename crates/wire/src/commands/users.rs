@@ -11,6 +11,7 @@ use waybill_router::{OPERATOR, Operation, Result};
 use waybill_scram::{MECHANISM, Verifier};
 
 use super::collections::matching;
+use crate::arguments::LooseBool;
 use crate::call::{Call, check_database};
 use crate::writer::Writer;
 
@@ -85,25 +86,26 @@ pub(super) async fn drop_all_users(call: &mut Call<'_>, operation: &mut Operatio
 }
 
 pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
-    let shows_credentials = call.arguments.flag("showCredentials")?;
+    let shows_credentials = call.arguments.loose_flag("showCredentials")?;
     let shows_custom_data = call.arguments.optional("showCustomData")?.unwrap_or(true);
     let filter = Filter::parse(trusted(&call.arguments.document_or_empty("filter")?))?;
-    let shows_inherited = call.arguments.flag("showPrivileges")?;
-    call.arguments.ignore(&["showAuthenticationRestrictions"]);
+    let shows_inherited = call.arguments.loose_flag("showPrivileges")?;
+    call.arguments.ignore::<LooseBool>(&["showAuthenticationRestrictions"])?;
+    let subject = call.subject.get();
     call.finish_arguments()?;
 
     let mut users = Vec::new();
-    match call.subject {
+    match subject {
         RawBsonRef::Document(all) if all.get_bool("forAllDBs").unwrap_or(false) => {
             call.require(|user| user.may_on_any_database(Action::ViewUsers))?;
             users = operation.list_users(None).await?;
         }
-        _ if call.subject::<bool>().is_ok() => {
+        _ if call.subject::<i64>() == Ok(1) => {
             call.require(|user| user.may(Action::ViewUsers, call.database))?;
             users = operation.list_users(Some(call.database)).await?;
         }
         _ => {
-            for (user, database) in one_or_many(call, call.subject, "user")? {
+            for (user, database) in one_or_many(call, call.subject.get(), "user")? {
                 let name = UserName::new(user, database);
                 call.require(|user| user.may(Action::ViewUsers, database) || user.name == name && !shows_credentials)?;
                 users.extend(operation.find_user(&name).await?);
@@ -127,13 +129,14 @@ pub(super) async fn users_info(call: &mut Call<'_>, operation: &mut Operation) -
 }
 
 pub(super) async fn roles_info(call: &mut Call<'_>) -> Result<()> {
-    let shows_built_in = call.arguments.flag("showBuiltinRoles")?;
-    call.arguments.ignore(&["showPrivileges", "showAuthenticationRestrictions"]);
+    let shows_built_in = call.arguments.loose_flag("showBuiltinRoles")?;
+    call.arguments.ignore::<RawBsonRef>(&["showPrivileges", "showAuthenticationRestrictions"])?;
+    let wants_all = call.subject::<i64>() == Ok(1);
     call.finish_arguments()?;
-    let roles: Vec<_> = if call.subject::<bool>().is_ok() {
+    let roles: Vec<_> = if wants_all {
         Role::all_in(call.database).filter(|_| shows_built_in).collect()
     } else {
-        let named = one_or_many(call, call.subject, "role")?.into_iter();
+        let named = one_or_many(call, call.subject.get(), "role")?.into_iter();
         named.filter_map(|(name, database)| Role::named(name, database).ok()).collect()
     };
     let describe = |role: Role| {

@@ -44,6 +44,7 @@ pub(super) fn read_update(statement: &Document) -> Result<WriteOp, Error> {
     let mut fields = Arguments::of("update.updates", statement)?;
     let query = Query { filter: fields.required("q")?, sort: fields.nonempty("sort")?, hint: hint(&mut fields)? };
     check_update(fields.required("u")?)?;
+    fields.refuse_null(&["arrayFilters"])?;
     fields.optional::<&RawArray>("arrayFilters")?;
     let (upsert, multi) = (fields.flag("upsert")?, fields.flag("multi")?);
     fields.finish()?;
@@ -63,6 +64,7 @@ pub(super) fn update_document(update: RawBsonRef, arguments: &mut Arguments) -> 
     check_update(update)?;
     let mut document = RawDocumentBuf::new();
     document.append(cstr!("u"), update);
+    arguments.refuse_null(&["arrayFilters"])?;
     if let Some(filters) = arguments.optional::<&RawArray>("arrayFilters")? {
         document.append(cstr!("arrayFilters"), filters);
     }
@@ -184,7 +186,8 @@ pub(super) fn read_find_and_modify(
         None => None,
     };
     let query = Query { filter, sort: arguments.nonempty("sort")?, hint: hint(arguments)? };
-    let (remove, upsert, new) = (arguments.flag("remove")?, arguments.flag("upsert")?, arguments.flag("new")?);
+    let (remove, upsert, new) =
+        (arguments.loose_flag("remove")?, arguments.loose_flag("upsert")?, arguments.loose_flag("new")?);
     if new && projection.as_ref().is_some_and(|(projection, _)| projection.is_positional()) {
         return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
     }
