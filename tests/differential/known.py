@@ -64,6 +64,8 @@ def reason(case, layout, answer, peer):
         return "MongoDB pads a huge decimal with zeros when it rounds it"
     if mentions("$pow", "$ln", "$log", "$log10") and "$numberDecimal" in text and agrees({**case, "loose": True}, layout, answer):
         return "a decimal power or logarithm has other trailing digits"
+    if answer == {"error": 238} and re.search(r'"\$(a?(sin|cos|tan)[h2]?|\w+To(Radians|Degrees))":.*\$numberDecimal', text):
+        return "trigonometry on decimals is missing"
     if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
         return "a date that overflows is an error"
     unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])
@@ -71,6 +73,9 @@ def reason(case, layout, answer, peer):
         return "MongoDB counts some updates that change nothing as modifications"
     if expected == {"error": 2} and "error" not in answer and re.search(r'sort":\{[^}]*\.[01][."]', text):
         return "a sort may name two positions in one array, though both hold arrays"
+    if answer == {"error": 2} and "sort" in command and list(command.get("filter", {})) == ["_id"]:
+        if would_agree({**command, "filter": {"$expr": True, **command["filter"]}}):
+            return "MongoDB does not sort the one result of a find by _id, so its parallel arrays go unnoticed"
     if (expected.get("error"), answer.get("error")) in OTHER_CODES:
         return "MongoDB has a second code for the same fault, when an argument is constant or of one type"
     if expected == INVALID_TEXT:

@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     Result,
-    value::{Kind, Value, ValueBuf},
+    value::{Kind, Number, Value, ValueBuf},
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
@@ -96,13 +96,16 @@ fn concat(call: &Call) -> Result<ValueBuf> {
 
 fn substring_by_bytes(call: &Call) -> Result<ValueBuf> {
     let text = coerced(call, 0)?;
-    let number =
-        |value: Value, code| call.expect(value.number().filter(|it| !it.is_decimal()), "a number", value, code);
+    let number = |value: Value, code| call.expect(value.number(), "a number", value, code);
     let (start, length) = (number(call.get(1)?.view(), 16034)?, number(call.get(2)?.view(), 16035)?);
-    let out_of_range = || error!(31109, "{}: can't coerce an out of range value to long", call.name);
-    let start = usize::try_from(start.truncated().ok_or_else(out_of_range)?)
+    let whole = |number: Number| match number.is_decimal() {
+        // As in MongoDB, a decimal is rounded and a double cut off.
+        true => Ok(Number::Double(number.to_double().round_ties_even()).truncated().unwrap_or(i64::MIN)),
+        false => number.truncated().ok_or_else(|| error!(31109, "{}: can't coerce out of range value", call.name)),
+    };
+    let start = usize::try_from(whole(start)?)
         .map_err(|_| error!(50752, "{}: starting index must be non-negative", call.name))?;
-    let (start, length) = (start.min(text.len()), length.truncated().ok_or_else(out_of_range)?);
+    let (start, length) = (start.min(text.len()), whole(length)?);
     let end = usize::try_from(length).map_or(text.len(), |length| start.saturating_add(length).min(text.len()));
     ensure!(text.is_char_boundary(start), 28656, "{}: the starting index is a UTF-8 continuation byte", call.name);
     ensure!(text.is_char_boundary(end), 28657, "{}: the ending index is in the middle of a UTF-8 character", call.name);
