@@ -106,6 +106,12 @@ fn run(seed: u64) {
             10..13 => transact(&mut primary, rng, &mut model),
             _ => assert!(matches!(primary.write(change(rng, &mut model)), StatementResult::Done { matched: true, .. })),
         }
+        let Ok(Reply::Footprint(Footprint { tally, .. })) = primary.call(Request::Measure(primary.collection.id))
+        else {
+            panic!("no footprint")
+        };
+        let bytes = model.values().map(|document| document.len() as u64).sum();
+        assert_eq!((tally.documents, tally.bytes), (model.len() as u64, bytes), "seed {seed}");
     }
 
     for id in model.into_keys() {
