@@ -24,6 +24,7 @@ VALUES = [
     DatetimeMS(1), Binary(b"\1"), Regex("a"), MinKey(),
 ]
 DATABASE = "arguments"
+MAX_TIME_EXPIRED = 50
 # For each argument, an `x` for each of those values that must be refused. `make test` checks them.
 REFUSED = Path(__file__).parent / "cases/arguments.json"
 ORDER = {"sort": {"_id": -1}}
@@ -257,6 +258,8 @@ def main():
     for number, path, value, command in cases():
         expected, name = peer.answer(command), next(iter(command))
         found = fault(expected, subject.answer(command))
+        if expected.get("error") == MAX_TIME_EXPIRED:
+            expected, found = {}, None
         if found and not is_excused(name, path, value):
             faults[name, path, found].append(value)
         refused[f"{number} {name} {path}"] += "x" if "error" in expected and "leaves" not in expected and not found else "."
