@@ -2,11 +2,10 @@
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
-use rustc_hash::FxHashMap;
-
 use crate::{
     Result, key,
     value::{ArrayWriter, Decimal, Number, Sum, Value, ValueBuf},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -53,6 +52,7 @@ impl Accumulator {
 
     /// Returns by how many bytes it grew.
     pub(crate) fn add(&mut self, value: Value) -> Result<isize> {
+        work::charge(work::STEP_WORK / 2);
         let size = value.bytes.len() as isize;
         let size_of = |old: Option<ValueBuf>| old.map_or(0, |old| old.view().bytes.len() as isize);
         match (self, value.number()) {
@@ -157,13 +157,14 @@ impl Accumulator {
 /// A document in which a name keeps its first place and its last value.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Merged {
-    places: FxHashMap<Box<str>, usize>,
+    places: BTreeMap<Box<str>, usize>,
     fields: Vec<(Box<str>, ValueBuf)>,
 }
 
 impl Merged {
     /// Returns by how many bytes it grew.
     pub(crate) fn set(&mut self, name: &str, value: Value) -> isize {
+        work::charge(2 * work::ENTRY_WORK + name.len());
         if let Some(&place) = self.places.get(name) {
             let old = std::mem::replace(&mut self.fields[place].1, value.into());
             return value.bytes.len() as isize - old.view().bytes.len() as isize;

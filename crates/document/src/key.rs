@@ -6,7 +6,10 @@
 
 use bson::RawBsonRef;
 
-use crate::value::{Kind, Number, Scientific, Value, ValueBuf};
+use crate::{
+    value::{Kind, Number, Scientific, Value, ValueBuf},
+    work,
+};
 
 /// Appends the value's key to `out`.
 pub fn encode(value: RawBsonRef, out: &mut Vec<u8>) {
@@ -23,12 +26,14 @@ pub(crate) fn hash_encoded(key: &[u8]) -> i64 {
 }
 
 pub(crate) fn of(value: Value) -> Vec<u8> {
+    work::charge(work::ENTRY_WORK);
     let mut key = Vec::with_capacity(value.bytes.len() + 8);
     append(value, &mut key);
     key
 }
 
 pub(crate) fn append(value: Value, out: &mut Vec<u8>) {
+    work::charge(8 + if value.is_container() { 0 } else { value.bytes.len() / 2 });
     if let Some(number) = value.number() {
         return append_number(number, out);
     }

@@ -1,7 +1,8 @@
 //! Documents as MongoDB defines them, and its query language. This crate knows nothing of groups, transactions or
 //! disks.
 //!
-//! Everything works on raw BSON, and takes for granted that it has passed `validate`.
+//! Everything works on raw BSON, and takes for granted that it has passed `validate`. No call runs for long,
+//! whatever it is given: see `work`.
 
 #[macro_use]
 mod error;
@@ -45,4 +46,4 @@ pub use validate::{DOCUMENT_BYTES_MAX, is_well_formed, storable, trusted, valida
 pub use validator::Validator;
 pub use value::{compare, field, show};
 pub use variables::Variables;
-pub use work::WorkMeter;
+pub use work::{WORK_MAX, WorkMeter};

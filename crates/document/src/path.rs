@@ -6,12 +6,15 @@ use crate::{
     Result,
     validate::DEPTH_MAX,
     value::{Value, Writer},
+    work,
 };
 
 /// The first name, and the rest if there is any.
 #[inline]
 pub(crate) fn split(path: &str) -> (&str, Option<&str>) {
-    match path.bytes().position(|byte| byte == b'.') {
+    let dot = path.bytes().position(|byte| byte == b'.');
+    work::charge(12 + dot.unwrap_or(path.len()));
+    match dot {
         Some(dot) => (&path[..dot], Some(&path[dot + 1..])),
         None => (path, None),
     }
@@ -34,6 +37,7 @@ pub(crate) fn is_within(path: &str, prefix: &str) -> bool {
 }
 
 pub(crate) fn depth(path: &str) -> usize {
+    work::charge(path.len() / 4);
     1 + path.bytes().filter(|&byte| byte == b'.').count()
 }
 
@@ -53,6 +57,7 @@ pub(crate) fn descend<'a, 'p>(mut value: Value<'a>, mut path: &'p str) -> (Value
 
 /// The value at a path in which only an index can enter an array.
 pub(crate) fn exact<'a>(value: Value<'a>, path: &str) -> Value<'a> {
+    work::charge(4 * path.len());
     path.split('.').fold(value, Value::get)
 }
 

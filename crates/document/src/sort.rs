@@ -7,6 +7,7 @@ use crate::{
     index::{Field, IndexSpec, Order, for_each_tuple},
     path,
     value::Value,
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -46,27 +47,29 @@ impl Sort {
 
     /// Bytes that order documents as this sort does. An array counts as whichever of its items comes first.
     pub fn key(&self, document: &RawDocument) -> Result<Vec<u8>> {
-        let (mut least, mut key) = (Vec::new(), Vec::new());
-        // Only a pipeline can make an `_id` an array, and MongoDB then sorts by the whole of it.
-        if let [only] = &self.fields[..]
-            && &*only.path == "_id"
-        {
-            only.append(Value::from(document).get("_id").or_null(), &mut key);
-            return Ok(key);
-        }
-        let listed = for_each_tuple(&self.fields, document.into(), &mut |values| {
-            key.clear();
-            self.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
-            if least.is_empty() || key < least {
-                std::mem::swap(&mut least, &mut key);
+        work::bounded(|| {
+            let (mut least, mut key) = (Vec::new(), Vec::new());
+            // Only a pipeline can make an `_id` an array, and MongoDB then sorts by the whole of it.
+            if let [only] = &self.fields[..]
+                && &*only.path == "_id"
+            {
+                only.append(Value::from(document).get("_id").or_null(), &mut key);
+                return Ok(key);
             }
-        });
-        match listed {
-            Err(error) if error.code == Code::CannotIndexParallelArrays => {
-                bail!(BadValue, "cannot sort with keys that are parallel arrays")
+            let listed = for_each_tuple(&self.fields, document.into(), &mut |values| {
+                key.clear();
+                self.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
+                if least.is_empty() || key < least {
+                    std::mem::swap(&mut least, &mut key);
+                }
+            });
+            match listed {
+                Err(error) if error.code == Code::CannotIndexParallelArrays => {
+                    bail!(BadValue, "cannot sort with keys that are parallel arrays")
+                }
+                listed => listed.map(|_| least),
             }
-            listed => listed.map(|_| least),
-        }
+        })
     }
 }
 

@@ -60,7 +60,7 @@ impl Sorter {
 
     /// Afterwards, call `spill` until it has nothing to do.
     pub fn push(&mut self, key: Vec<u8>, value: &[u8]) -> Result<()> {
-        work::count(ENTRY_BYTES + key.len() + value.len());
+        work::charge(ENTRY_BYTES + key.len() + value.len());
         if self.wanted == Some(self.gathered.len() as u64) {
             let Some(last) = self.gathered.peek().filter(|last| key < last.key) else { return Ok(()) };
             self.memory.grow(-last.size())?;
@@ -96,7 +96,7 @@ impl Sorter {
         }
         let Some(Reverse(entry)) = self.leaving.pop().filter(|_| self.wanted != Some(0)) else { return Ok(None) };
         self.wanted = self.wanted.map(|wanted| wanted - 1);
-        work::count(entry.size() as usize);
+        work::charge(entry.size() as usize);
         self.memory.grow(-entry.size())?;
         entry.run.map(|run| self.read_next(run)).transpose()?;
         Ok(Some((entry.key, entry.value)))
@@ -133,7 +133,7 @@ impl Sorter {
         if self.file.is_none() {
             self.file = Some(self.memory.scratch()?.create().map_err(disk_error)?);
         }
-        work::count(ENTRY_BYTES + key.len() + value.len());
+        work::charge(ENTRY_BYTES + key.len() + value.len());
         self.unwritten.extend([key.len() as u64, value.len() as u64, arrival].map(u64::to_le_bytes).as_flattened());
         self.unwritten.extend_from_slice(key);
         self.unwritten.extend_from_slice(value);

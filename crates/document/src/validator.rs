@@ -2,8 +2,7 @@
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 
-use crate::regex::RegexBudget;
-use crate::{Error, Filter, Result, field, value::Value};
+use crate::{Error, Filter, Result, field, value::Value, work};
 
 #[derive(Clone, Debug)]
 pub struct Validator {
@@ -21,7 +20,6 @@ impl Validator {
 
     /// From a collection's options. There is none if they check nothing.
     pub fn parse(options: &RawDocument) -> Result<Option<Self>> {
-        let _budget = RegexBudget::open();
         let options = Value::from(options);
         let choice = |name: &str, legal: &[&'static str]| {
             let Some(value) = options.get(name).present() else { return Ok(legal[0]) };
@@ -42,44 +40,42 @@ impl Validator {
         self.only_warns
     }
 
-    /// As in MongoDB, a rule that cannot be evaluated is broken.
-    pub fn accepts(&self, document: &RawDocument) -> bool {
-        self.filter.matches(document) == Ok(true)
+    /// As in MongoDB, a rule that cannot be evaluated is broken. One that is too much work is an error.
+    pub fn accepts(&self, document: &RawDocument) -> Result<bool> {
+        work::bounded(|| Ok(self.filter.matches(document) == Ok(true)))
     }
 
     /// Whether a write that puts `new` in place of `old` is within the rule.
-    pub fn allows(&self, old: Option<&RawDocument>, new: &RawDocument) -> bool {
-        self.accepts(new) || self.moderate && old.is_some_and(|old| !self.accepts(old))
+    pub fn allows(&self, old: Option<&RawDocument>, new: &RawDocument) -> Result<bool> {
+        work::bounded(|| Ok(self.accepts(new)? || self.moderate && !old.map_or(Ok(true), |old| self.accepts(old))?))
     }
 
     /// The error for a document that it does not accept, with an `errInfo` that names the broken parts of the rule.
     pub fn refusal(&self, document: &RawDocument) -> Error {
+        let details = work::within(EXPLAINING_WORK_MAX, || Ok(self.broken_parts(document)));
+        let mut info = RawDocumentBuf::new();
+        info.append(cstr!("failingDocumentId"), field(document, "_id").unwrap_or(RawBsonRef::Null));
+        let details = details.ok().filter(|details| details.as_bytes().len() <= DETAILS_BYTES_MAX);
+        info.append(cstr!("details"), details.unwrap_or_else(|| rawdoc! { "truncated": true }));
+        error!(DocumentValidationFailure, "Document failed validation").with_details(rawdoc! { "errInfo": info })
+    }
+
+    fn broken_parts(&self, document: &RawDocument) -> RawDocumentBuf {
         let mut broken = clauses(&self.rule).enumerate().filter(|(_, clause)| !holds(clause, document));
-        let details = if Value::from(&self.rule).len() == 1 {
+        if Value::from(&self.rule).len() == 1 {
             broken.next().map_or_else(RawDocumentBuf::new, |(_, clause)| explain(&clause, document))
         } else {
             let broken = broken.map(|(index, clause)| {
                 rawdoc! { "index": index as i32, "details": explain(&clause, document) }
             });
             rawdoc! { "operatorName": "$and", "clausesNotSatisfied": broken.collect::<RawArrayBuf>() }
-        };
-        let mut info = RawDocumentBuf::new();
-        info.append(cstr!("failingDocumentId"), field(document, "_id").unwrap_or(RawBsonRef::Null));
-        let fits = details.as_bytes().len() <= DETAILS_BYTES_MAX;
-        info.append(
-            cstr!("details"),
-            if fits {
-                details
-            } else {
-                rawdoc! { "truncated": true }
-            },
-        );
-        error!(DocumentValidationFailure, "Document failed validation").with_details(rawdoc! { "errInfo": info })
+        }
     }
 }
 
 /// An error is stored as its statement's receipt, and a batch may have thousands.
 const DETAILS_BYTES_MAX: usize = 16 << 10;
+const EXPLAINING_WORK_MAX: usize = work::WORK_MAX / 16;
 
 /// Each field as a document of its own.
 fn clauses(document: &RawDocument) -> impl Iterator<Item = RawDocumentBuf> {
@@ -87,6 +83,7 @@ fn clauses(document: &RawDocument) -> impl Iterator<Item = RawDocumentBuf> {
 }
 
 fn holds(filter: &RawDocument, document: &RawDocument) -> bool {
+    work::charge(filter.as_bytes().len() + document.as_bytes().len());
     Filter::parse(filter).and_then(|filter| filter.matches(document)) == Ok(true)
 }
 

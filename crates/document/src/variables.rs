@@ -13,6 +13,7 @@ use crate::{
     path,
     validate::check_computed_depth,
     value::{Kind, Value, ValueBuf, Writer},
+    work,
 };
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub struct Variables {
     values: Vec<(Box<str>, Option<ValueBuf>)>,
     time: Option<UpdateContext>,
     written: Cell<usize>,
+    /// A batch binds all of its statements with no pause, so they share one budget.
+    spent: Cell<usize>,
 }
 
 /// A value can be named any number of times, so what is written for them all must be bounded.
@@ -45,14 +48,17 @@ enum Role {
 impl Variables {
     /// `definitions` is a command's `let`. Each may use those before it.
     pub fn new(definitions: Option<&RawDocument>, time: UpdateContext) -> Result<Self> {
-        let mut variables = Self { time: Some(time), ..Self::default() };
-        for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields()) {
-            let value = variables.evaluate(definition)?.ok_or_else(|| {
-                error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
-            })?;
-            variables.define(name, Some(value))?;
-        }
-        Ok(variables)
+        work::bounded(|| {
+            let mut variables = Self { time: Some(time), ..Self::default() };
+            for (name, definition) in definitions.into_iter().flat_map(|definitions| Value::from(definitions).fields())
+            {
+                let value = variables.evaluate(definition)?.ok_or_else(|| {
+                    error!(4890500, "Command let Expression tried to access a field, but this is not allowed")
+                })?;
+                variables.define(name, Some(value))?;
+            }
+            Ok(variables)
+        })
     }
 
     /// This and its kin give nothing for a document that names no variable.
@@ -79,8 +85,10 @@ impl Variables {
 
     /// An expression's value, if it needs no document.
     pub(crate) fn evaluate(&self, expression: Value) -> Result<Option<ValueBuf>> {
-        let bound = self.bind(ValueBuf::document([("", expression)]).view(), Role::Expression)?;
-        Expression::parse(Value::from(&bound).get(""))?.constant()
+        work::bounded(|| {
+            let bound = self.bind(ValueBuf::document([("", expression)]).view(), Role::Expression)?;
+            Expression::parse(Value::from(&bound).get(""))?.constant()
+        })
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -97,15 +105,23 @@ impl Variables {
 
     fn bind_if_named(&self, document: &RawDocument, role: Role) -> Result<Option<RawDocumentBuf>> {
         let names_any = document.as_bytes().windows(2).any(|pair| pair == b"$$");
-        names_any.then(|| self.bind(document.into(), role)).transpose()
+        if !names_any {
+            return Ok(None);
+        }
+        let meter = work::WorkMeter::start();
+        let bound = work::within(work::WORK_MAX.saturating_sub(self.spent.get()), || self.bind(document.into(), role));
+        self.spent.set(self.spent.get() + meter.read());
+        bound.map(Some)
     }
 
     fn bind(&self, container: Value, role: Role) -> Result<RawDocumentBuf> {
-        let mut out = Writer::with_capacity(container.bytes.len() + 64);
-        self.write_fields(container, role, "", &mut Vec::new(), &mut out)?;
-        let bound = out.finish();
-        check_computed_depth((&bound).into())?;
-        Ok(bound)
+        work::bounded(|| {
+            let mut out = Writer::with_capacity(container.bytes.len() + 64);
+            self.write_fields(container, role, "", &mut Vec::new(), &mut out)?;
+            let bound = out.finish();
+            check_computed_depth((&bound).into())?;
+            Ok(bound)
+        })
     }
 
     /// `owner` is the container's own name. `hidden` lists the variables that it lies within the scope of.
@@ -136,6 +152,7 @@ impl Variables {
     }
 
     fn write_reference(&self, name: &str, text: &str, value: Value, hidden: &[&str], out: &mut Writer) -> Result<()> {
+        work::charge(2 * (self.values.len() + hidden.len()));
         let reference = text.strip_prefix("$$").map(path::split).filter(|(variable, _)| !hidden.contains(variable));
         let now = self.time.map(|time| ValueBuf::date(time.now.timestamp_millis()));
         let cluster_time = self.time.map(|time| ValueBuf::from(RawBsonRef::Timestamp(time.timestamp)));
@@ -165,7 +182,7 @@ impl Variables {
 
     fn count(&self, bytes: usize) -> Result<()> {
         self.written.set(self.written.get() + bytes);
-        crate::work::count(bytes);
+        work::charge_copy(bytes);
         let fits = self.written.get() <= WRITTEN_BYTES_MAX;
         ensure!(fits, ExceededMemoryLimit, "the variables come to over {WRITTEN_BYTES_MAX} bytes, counting each use");
         Ok(())
@@ -216,9 +233,9 @@ impl Definitions {
 
     /// Without a document, the variables serve only to check what uses them.
     pub(crate) fn evaluate(&self, document: Option<Value>) -> Result<Variables> {
-        let (mut variables, work) = (Variables::default(), Cell::new(0));
+        let mut variables = Variables::default();
         for (name, expression) in &self.0 {
-            let value = document.map(|document| expression.evaluate(&Scope::new(document, None).metered(&work)));
+            let value = document.map(|document| expression.evaluate(&Scope::new(document, None)));
             variables.define(name, value.transpose()?)?;
         }
         Ok(variables)

@@ -158,11 +158,18 @@ impl Operation {
         let mut found = Validation::default();
         // For each index, the documents that it should hold, and their keys.
         let mut expected = vec![(0, 0); specs.len()];
+        let mut pacer = self.worker.pacer();
         while let Some((_, document)) = scan.next(self).await? {
             let document = trusted(&document);
             found.documents += 1;
-            found.noncompliant += u64::from(validator.as_ref().is_some_and(|it| !it.accepts(document)));
+            if pacer.is_due() {
+                Box::pin(pacer.pause()).await;
+            }
+            found.noncompliant += u64::from(!validator.as_ref().map_or(Ok(true), |it| it.accepts(document))?);
             for (spec, (documents, keys)) in specs.iter().zip(&mut expected) {
+                if pacer.is_due() {
+                    Box::pin(pacer.pause()).await;
+                }
                 let listed = spec.keys(document)?.keys.len() as u64;
                 (*documents, *keys) = (*documents + listed.min(1), *keys + listed);
             }

@@ -106,7 +106,9 @@ impl Shard {
         let (mut entries, mut entry_bytes) = (Vec::new(), EntryBytes::new(key.encoded_id()));
         // An index that was built while it was an orphan has passed it by.
         let may_lack_entries = before.body.as_ref().is_some_and(|body| !collection.shows(body, Timestamp::MAX));
+        let meter = waybill_document::WorkMeter::start();
         for index in collection.maintained_indexes() {
+            meter.check()?;
             let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
             let new = keys_of(&after).transpose()?;
             new.iter().try_for_each(|keys| entry_bytes.add(keys))?;

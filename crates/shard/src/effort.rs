@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use waybill_document::WorkMeter;
 use waybill_protocol::{Instant, ReadTime, Request, WriteScope};
 use waybill_storage::{Store, StoreError};
 
@@ -32,6 +33,14 @@ pub(crate) fn rows_in(bytes: usize) -> usize {
 impl Shard {
     pub(crate) fn has_had_turn(&self, effort_before: usize) -> bool {
         self.effort - effort_before >= self.turns.rows(self.now.instant) as usize
+    }
+
+    /// Runs `work`, and sees that all it asks of the query engine counts as effort, even if it fails.
+    pub(crate) fn metered<T>(&mut self, work: impl FnOnce(&mut Self, &WorkMeter) -> T) -> T {
+        let (meter, effort_before) = (WorkMeter::start(), self.effort);
+        let outcome = work(self, &meter);
+        self.effort = self.effort.max(effort_before + rows_in(meter.read()));
+        outcome
     }
 
     /// Votes and decisions never wait for a break: others are waiting for their locks.

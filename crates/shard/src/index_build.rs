@@ -152,7 +152,7 @@ impl Shard {
             let Some(body) = version.body.as_ref().filter(|body| collection.shows(body, Timestamp::MAX)) else {
                 continue;
             };
-            match self.index_document(store, collection, index, key, body) {
+            match self.metered(|shard, _| shard.index_document(store, collection, index, key, body)) {
                 Ok(()) => {}
                 Err(Halt::Fail(Failure::Error(error))) => return Ok(Some(Build::Failed(error))),
                 Err(Halt::Store(error)) => return Err(error),

@@ -108,7 +108,7 @@ impl Shard {
         let top = search.sort.as_ref().filter(|_| !ordered && read.limit.is_some());
         let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
         let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
-        let mut bytes_matched = 0;
+        let (mut bytes_matched, mut sort_keys) = (0, Vec::new());
         let projection = match &read.yields {
             Yield::Projected(projection) => Some(Projection::parse(trusted(projection))?),
             _ => None,
@@ -144,6 +144,8 @@ impl Shard {
             } else if !matches!(read.yields, Yield::Count | Yield::Plan) {
                 // A projection may be far larger than its document, so it is the projection that fills the page.
                 let body = if top.is_some() { body } else { shape(body)? };
+                // Here its cost counts towards the turn.
+                sort_keys.extend(top.map(|sort| sort.key(trusted(&body))).transpose()?);
                 bytes += body.len();
                 found.push(body);
             }
@@ -161,9 +163,8 @@ impl Shard {
         if let (ReadTime::At(_), Some(key)) = (read.time, search.point().or(any_one)) {
             (page.pin, page.contended) = (Some(Pin(key.bytes().clone())), self.read_then_written.contains(key));
         }
-        if let Some(sort) = top.filter(|_| found.len() as u64 > limit) {
-            let keyed = found.into_iter().map(|body| Ok((sort.key(trusted(&body))?, body)));
-            let mut keyed = keyed.collect::<Result<Vec<_>>>()?;
+        if sort_keys.len() as u64 > limit {
+            let mut keyed: Vec<_> = sort_keys.into_iter().zip(found).collect();
             keyed.sort_by(|a, b| a.0.cmp(&b.0));
             found = keyed.into_iter().take(limit as usize).map(|(_, body)| body).collect();
         }

@@ -286,7 +286,10 @@ impl Search {
                 // A busy group has dozens prepared at any moment, and a key is far cheaper to test than a filter.
                 let ids = self.id_ranges();
                 let in_reach = |key: &DocumentKey| ids.is_none_or(|ids| is_within(ids, key.encoded_id()));
-                let may_match = |body: &Document| self.filter.matches(trusted(body)).unwrap_or(true);
+                // Waiting is always safe, and is the answer once finding out has cost too much.
+                let meter = WorkMeter::start();
+                let may_match =
+                    |body: &Document| meter.check().and_then(|()| self.filter.matches(trusted(body))).unwrap_or(true);
                 let edits = sealed.edits_in(self.collection.id());
                 let mut edits = edits.filter(|&(edit, prepared_at)| prepared_at <= time && in_reach(&edit.stored.key));
                 let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));

@@ -314,7 +314,7 @@ impl Shard {
             _ => ("a vote, a decision or a definition", None),
         };
         self.config.activity.begin(kind, collection, requester);
-        let outcome = self.serve(store, &mut task);
+        let outcome = self.metered(|shard, _| shard.serve(store, &mut task));
         self.config.activity.end();
         self.overlay.mark_boundary();
         self.finish(task, outcome)

@@ -14,7 +14,7 @@ use waybill_storage::{IndexEntry, Scan, Store, Table};
 use crate::collections::CollectionState;
 use crate::documents::Version;
 use crate::edit::Edit;
-use crate::effort::{ROWS_PER_STATEMENT, rows_in};
+use crate::effort::ROWS_PER_STATEMENT;
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
@@ -50,7 +50,10 @@ impl Context<'_> {
 
     fn validate(&self, old: Option<&Document>, new: &Document) -> Result<(), Error> {
         let old = old.map(|old| trusted(old));
-        let Some(validator) = self.validator.filter(|it| !it.allows(old, trusted(new))) else { return Ok(()) };
+        let Some(validator) = self.validator else { return Ok(()) };
+        if validator.allows(old, trusted(new))? {
+            return Ok(());
+        }
         if !validator.only_warns() {
             let bare = || Error::new(Code::DocumentValidationFailure, "");
             return Err(if self.explains { validator.refusal(trusted(new)) } else { bare() });
@@ -95,6 +98,11 @@ fn conflict() -> Halt {
 impl Shard {
     pub(crate) fn execute(&mut self, context: Context<'_>, change: &Change) -> Result<Executed> {
         self.effort += ROWS_PER_STATEMENT;
+        self.metered(|shard, meter| shard.execute_metered(context, change, meter))
+    }
+
+    /// Each call into the query engine has a budget of its own, so their sum is checked between them.
+    fn execute_metered(&mut self, context: Context<'_>, change: &Change, meter: &WorkMeter) -> Result<Executed> {
         if self.disk_full && !matches!(change, Change::Lock(_)) {
             return Err(fail(
                 Code::OutOfDiskSpace,
@@ -116,20 +124,22 @@ impl Shard {
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
             Change::Delete { target, .. } | Change::Lock(target) => (target, None),
         };
+        meter.check()?;
         let (search, located) = self.locate(context, target)?;
         let mut unchanged = None;
         let (result, edit) = match (located, change, update) {
             (Located::TooFar, ..) => (StatementResult::SearchTooLong, None),
             (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
                 let before = self.claim(context, &key)?;
-                let meter = WorkMeter::start();
-                let new = update.apply(trusted(&old), &search.filter, &self.update_context());
-                self.effort += rows_in(meter.read());
-                let new = Document::from(new?.into_bytes());
+                meter.check()?;
+                let new =
+                    Document::from(update.apply(trusted(&old), &search.filter, &self.update_context())?.into_bytes());
+                meter.check()?;
                 let modified = new != old;
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
                 let edit = if modified {
                     context.validate(Some(&old), &new)?;
+                    meter.check()?;
                     if changes_shard_key(context.collection, &old, &new)? {
                         let deletion = self.checked_edit(context, key, before, None)?;
                         return Ok(depart(context, new, done(true, true, image), Some(deletion)));

@@ -132,12 +132,13 @@ fn parse_zip(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
 fn zip(call: &Call) -> Result<ValueBuf> {
     let (inputs, longest, defaults) = (call.get(0)?, call.get(1)?.view().is_true(), call.get(2)?);
     let mut columns = Vec::new();
-    for (index, input) in inputs.view().items().enumerate() {
+    let mut defaults = defaults.view().items();
+    for input in inputs.view().items() {
         if input.is_nullish() {
             return Ok(ValueBuf::null());
         }
         call.expect_array(input, 34468)?;
-        columns.push((input.items(), defaults.view().item(index)));
+        columns.push((input.items(), defaults.next().unwrap_or(Value::MISSING)));
     }
     let lengths = inputs.view().items().map(Value::len);
     let rows = if longest { lengths.max() } else { lengths.min() }.unwrap_or(0);

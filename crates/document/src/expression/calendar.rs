@@ -13,6 +13,7 @@ use super::Call;
 use crate::{
     Error, Result,
     value::{Kind, Value},
+    work,
 };
 
 impl Call<'_> {
@@ -45,6 +46,7 @@ pub(super) fn instant(value: Value) -> Option<i64> {
 }
 
 pub(super) fn zoned(millis: i64, zone: TimeZone) -> Result<ZonedDateTime> {
+    work::charge(8 * work::STEP_WORK);
     Ok(Timestamp::from_millisecond(millis).map_err(out_of_range)?.to_zoned_datetime(zone))
 }
 
@@ -58,6 +60,7 @@ pub(super) fn out_of_range(_: jiff::Error) -> Error {
 }
 
 fn zone(name: &str) -> Result<TimeZone> {
+    work::charge(8 * work::STEP_WORK);
     static ZONES: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
     let zone = offset(name).or_else(|| ZONES.get(name).ok().filter(|zone| !zone.is_unknown()));
     zone.ok_or_else(|| error!(40485, "unrecognized time zone identifier: \"{name}\""))

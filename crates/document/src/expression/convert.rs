@@ -10,6 +10,7 @@ use super::{
 use crate::{
     Code, Result,
     value::{Decimal, Kind, Number, Value, ValueBuf},
+    work,
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
@@ -105,6 +106,7 @@ fn to_date(value: Value) -> Result<Option<i64>> {
 
 /// Nothing for a type that has no text.
 pub(super) fn to_text(value: Value) -> Result<Option<String>> {
+    work::charge(2 * work::ENTRY_WORK);
     Ok(match value.kind {
         Kind::String => value.str().map(str::to_owned),
         Kind::Double => value.number().map(|number| double_text(number.to_double())),

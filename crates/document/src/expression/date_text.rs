@@ -15,7 +15,7 @@ use super::{
     Names, OPTIONAL, Operator, calendar,
     date::{NOT_A_DATE, part_of},
 };
-use crate::{Code, Result, value::ValueBuf};
+use crate::{Code, Result, value::ValueBuf, work};
 
 pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$dateToString", Named(TO_STRING), to_string),
@@ -60,6 +60,7 @@ enum Piece {
 }
 
 fn pieces(format: &str, specifiers: usize) -> Result<Vec<Piece>> {
+    work::charge(work::STEP_WORK * (8 + format.len()));
     let mut characters = format.chars();
     let mut pieces = Vec::new();
     while let Some(character) = characters.next() {
@@ -148,6 +149,7 @@ fn from_string(call: &Call) -> Result<ValueBuf> {
 }
 
 pub(super) fn parse(text: &str, zone: Option<TimeZone>) -> Result<i64> {
+    work::charge(2 * work::ENTRY_WORK);
     Reader::new(text.trim()).by_iso().and_then(|reader| reader.instant(zone)).ok_or_else(|| unreadable(text))
 }
 

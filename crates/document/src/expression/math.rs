@@ -5,7 +5,8 @@ use std::{f64::consts::PI, ops::RangeInclusive};
 use super::{Call, Form::Exactly, Operator, arithmetic::NOT_NUMERIC};
 use crate::{
     Error, Result,
-    value::{Decimal, Number, Pair, ValueBuf},
+    value::{Decimal, Number, Pair, Unpacked, ValueBuf},
+    work,
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
@@ -13,11 +14,11 @@ pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$sqrt", Exactly(1), |call| {
         let number = or_null!(call.number(0, NOT_NUMERIC)?);
         ensure!(!number.is_negative(), 28714, "$sqrt's argument must be greater than or equal to 0");
-        Ok(apply(number, f64::sqrt, |decimal| decimal.unary(|context, x| context.sqrt(x))))
+        Ok(apply(number, f64::sqrt, |decimal| series(decimal, SQRT_WORK, |context, x| context.sqrt(x))))
     }),
     Operator::new("$exp", Exactly(1), |call| {
         Ok(apply(or_null!(call.number(0, NOT_NUMERIC)?), f64::exp, |decimal| {
-            decimal.unary(|context, x| context.exp(x))
+            series(decimal, EXP_WORK, |context, x| context.exp(x))
         }))
     }),
     Operator::new("$ln", Exactly(1), |call| {
@@ -25,7 +26,7 @@ pub(super) const OPERATORS: &[Operator] = &[
     }),
     Operator::new("$log10", Exactly(1), |call| {
         let number = positive(call, or_null!(call.number(0, NOT_NUMERIC)?), 28761)?;
-        Ok(apply(number, f64::log10, |decimal| decimal.unary(|context, x| context.log10(x))))
+        Ok(apply(number, f64::log10, |decimal| series(decimal, LOG_WORK, |context, x| context.log10(x))))
     }),
     Operator::new("$log", Exactly(2), logarithm),
     Operator::new("$sin", Exactly(1), |call| on_doubles(call, FINITE, f64::sin)),
@@ -84,7 +85,7 @@ fn positive(call: &Call, number: Number, code: i32) -> Result<Number> {
 }
 
 fn ln(decimal: Decimal) -> Decimal {
-    decimal.unary(|context, x| context.ln(x))
+    series(decimal, LOG_WORK, |context, x| context.ln(x))
 }
 
 fn logarithm(call: &Call) -> Result<ValueBuf> {
@@ -111,7 +112,24 @@ fn power(call: &Call) -> Result<ValueBuf> {
         Pair::Longs(base, exponent) => whole(base, exponent).map(ValueBuf::from),
         Pair::Doubles(..) => None,
         Pair::Decimals(..) if exponent.is_zero() => Some(Decimal::from_integer(1).into()),
-        Pair::Decimals(base, exponent) => Some(base.binary(exponent, |context, x, y| context.pow(x, y)).into()),
+        Pair::Decimals(base, exponent) => {
+            work::charge(if exponent.whole().is_some_and(|(_, fraction)| !fraction) {
+                EXP_WORK
+            } else {
+                LOG_WORK + EXP_WORK
+            });
+            Some(base.binary(exponent, |context, x, y| context.pow(x, y)).into())
+        }
     };
     Ok(exact.unwrap_or_else(|| base.to_double().powf(exponent.to_double()).into()))
+}
+
+const SQRT_WORK: usize = 6_000;
+const EXP_WORK: usize = 20_000;
+const LOG_WORK: usize = 350_000;
+
+/// A function of a decimal that the library finds by many steps.
+fn series(decimal: Decimal, cost: usize, function: fn(&mut dec::Context<Unpacked>, &mut Unpacked)) -> Decimal {
+    work::charge(cost);
+    decimal.unary(function)
 }

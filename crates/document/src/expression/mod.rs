@@ -33,8 +33,6 @@ mod string;
 mod summary;
 mod traversal;
 
-use std::cell::Cell;
-
 use self::call::{Call, Form, Operator};
 pub(crate) use self::{
     call::{Names, OPTIONAL},
@@ -44,10 +42,9 @@ pub(crate) use self::{
 use crate::{
     Error, Result, path,
     regex::Regex,
-    regex::RegexBudget,
     validate::check_computed_depth,
     value::{ArrayWriter, Kind, Value, ValueBuf, Writer},
-    work::STEP_WORK,
+    work,
 };
 
 const FAMILIES: &[&[Operator]] = &[
@@ -68,9 +65,6 @@ const FAMILIES: &[&[Operator]] = &[
 ];
 
 const VALUE_BYTES_MAX: usize = 64 << 20;
-/// Nothing can interrupt an expression, and nested loops could hold a thread for hours. Work is counted as the bytes of
-/// every intermediate result, plus `STEP_WORK` for each.
-const WORK_MAX: usize = 1 << 30;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Expression {
@@ -98,18 +92,11 @@ pub(crate) struct Scope<'a> {
     pub root: Value<'a>,
     now: Option<bson::DateTime>,
     innermost: Option<(&'a [Value<'a>], &'a Scope<'a>)>,
-    /// The work done so far by the outermost expression.
-    work: Option<&'a Cell<usize>>,
 }
 
 impl<'a> Scope<'a> {
     pub(crate) fn new(root: Value<'a>, now: Option<bson::DateTime>) -> Self {
-        Self { root, now, innermost: None, work: None }
-    }
-
-    /// Makes all the expressions that are evaluated in this scope share one limit on their work.
-    pub(crate) fn metered(self, work: &'a Cell<usize>) -> Self {
-        Self { work: self.work.or(Some(work)), ..self }
+        Self { root, now, innermost: None }
     }
 
     /// Gives values to variables, in the order that the parser was told their names.
@@ -125,22 +112,12 @@ impl<'a> Scope<'a> {
 
 impl Expression {
     pub(crate) fn parse(expression: Value) -> Result<Self> {
-        let _budget = RegexBudget::open();
         parse::Parser::default().expression(expression)
     }
 
     pub(crate) fn evaluate(&self, scope: &Scope) -> Result<ValueBuf> {
-        let Some(work) = scope.work else {
-            let _budget = RegexBudget::open();
-            return self.evaluate(&Scope { work: Some(&Cell::new(0)), ..*scope });
-        };
-        let result = self.compute(scope)?;
-        let step = STEP_WORK + result.view().bytes.len();
-        work.set(work.get() + step);
-        crate::work::count(step);
-        crate::work::check_allowed()?;
-        ensure!(work.get() <= WORK_MAX, ExceededMemoryLimit, "an expression does too much work on one document");
-        Ok(result)
+        work::charge(work::STEP_WORK);
+        self.compute(scope)
     }
 
     fn compute(&self, scope: &Scope) -> Result<ValueBuf> {
@@ -235,8 +212,6 @@ fn collect(items: impl IntoIterator<Item = Result<ValueBuf>>) -> Result<ValueBuf
     let mut array = ArrayWriter::new();
     for item in items {
         array.push(item?.view());
-        crate::work::count(STEP_WORK / 4);
-        crate::work::check_allowed()?;
         check_size(array.size())?;
     }
     Ok(array.finish())

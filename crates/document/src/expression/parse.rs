@@ -4,6 +4,7 @@ use super::{Expression, FAMILIES, Form, Operator, Variable, pattern};
 use crate::{
     Error, Result, path,
     value::{Kind, Value, ValueBuf},
+    work,
 };
 
 #[derive(Default)]
@@ -17,6 +18,7 @@ const UNSUPPORTED: &[&str] = &["$function", "$accumulator", "$meta", "$rand", "$
 
 impl Parser {
     pub(super) fn expression(&mut self, value: Value) -> Result<Expression> {
+        work::charge(work::ENTRY_WORK);
         match value.kind {
             Kind::Array => Ok(Expression::Array(self.each(value.items())?)),
             Kind::Document if value.is_operator() => self.call(value),
@@ -44,6 +46,7 @@ impl Parser {
     }
 
     fn path(&self, text: &str) -> Result<Expression> {
+        work::charge(4 * self.variables.len());
         ensure!(!text.is_empty(), 16872, "'$' by itself is not a valid FieldPath");
         let (name, path) = text.strip_prefix('$').map_or(("CURRENT", Some(text)), path::split);
         check_variable_name(name, |first| first.is_ascii_alphabetic())?;
@@ -65,7 +68,7 @@ impl Parser {
     }
 
     fn document(&mut self, document: Value) -> Result<Expression> {
-        let mut names = rustc_hash::FxHashSet::default();
+        let mut names = std::collections::BTreeSet::new();
         let mut fields = Vec::new();
         for (name, value) in document.fields() {
             path::check_name(name)?;
@@ -76,6 +79,7 @@ impl Parser {
     }
 
     fn call(&mut self, call: Value) -> Result<Expression> {
+        work::charge(4 * work::ENTRY_WORK);
         let mut fields = call.fields();
         let (Some((name, operand)), None) = (fields.next(), fields.next()) else {
             bail!(15983, "An object representing an expression must have exactly one field: {call}")

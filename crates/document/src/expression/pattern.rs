@@ -44,7 +44,7 @@ fn compile(pattern: Value, options: Value) -> Result<Option<Regex>> {
     let Some((pattern, own_options)) = written else { return Ok(None) };
     ensure!(own_options.is_empty() || options.is_nullish(), 51107, "found regex options in both 'regex' and 'options'");
     ensure!(!pattern.contains('\0'), 51109, "regular expression cannot contain an embedded null byte");
-    Regex::with_captures(pattern, options.str().unwrap_or(own_options)).map(Some).map_err(|error| match error.code.0 {
+    Regex::new(pattern, options.str().unwrap_or(own_options)).map(Some).map_err(|error| match error.code.0 {
         51091 => error!(51111, "{}", error.message),
         _ => error,
     })
@@ -60,23 +60,23 @@ fn arguments<'a>(call: &Call<'a>) -> Result<Option<(String, Cow<'a, Regex>)>> {
 }
 
 fn matches<'a>(text: &'a str, regex: &'a Regex) -> impl Iterator<Item = Result<ValueBuf>> + 'a {
-    let mut next = Some(0);
+    let (mut searcher, mut next) = (regex.searcher(text), Some(0));
     // Counting on from the last match keeps a long text linear.
     let (mut counted_bytes, mut characters) = (0, 0);
     std::iter::from_fn(move || {
-        let captures = match regex.captures(text, next.take()?) {
+        let captures = match searcher.captures(next.take()?) {
             Ok(captures) => captures?,
             Err(error) => return Some(Err(error)),
         };
-        let whole = captures.get(0)?;
-        let end = if whole.range().is_empty() { text.ceil_char_boundary(whole.end() + 1) } else { whole.end() };
+        let whole = captures[0].clone()?;
+        let end = if whole.is_empty() { text.ceil_char_boundary(whole.end + 1) } else { whole.end };
         next = (end < text.len()).then_some(end);
-        characters += text.get(counted_bytes..whole.start())?.chars().count();
-        counted_bytes = whole.start();
+        characters += text.get(counted_bytes..whole.start)?.chars().count();
+        counted_bytes = whole.start;
         let groups =
-            captures.iter().skip(1).map(|group| Ok(group.map_or_else(ValueBuf::null, |group| group.as_str().into())));
+            captures.into_iter().skip(1).map(|group| Ok(group.map_or_else(ValueBuf::null, |group| text[group].into())));
         Some(collect(groups).map(|groups| {
-            let (matched, index) = (ValueBuf::from(whole.as_str()), ValueBuf::count(characters));
+            let (matched, index) = (ValueBuf::from(&text[whole]), ValueBuf::count(characters));
             ValueBuf::document([("match", matched.view()), ("idx", index.view()), ("captures", groups.view())])
         }))
     })

@@ -44,8 +44,9 @@ pub(super) const OPERATORS: &[Operator] = &[
             call.expect_array(value.view(), 17044).map(|()| value)
         };
         let first = array(0)?;
+        let first = members(&first);
         for index in 1..call.arguments.len() {
-            if !members(&array(index)?).keys().eq(members(&first).keys()) {
+            if !members(&array(index)?).keys().eq(first.keys()) {
                 return Ok(false.into());
             }
         }

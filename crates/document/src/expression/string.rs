@@ -9,6 +9,7 @@ use super::{
 use crate::{
     Result,
     value::{Kind, Number, Value, ValueBuf},
+    work,
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
@@ -43,6 +44,8 @@ const REPLACE: Names = Names::new(&[("input", 51749), ("find", 51748), ("replace
 
 impl Call<'_> {
     pub(super) fn str<'v>(&self, value: &'v ValueBuf, code: i32) -> Result<&'v str> {
+        // Most of what is done with text goes a character at a time.
+        work::charge(value.view().bytes.len());
         self.expect(value.view().str(), "a string", value.view(), code)
     }
 
@@ -114,6 +117,7 @@ fn substring_by_bytes(call: &Call) -> Result<ValueBuf> {
 
 fn substring_by_characters(call: &Call) -> Result<ValueBuf> {
     let text = coerced(call, 0)?;
+    work::charge(3 * text.len());
     let (start, length) =
         (call.integer(call.get(1)?.view(), [34450, 34451])?, call.integer(call.get(2)?.view(), [34452, 34453])?);
     ensure!(length >= 0, 34454, "$substrCP: length must be a nonnegative integer.");
@@ -127,6 +131,7 @@ fn index_of(call: &Call, by_characters: bool, codes: [i32; 2]) -> Result<ValueBu
     let sought = call.get(1)?;
     let sought = call.str(&sought, codes[1])?;
     let range = call.search_range()?;
+    work::charge(2 * text.len());
     let offset = |index: usize| match by_characters {
         true => text.char_indices().map(|(offset, _)| offset).chain([text.len()]).nth(index),
         false => (index <= text.len()).then_some(index),
@@ -152,7 +157,7 @@ fn split(call: &Call) -> Result<ValueBuf> {
     let [text, separator] = or_null!(call.all_non_null()?);
     let (text, separator) = (call.str(&text, 40085)?, call.str(&separator, 40086)?);
     ensure!(!separator.is_empty(), 40087, "$split requires a non-empty separator");
-    collect(text.split(separator).map(|part| Ok(part.into())))
+    collect(text.split(separator).inspect(|_| work::charge(work::STEP_WORK)).map(|part| Ok(part.into())))
 }
 
 fn trim(call: &Call, trim: for<'t> fn(&'t str, &dyn Fn(char) -> bool) -> &'t str) -> Result<ValueBuf> {
@@ -164,7 +169,10 @@ fn trim(call: &Call, trim: for<'t> fn(&'t str, &dyn Fn(char) -> bool) -> &'t str
     }
     let unwanted = or_null!(call.non_null(1)?);
     let unwanted = call.str(&unwanted, 50700)?;
-    Ok(trim(text, &|character| unwanted.contains(character)).into())
+    let mut is_unwanted = vec![false; unwanted.chars().max().map_or(0, |greatest| greatest as usize + 1)];
+    work::charge(is_unwanted.len() / 16 + 3 * (unwanted.len() + text.len()));
+    unwanted.chars().for_each(|character| is_unwanted[character as usize] = true);
+    Ok(trim(text, &|character| is_unwanted.get(character as usize) == Some(&true)).into())
 }
 
 fn replace(call: &Call, times: usize) -> Result<ValueBuf> {
@@ -172,6 +180,7 @@ fn replace(call: &Call, times: usize) -> Result<ValueBuf> {
     let text = |index: usize, code| values[index].as_ref().map(|value| call.str(value, code)).transpose();
     let (input, sought, replacement) = (text(0, 51746)?, text(1, 51745)?, text(2, 51744)?);
     let (input, sought, replacement) = (or_null!(input), or_null!(sought), or_null!(replacement));
-    check_size(input.matches(sought).take(times).count().saturating_mul(replacement.len()))?;
+    let found = input.matches(sought).take(times).inspect(|_| work::charge(work::STEP_WORK)).count();
+    check_size(found.saturating_mul(replacement.len()))?;
     Ok(input.replacen(sought, replacement, times).into())
 }

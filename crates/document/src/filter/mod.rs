@@ -10,10 +10,11 @@ mod schema;
 mod test;
 mod walk;
 
-use std::cell::Cell;
+use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
 
+use self::test::Tally;
 pub(crate) use self::{
     parse::Parser,
     position::Positional,
@@ -22,7 +23,6 @@ pub(crate) use self::{
 use crate::{
     Result,
     expression::{Expression, Scope},
-    regex::RegexBudget,
     value::{Value, ValueBuf},
     work,
 };
@@ -39,18 +39,17 @@ pub(crate) enum Condition {
     Or(Vec<Condition>),
     Not(Box<Condition>),
     Path(Box<str>, Test),
-    Expression(Box<Expression>),
-    Schema(schema::Schema),
+    Expression(Arc<Expression>),
+    Schema(Arc<schema::Schema>),
 }
 
 impl Filter {
     pub fn parse(filter: &RawDocument) -> Result<Self> {
-        let _budget = RegexBudget::open();
-        Ok(Self { root: Parser::TOP_LEVEL.filter(filter.into())? })
+        work::bounded(|| Ok(Self { root: Parser::TOP_LEVEL.filter(filter.into())? }))
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {
-        self.root.matches(document.into())
+        work::bounded(|| self.root.matches(document.into()))
     }
 
     /// The value that every match must equal at that path.
@@ -71,7 +70,6 @@ impl Filter {
 
     /// The index of the array item that made the document match, which is what `$` stands for in a path.
     pub(crate) fn position(&self, document: Value, positional: Positional) -> Result<Option<usize>> {
-        let _budget = RegexBudget::open();
         position::find(&self.root, &Scope::new(document, None), positional)
     }
 }
@@ -92,8 +90,7 @@ impl Condition {
     }
 
     pub(crate) fn matches(&self, document: Value) -> Result<bool> {
-        let _budget = RegexBudget::open();
-        self.holds(&Scope::new(document, None).metered(&Cell::new(0)))
+        self.holds(&Scope::new(document, None))
     }
 
     pub(crate) fn holds(&self, scope: &Scope) -> Result<bool> {
@@ -101,11 +98,12 @@ impl Condition {
     }
 
     fn evaluate(&self, scope: &Scope, position: &mut Option<usize>) -> Result<bool> {
-        work::count(work::STEP_WORK);
+        work::charge(work::STEP_WORK);
         match self {
             Self::And(conditions) => all(conditions, |condition| condition.evaluate(scope, position)),
             Self::Or(conditions) => any(conditions, |condition| condition.holds(scope)),
             Self::Not(condition) => Ok(!condition.holds(scope)?),
+            Self::Path(path, Test::All(values)) => walk::document(scope.root, path, &Tally::new(values), &mut None),
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
             Self::Schema(schema) => schema.accepts(scope.root),
             Self::Expression(expression) => Ok(expression.evaluate(scope)?.view().is_true()),
@@ -128,6 +126,7 @@ impl Condition {
         match self {
             Self::And(conditions) => all(conditions, |condition| condition.matches_leaf(value)),
             Self::Not(condition) => Ok(!condition.matches_leaf(value)?),
+            Self::Path(_, Test::All(values)) => walk::leaf(value, &Tally::new(values), &mut None),
             Self::Path(_, test) => walk::leaf(value, test, &mut None),
             other => other.matches_value(value),
         }
@@ -150,6 +149,7 @@ impl Condition {
 
 fn any<T>(items: impl IntoIterator<Item = T>, mut holds: impl FnMut(T) -> Result<bool>) -> Result<bool> {
     for item in items {
+        work::charge(4);
         if holds(item)? {
             return Ok(true);
         }

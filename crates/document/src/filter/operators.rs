@@ -5,6 +5,7 @@ use crate::{
     Error, Result,
     regex::Regex,
     value::{Kind, Kinds, Value, ValueBuf},
+    work,
 };
 
 /// Parses a document of operators, such as `{$gt: 1, $lt: 5}`.
@@ -17,6 +18,7 @@ pub(super) fn each(path: &str, operators: Value) -> impl Iterator<Item = Result<
 }
 
 fn operator(path: &str, name: &str, operand: Value, siblings: Value) -> Result<Condition> {
+    work::charge_copy(path.len());
     let on_path = |test| Condition::Path(path.into(), test);
     Ok(match name {
         "$eq" => compare(path, Comparison::Eq, operand)?,
@@ -67,6 +69,7 @@ pub(super) fn are_operators(operand: Value) -> bool {
 
 /// A value with no operator asks for equality, unless it is a regular expression.
 pub(super) fn literal(path: &str, operand: Value) -> Result<Condition> {
+    work::charge_copy(path.len());
     match operand.regex() {
         Some((pattern, options)) => Ok(Condition::Path(path.into(), Test::Regex(Regex::new(pattern, options)?))),
         None => compare(path, Comparison::Eq, operand),
@@ -91,8 +94,7 @@ fn one_of(name: &str, list: Value) -> Result<Test> {
             None => values.push(item.into()),
         }
     }
-    values.sort_by(|a, b| a.view().compare(b.view()));
-    values.dedup_by(|a, b| a.view().equals(b.view()));
+    ValueBuf::sort_distinct(&mut values);
     Ok(if values.len() == 1 && regexes.is_empty() {
         Test::Compare(Comparison::Eq, values.remove(0))
     } else {
@@ -136,6 +138,7 @@ fn bit_positions(name: &str, operand: Value) -> Result<Vec<u32>> {
     let set_bits =
         |mask: &[u8]| (0..mask.len() as u32 * 8).filter(|bit| mask[*bit as usize / 8] >> (bit % 8) & 1 == 1).collect();
     if let Some((_, mask)) = operand.binary() {
+        work::charge(8 * 4 * mask.len());
         return Ok(set_bits(mask));
     }
     if operand.number().is_some() {
@@ -151,6 +154,9 @@ fn bit_positions(name: &str, operand: Value) -> Result<Vec<u32>> {
     operand.items().map(position).collect()
 }
 
+/// A longer `$all` is checked in one pass over the document.
+const SEPARATE_TESTS_MAX: usize = 16;
+
 fn all(path: &str, list: Value) -> Result<Condition> {
     ensure!(list.is_array(), BadValue, "$all needs an array");
     if list.is_empty() {
@@ -159,6 +165,7 @@ fn all(path: &str, list: Value) -> Result<Condition> {
     let is_item_match = |item: Value| item.is_document() && item.first_key() == Some("$elemMatch");
     let item_matches = is_item_match(list.item(0));
     let condition = |item: Value| {
+        work::charge_copy(path.len());
         if item_matches {
             ensure!(is_item_match(item), BadValue, "$all/$elemMatch has to be consistent");
             return Ok(Condition::Path(path.into(), item_match(item.item(0))?));
@@ -166,10 +173,29 @@ fn all(path: &str, list: Value) -> Result<Condition> {
         ensure!(!Parser::tests_a_value(item), BadValue, "no $ expressions in $all");
         literal(path, item)
     };
-    list.items().map(condition).collect()
+    let length = list.len();
+    if item_matches || length <= SEPARATE_TESTS_MAX {
+        return list.items().map(condition).collect();
+    }
+    // The ends stay tests of their own, for the planner and the positional operator to use.
+    let (mut conditions, mut values) = (Condition::default(), Vec::new());
+    for (index, item) in list.items().enumerate() {
+        match condition(item)? {
+            Condition::Path(_, Test::Compare(_, value)) if (1..length - 1).contains(&index) && !item.is_nullish() => {
+                values.push(value)
+            }
+            other => conditions.and(other),
+        }
+    }
+    if !values.is_empty() {
+        ValueBuf::sort_distinct(&mut values);
+        conditions.and(Condition::Path(path.into(), Test::All(values)));
+    }
+    Ok(conditions)
 }
 
 fn item_match(operand: Value) -> Result<Test> {
+    work::charge(work::ENTRY_WORK);
     ensure!(operand.is_document(), BadValue, "$elemMatch needs an Object");
     Ok(if Parser::tests_a_value(operand) {
         Test::ItemPasses(Box::new(parse("", operand)?))

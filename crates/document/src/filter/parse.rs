@@ -1,7 +1,7 @@
 //! From a filter document to conditions, and the operators that apply to a whole document.
 
 use super::{Comparison, Condition, operators, schema::Schema};
-use crate::{Error, Result, expression::Expression, value::Value};
+use crate::{Error, Result, expression::Expression, value::Value, work};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Parser {
@@ -24,11 +24,11 @@ impl Parser {
                 "$nor" => Condition::any_of(self.clauses(name, operand)?).negated(),
                 "$expr" => {
                     self.need_whole_document(name)?;
-                    Condition::Expression(Box::new(Expression::parse(operand)?))
+                    Condition::Expression(Expression::parse(operand)?.into())
                 }
                 "$jsonSchema" => {
                     self.need_whole_document(name)?;
-                    Condition::Schema(Schema::parse(operand)?)
+                    Condition::Schema(Schema::parse(operand)?.into())
                 }
                 "$alwaysTrue" | "$alwaysFalse" => {
                     ensure!(operand.integer() == Some(1), FailedToParse, "{name} must be an integer value of 1");
@@ -100,6 +100,7 @@ impl Parser {
 impl Condition {
     /// Keeps conjunctions flat, and a lone condition out of a list, which spares the commonest filter an allocation.
     pub(super) fn and(&mut self, other: Self) {
+        work::charge(work::ENTRY_WORK);
         match (&mut *self, other) {
             (Self::And(conditions), other) if conditions.is_empty() => *self = other,
             (Self::And(conditions), Self::And(others)) => conditions.extend(others),

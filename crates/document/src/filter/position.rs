@@ -8,7 +8,7 @@
 use std::cmp::Ordering;
 
 use super::{Comparison, Condition, Test};
-use crate::{Result, expression::Scope};
+use crate::{Result, expression::Scope, work};
 
 /// Where a `$` stands.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +30,7 @@ pub(super) fn find(filter: &Condition, scope: &Scope, positional: Positional) ->
 
 /// An equivalent condition, in the form in which MongoDB runs it.
 fn simplify(condition: &Condition) -> Condition {
+    work::charge(work::ENTRY_WORK);
     match condition {
         Condition::And(conditions) => match conditions.iter().map(simplify).collect() {
             Condition::And(conditions) if conditions.iter().any(is_never) => Condition::Or(Vec::new()),
@@ -37,12 +38,21 @@ fn simplify(condition: &Condition) -> Condition {
         },
         Condition::Or(conditions) => simplify_or(conditions),
         Condition::Not(condition) => simplify(condition).negated(),
-        Condition::Path(path, test) => Condition::Path(path.clone(), simplify_test(test)),
+        Condition::Path(path, test) => {
+            work::charge_copy(path.len());
+            Condition::Path(path.clone(), simplify_test(test))
+        }
         other => other.clone(),
     }
 }
 
 fn simplify_test(test: &Test) -> Test {
+    work::charge(match test {
+        Test::In(_, regexes) => work::STEP_WORK * regexes.len(),
+        Test::Bits { positions, .. } => positions.len(),
+        Test::Type(kinds) => kinds.0.len(),
+        _ => 0,
+    });
     match test {
         Test::In(values, regexes) if values.is_empty() && regexes.len() == 1 => Test::Regex(regexes[0].clone()),
         Test::ItemMatches(condition) => Test::ItemMatches(Box::new(simplify(condition))),
@@ -97,6 +107,7 @@ fn sort(condition: &mut Condition) {
 
 fn compare(a: &Condition, b: &Condition) -> Ordering {
     let ((a_kind, a_path, a_parts), (b_kind, b_path, b_parts)) = (sort_key(a), sort_key(b));
+    work::charge(work::STEP_WORK + a_path.len() / 32);
     (a_kind, a_path).cmp(&(b_kind, b_path)).then_with(|| {
         let mut parts = a_parts.iter().zip(b_parts).map(|(a, b)| compare(a, b));
         parts.find(|order| order.is_ne()).unwrap_or(a_parts.len().cmp(&b_parts.len()))
@@ -111,7 +122,7 @@ fn sort_key(condition: &Condition) -> (u8, &str, &[Condition]) {
         Condition::Path(path, Test::ItemMatches(part)) => (2, path, std::slice::from_ref(part)),
         Condition::Path(path, Test::ItemPasses(parts)) => (3, path, parts.conjuncts()),
         Condition::Path(path, Test::Size(_)) => (4, path, &[]),
-        Condition::Path(path, Test::Compare(Comparison::Eq, _)) => (5, path, &[]),
+        Condition::Path(path, Test::Compare(Comparison::Eq, _) | Test::All(_)) => (5, path, &[]),
         Condition::Path(path, Test::Compare(Comparison::Lte, _)) => (6, path, &[]),
         Condition::Path(path, Test::Compare(Comparison::Lt, _)) => (7, path, &[]),
         Condition::Path(path, Test::Compare(Comparison::Gt, _)) => (8, path, &[]),

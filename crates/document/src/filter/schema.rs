@@ -1,13 +1,14 @@
 //! `$jsonSchema`: draft 4 of JSON Schema, with MongoDB's `bsonType`. A keyword about one type of value accepts values
 //! of every other type.
 
-use rustc_hash::FxHashSet;
+use std::collections::BTreeSet;
 
 use super::{Comparison, all, any};
 use crate::{
     Error, Result, key,
     regex::Regex,
-    value::{Kind, Kinds, Number, Value, ValueBuf},
+    value::{Kind, Kinds, Number, Value},
+    work,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -16,7 +17,8 @@ pub(crate) struct Schema(Vec<Keyword>);
 #[derive(Clone, Debug)]
 enum Keyword {
     Type(Kinds),
-    Enum(Vec<ValueBuf>),
+    /// The values' `unordered` keys.
+    Enum(BTreeSet<Vec<u8>>),
     AllOf(Vec<Schema>),
     AnyOf(Vec<Schema>),
     OneOf(Vec<Schema>),
@@ -43,6 +45,7 @@ enum Keyword {
 
 impl Schema {
     pub(super) fn parse(schema: Value) -> Result<Self> {
+        work::charge(4 * work::ENTRY_WORK);
         ensure!(schema.is_document(), TypeMismatch, "a $jsonSchema must be an object, not {}", schema.kind);
         let mut keywords = Vec::new();
         for (name, operand) in schema.fields() {
@@ -81,7 +84,7 @@ impl Keyword {
     fn accepts(&self, value: Value) -> Result<bool> {
         Ok(match self {
             Self::Type(kinds) => kinds.contains(value.kind),
-            Self::Enum(values) => values.iter().any(|listed| unordered(listed.view()) == unordered(value)),
+            Self::Enum(values) => values.contains(&unordered(value)),
             Self::AllOf(schemas) => all(schemas, |schema| schema.accepts(value))?,
             Self::AnyOf(schemas) => any(schemas, |schema| schema.accepts(value))?,
             Self::OneOf(schemas) => {
@@ -102,11 +105,12 @@ impl Keyword {
                 all(value.items().enumerate(), |(index, item)| leading.get(index).unwrap_or(others).accepts(item))?
             }
             Self::UniqueItems if value.is_array() => {
-                value.items().map(unordered).collect::<FxHashSet<_>>().len() == value.len()
+                value.items().map(unordered).collect::<BTreeSet<_>>().len() == value.len()
             }
             Self::Required(names) if value.is_document() => names.iter().all(|name| !value.get(name).is_missing()),
             Self::Properties { named, patterns, others } if value.is_document() => {
                 all(value.fields(), |(name, field)| {
+                    work::charge(work::STEP_WORK + named.len() * (2 + name.len() / 32));
                     let mut schemas: Vec<_> =
                         named.iter().filter(|(known, _)| known == name).map(|(_, schema)| schema).collect();
                     for (pattern, schema) in patterns {
@@ -132,6 +136,7 @@ fn unordered(value: Value) -> Vec<u8> {
     if !value.is_container() {
         return key::of(value);
     }
+    work::charge(2 * work::ENTRY_WORK + value.bytes.len());
     let mut fields: Vec<_> =
         value.elements().map(|element| [&[1], element.name, &[0], &unordered(element.value)].concat()).collect();
     fields.sort_unstable();
@@ -159,7 +164,7 @@ impl<'a> Operand<'a> {
             "bsonType" => Keyword::Type(self.kinds(Kinds::parse)?),
             "type" if schema.get("bsonType").is_missing() => Keyword::Type(self.kinds(json_kinds)?),
             "type" => bail!(FailedToParse, "Cannot specify both $jsonSchema keywords 'type' and 'bsonType'"),
-            "enum" => Keyword::Enum(self.distinct()?.into_iter().map(ValueBuf::from).collect()),
+            "enum" => Keyword::Enum(self.distinct()?.into_iter().map(unordered).collect()),
             "allOf" => Keyword::AllOf(self.schemas()?),
             "anyOf" => Keyword::AnyOf(self.schemas()?),
             "oneOf" => Keyword::OneOf(self.schemas()?),

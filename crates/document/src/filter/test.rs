@@ -1,12 +1,13 @@
 //! What a filter can ask of one value.
 
-use std::cmp::Ordering;
+use std::{cell::Cell, cmp::Ordering};
 
-use super::{Condition, any};
+use super::{Condition, any, walk::Probe};
 use crate::{
     Result,
     regex::Regex,
     value::{Kind, Kinds, Value, ValueBuf},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -14,6 +15,8 @@ pub(crate) enum Test {
     Compare(Comparison, ValueBuf),
     /// The values are sorted.
     In(Vec<ValueBuf>, Vec<Regex>),
+    /// Each of these is among the values that the path reaches. They are sorted and distinct, and none is null.
+    All(Vec<ValueBuf>),
     Exists,
     Type(Kinds),
     Regex(Regex),
@@ -43,13 +46,49 @@ pub(crate) enum Comparison {
     Gte,
 }
 
-impl Test {
-    pub(super) fn takes_whole_array(&self) -> bool {
+impl Probe for Test {
+    fn takes_whole_array(&self) -> bool {
         matches!(self, Self::Size(_) | Self::ItemMatches(_) | Self::ItemPasses(_))
     }
 
+    fn passes(&self, value: Value, position: &mut Option<usize>) -> Result<bool> {
+        Test::passes(self, value, position)
+    }
+}
+
+/// Ticks off the values of a `Test::All` as a path reaches them, and passes the one that completes the list.
+pub(super) struct Tally<'a> {
+    values: &'a [ValueBuf],
+    seen: Vec<Cell<bool>>,
+    unseen: Cell<usize>,
+}
+
+impl<'a> Tally<'a> {
+    pub(super) fn new(values: &'a [ValueBuf]) -> Self {
+        work::charge_copy(values.len());
+        Self { values, seen: vec![Cell::new(false); values.len()], unseen: Cell::new(values.len()) }
+    }
+}
+
+impl Probe for Tally<'_> {
+    fn takes_whole_array(&self) -> bool {
+        false
+    }
+
+    fn passes(&self, value: Value, _: &mut Option<usize>) -> Result<bool> {
+        if let Ok(place) = self.values.binary_search_by(|listed| listed.view().compare(value))
+            && !self.seen[place].replace(true)
+        {
+            self.unseen.set(self.unseen.get() - 1);
+        }
+        Ok(self.unseen.get() == 0)
+    }
+}
+
+impl Test {
     /// A test of an array's items sets `position` to the one that passed.
     pub(crate) fn passes(&self, value: Value, position: &mut Option<usize>) -> Result<bool> {
+        work::charge(28);
         Ok(match self {
             Self::Compare(comparison, operand) => comparison.holds(value, operand.view()),
             Self::In(values, regexes) => {
@@ -57,6 +96,7 @@ impl Test {
                 values.binary_search_by(|listed| listed.view().compare(sought)).is_ok()
                     || any(regexes, |regex| matches_regex(regex, value))?
             }
+            Self::All(values) => values.iter().all(|listed| listed.view().equals(value)),
             Self::Exists => !value.is_missing(),
             Self::Type(kinds) => kinds.contains(value.kind),
             Self::Regex(regex) => matches_regex(regex, value)?,
@@ -99,6 +139,7 @@ impl Comparison {
 }
 
 fn matches_regex(regex: &Regex, value: Value) -> Result<bool> {
+    work::charge(value.bytes.len() / 2);
     match value.kind {
         Kind::String | Kind::Symbol => regex.is_match(&String::from_utf8_lossy(value.text())),
         _ => Ok(regex.is(value)),
@@ -106,6 +147,7 @@ fn matches_regex(regex: &Regex, value: Value) -> Result<bool> {
 }
 
 fn bits(value: Value, positions: &[u32], set: bool, all: bool) -> bool {
+    work::charge(2 * positions.len());
     let integer = value.integer().map(i64::to_le_bytes);
     let (bytes, beyond) = match (&integer, value.binary()) {
         (Some(bytes), _) => (&bytes[..], bytes[7] >= 0x80),

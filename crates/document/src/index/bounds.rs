@@ -9,6 +9,7 @@ use crate::{
     key, path,
     regex::Regex,
     value::{Kind, Value},
+    work,
 };
 
 /// The ranges of one index or shard key that hold every match.
@@ -75,6 +76,7 @@ impl Interval {
     }
 
     fn between(start: Vec<u8>, end: Vec<u8>) -> Self {
+        work::charge(work::ENTRY_WORK + start.len() + end.len());
         Self { range: KeyRange { start, end }, is_point: false }
     }
 
@@ -84,12 +86,14 @@ impl Interval {
     }
 
     fn point_after(&self, prefix: &[u8], field: &Field) -> Vec<u8> {
+        work::charge(2 * work::ENTRY_WORK + prefix.len() + self.range.start.len());
         let mut key = [prefix, &self.range.start].concat();
         field.arrange(&mut key, prefix.len());
         key
     }
 
     fn after(&self, prefix: &[u8], field: &Field) -> KeyRange {
+        work::charge(work::ENTRY_WORK + prefix.len() + self.range.start.len());
         let range = if field.order == Order::Descending { &self.range.inverted() } else { &self.range };
         KeyRange { start: [prefix, &range.start].concat(), end: [prefix, &range.end].concat() }
     }
@@ -105,6 +109,7 @@ pub(super) fn intervals(condition: &Condition, path: &str, multikey: bool) -> Op
 }
 
 fn of_condition(condition: &Condition, wanted: &str, multikey: bool) -> Option<Vec<Interval>> {
+    work::charge(8 + wanted.len() / 32);
     match condition {
         Condition::And(conditions) => {
             let each = conditions.iter().filter_map(|condition| of_condition(condition, wanted, multikey));
@@ -190,6 +195,7 @@ fn matching(regex: &Regex) -> [Interval; 2] {
 }
 
 fn union(mut intervals: Vec<Interval>) -> Vec<Interval> {
+    work::charge(intervals.len() * work::STEP_WORK);
     intervals.sort_unstable_by(|a, b| a.range.start.cmp(&b.range.start));
     intervals.dedup_by(|next, last| {
         let overlaps = next.range.start < last.range.end;
@@ -207,6 +213,7 @@ fn union(mut intervals: Vec<Interval>) -> Vec<Interval> {
 fn intersection(mut a: &[Interval], mut b: &[Interval]) -> Vec<Interval> {
     let mut both = Vec::new();
     while let ([x, a_rest @ ..], [y, b_rest @ ..]) = (a, b) {
+        work::charge(work::STEP_WORK + x.range.start.len().max(y.range.start.len()) / 3);
         let (start, end) = ((&x.range.start).max(&y.range.start), (&x.range.end).min(&y.range.end));
         if start < end {
             let point = [x, y].into_iter().find(|interval| interval.is_point);

@@ -6,9 +6,11 @@ use std::cmp::Ordering;
 use crate::{
     filter::{Comparison, Condition, Test},
     value::{Kind, Kinds, Value},
+    work,
 };
 
 pub(super) fn implies(given: &Condition, wanted: &Condition) -> bool {
+    work::charge(8);
     match (given, wanted) {
         (_, Condition::And(all)) => all.iter().all(|wanted| implies(given, wanted)),
         (Condition::Or(any), _) => any.iter().all(|given| implies(given, wanted)),

@@ -6,6 +6,7 @@ use super::{KeyRange, bounds};
 use crate::{
     Error, Filter, Result, key, path,
     value::{Value, ValueBuf},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -99,9 +100,11 @@ impl KeyPattern {
         Ok(key)
     }
 
-    /// Sorted, disjoint ranges that hold the shard key of every document that matches.
+    /// Sorted, disjoint ranges that hold the shard key of every document that matches. That is all keys, if
+    /// narrowing them is too much work.
     pub fn ranges(&self, filter: &Filter) -> Vec<KeyRange> {
-        bounds::Scan::new(&self.fields, &filter.root, false).ranges
+        let ranges = work::bounded(|| Ok(bounds::Scan::new(&self.fields, &filter.root, false).ranges));
+        ranges.unwrap_or_else(|_| vec![KeyRange::full()])
     }
 }
 

@@ -5,7 +5,7 @@ use bson::{RawBsonRef, RawDocument};
 use smallvec::SmallVec;
 
 use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan};
-use crate::{Filter, Result, Sort, filter::Condition, key, value::Value};
+use crate::{Filter, Result, Sort, filter::Condition, key, value::Value, work};
 
 const RIVALS_MAX: usize = 3;
 
@@ -68,24 +68,26 @@ impl Plan {
 
 /// As in MongoDB, a hint that names a sparse or partial index is obeyed even if the index leaves matches out.
 pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, candidates: &[Candidate]) -> Result<Plan> {
-    let hint = hint.map(|hint| Hint::parse(hint, candidates)).transpose()?.flatten();
-    if !matches!(hint, Some(Hint::Index(_)))
-        && let Some(id) = filter.equal_value("_id")
-    {
-        return Ok(Plan::of_id(key::of(id.view())));
-    }
-    let filter = &filter.root;
-    let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
-    let natural = sort.and_then(|sort| sort.natural);
-    Ok(match (hint, natural) {
-        (Some(Hint::Index(_)), Some(_)) => bail!(BadValue, "index hint not allowed with $natural sort order"),
-        (Some(Hint::Index(index)), None) => consider(filter, sort, Some(index), candidates[index]).1,
-        (_, Some(order)) => Plan { reverse: order == Order::Descending, ordered: true, ..by_id().1 },
-        (Some(Hint::Natural(order)), None) if sort.is_none_or(|sort| sort.fields.is_empty()) => {
-            Plan { reverse: order == Order::Descending, ..by_id().1 }
+    work::bounded(|| {
+        let hint = hint.map(|hint| Hint::parse(hint, candidates)).transpose()?.flatten();
+        if !matches!(hint, Some(Hint::Index(_)))
+            && let Some(id) = filter.equal_value("_id")
+        {
+            return Ok(Plan::of_id(key::of(id.view())));
         }
-        (Some(_), None) => by_id().1,
-        (None, None) => best(filter, sort, candidates),
+        let filter = &filter.root;
+        let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
+        let natural = sort.and_then(|sort| sort.natural);
+        Ok(match (hint, natural) {
+            (Some(Hint::Index(_)), Some(_)) => bail!(BadValue, "index hint not allowed with $natural sort order"),
+            (Some(Hint::Index(index)), None) => consider(filter, sort, Some(index), candidates[index]).1,
+            (_, Some(order)) => Plan { reverse: order == Order::Descending, ordered: true, ..by_id().1 },
+            (Some(Hint::Natural(order)), None) if sort.is_none_or(|sort| sort.fields.is_empty()) => {
+                Plan { reverse: order == Order::Descending, ..by_id().1 }
+            }
+            (Some(_), None) => by_id().1,
+            (None, None) => best(filter, sort, candidates),
+        })
     })
 }
 

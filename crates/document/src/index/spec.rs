@@ -11,6 +11,7 @@ use crate::{
     filter::{Condition, Test},
     key,
     value::{Kind, Value, ValueBuf, Writer},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -142,7 +143,8 @@ impl IndexSpec {
     /// The index on `_id` that every collection has.
     pub fn primary() -> &'static Self {
         static PRIMARY: LazyLock<IndexSpec> = LazyLock::new(|| {
-            IndexSpec::parse(&rawdoc! { "key": { "_id": 1 }, "name": "_id_" }).expect("a legal specification")
+            work::for_free(|| IndexSpec::parse(&rawdoc! { "key": { "_id": 1 }, "name": "_id_" }))
+                .expect("a legal specification")
         });
         &PRIMARY
     }
@@ -204,36 +206,50 @@ impl IndexSpec {
         if self.partial.is_some() {
             crate::faults::strike_if_marked(document.into());
         }
-        if let Some((_, filter)) = &self.partial
-            && !filter.matches(document)?
-        {
-            return Ok(IndexKeys::default());
-        }
-        let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
-        let mut bytes = 0;
-        let multikey = for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
-            if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
-                let mut key = Vec::with_capacity(48);
-                self.pattern.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
-                bytes += key.len();
-                keys.push(key);
+        work::bounded(|| {
+            if let Some((_, filter)) = &self.partial
+                && !filter.matches(document)?
+            {
+                return Ok(IndexKeys::default());
             }
-        })?;
-        ensure!(bytes <= KEY_BYTES_MAX, ExceededMemoryLimit, "the document has too many keys in index {}", self.name);
-        ensure!(!(multikey && self.pattern.is_hashed()), 16766, "hashed indexes do not currently support array values");
-        keys.sort_unstable();
-        keys.dedup();
-        Ok(IndexKeys { keys, multikey })
+            let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
+            let mut bytes = 0;
+            let multikey = for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
+                if bytes <= KEY_BYTES_MAX && !(self.sparse && values.iter().all(|value| value.is_missing())) {
+                    work::charge(work::ENTRY_WORK);
+                    let mut key = Vec::with_capacity(48);
+                    self.pattern.fields.iter().zip(values).for_each(|(field, value)| field.append(*value, &mut key));
+                    bytes += key.len();
+                    keys.push(key);
+                }
+            })?;
+            ensure!(
+                bytes <= KEY_BYTES_MAX,
+                ExceededMemoryLimit,
+                "the document has too many keys in index {}",
+                self.name
+            );
+            ensure!(
+                !(multikey && self.pattern.is_hashed()),
+                16766,
+                "hashed indexes do not currently support array values"
+            );
+            keys.sort_unstable();
+            keys.dedup();
+            Ok(IndexKeys { keys, multikey })
+        })
     }
 
     /// The error for a document that this index refuses. Of several keys, it shows the first.
     pub fn duplicate_key_error(&self, namespace: &str, document: &RawDocument) -> Error {
         let mut first = None;
         // A document whose keys cannot be listed is never a duplicate.
-        let _ = for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
-            first.get_or_insert_with(|| {
-                ValueBuf::document(self.pattern.paths().zip(values.iter().map(|value| value.or_null())))
-            });
+        let _ = work::bounded(|| {
+            for_each_tuple(&self.pattern.fields, document.into(), &mut |values| {
+                first.get_or_insert_with(|| {
+                    ValueBuf::document(self.pattern.paths().zip(values.iter().map(|value| value.or_null())))
+                });
+            })
         });
         let key = first.unwrap_or_else(|| Value::EMPTY_DOCUMENT.into());
         let mut details = Writer::new();
@@ -281,7 +297,7 @@ fn suits_partial_index(condition: &Condition) -> bool {
         Condition::Or(conditions) if conditions.is_empty() => false,
         Condition::And(conditions) | Condition::Or(conditions) => conditions.iter().all(suits_partial_index),
         Condition::Path(_, Test::In(_, regexes)) => regexes.is_empty(),
-        Condition::Path(_, test) => matches!(test, Test::Compare(..) | Test::Exists | Test::Type(_)),
+        Condition::Path(_, test) => matches!(test, Test::Compare(..) | Test::All(_) | Test::Exists | Test::Type(_)),
         _ => false,
     }
 }

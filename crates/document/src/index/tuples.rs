@@ -6,7 +6,7 @@
 use smallvec::SmallVec;
 
 use super::Field;
-use crate::{Result, path, value::Value};
+use crate::{Result, path, value::Value, work};
 
 /// Calls `visit` at least once. An empty array gives undefined. Returns whether any path met an array.
 pub(crate) fn for_each_tuple<'a>(
@@ -68,6 +68,7 @@ impl<'a, 'p> Cursor<'a, 'p> {
 }
 
 fn expand<'a>(fields: &[Field], cursors: &[Cursor<'a, '_>], visit: &mut dyn FnMut(&[Value<'a>])) -> Result<()> {
+    work::charge(work::STEP_WORK + 8 * cursors.len());
     let Some(first) = cursors.iter().position(|cursor| cursor.expands) else {
         visit(&cursors.iter().map(|cursor| cursor.value).collect::<SmallVec<[_; 4]>>());
         return Ok(());

@@ -6,7 +6,7 @@
 use bson::RawDocument;
 
 use super::{Candidate, Plan, plan::best};
-use crate::{Filter, Result, Sort, filter::Condition};
+use crate::{Filter, Result, Sort, filter::Condition, work};
 
 #[derive(Clone, Debug)]
 pub struct Union {
@@ -25,22 +25,26 @@ impl Union {
             return None;
         }
         let ordered = sort.is_none_or(|sort| sort.fields.is_empty());
-        filter.root.conjuncts().iter().enumerate().find_map(|(conjunct, condition)| {
+        let serve = |(conjunct, condition): (usize, &Condition)| {
             let Condition::Or(branches) = condition else { return None };
             let plan = |branch| Some(Plan { ordered, ..best(branch, None, candidates) }).filter(|plan| plan.narrowed);
             let plans = (2..=BRANCHES_MAX).contains(&branches.len()).then(|| branches.iter().map(plan).collect());
             Some((Self { conjunct }, plans.flatten()?))
-        })
+        };
+        // One scan of everything is always right.
+        work::bounded(|| Ok(filter.root.conjuncts().iter().enumerate().find_map(serve))).ok()?
     }
 
     /// Whether a document that matches the filter should be given by this branch's scan.
     pub fn assigns(&self, filter: &Filter, document: &RawDocument, branch: usize) -> Result<bool> {
-        let Condition::Or(branches) = &filter.root.conjuncts()[self.conjunct] else { return Ok(false) };
-        for (place, condition) in branches.iter().enumerate().take(branch + 1) {
-            if condition.matches(document.into())? {
-                return Ok(place == branch);
+        work::bounded(|| {
+            let Condition::Or(branches) = &filter.root.conjuncts()[self.conjunct] else { return Ok(false) };
+            for (place, condition) in branches.iter().enumerate().take(branch + 1) {
+                if condition.matches(document.into())? {
+                    return Ok(place == branch);
+                }
             }
-        }
-        Ok(false)
+            Ok(false)
+        })
     }
 }

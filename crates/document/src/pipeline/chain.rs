@@ -83,7 +83,7 @@ pub(super) struct Chain {
 }
 
 /// What a move costs besides its document's bytes.
-const MOVE_WORK: usize = 4 * work::STEP_WORK;
+const MOVE_WORK: usize = 8 * work::STEP_WORK;
 
 impl Chain {
     pub(super) fn new(stages: Vec<Box<dyn Stage>>) -> Self {
@@ -99,7 +99,7 @@ impl Chain {
     pub(super) fn push_after(&mut self, stages: usize, output: RawDocumentBuf) -> Result<()> {
         self.place = stages;
         match &mut self.stages[stages - 1] {
-            last if last.locality() == Locality::Mergeable => last.merge(output)?,
+            last if last.locality() == Locality::Mergeable => work::bounded(|| last.merge(output))?,
             _ => self.moving = Some(output),
         }
         Ok(())
@@ -128,10 +128,10 @@ impl Chain {
     }
 
     pub(super) fn step(&mut self) -> Result<Step> {
-        work::count(MOVE_WORK + self.moving_bytes());
+        work::charge(MOVE_WORK + self.moving_bytes());
         if let Some(document) = self.moving.take() {
             let Some(stage) = self.stages.get_mut(self.place) else { return Ok(Step::Document(document)) };
-            self.moving = stage.push(document)?;
+            self.moving = work::bounded(|| stage.push(document))?;
             self.place += 1;
             return Ok(Step::Again);
         }

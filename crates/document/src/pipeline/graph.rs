@@ -19,6 +19,7 @@ use crate::{
     memory::RESULT_BYTES_MAX,
     path,
     value::{ArrayWriter, Value, ValueBuf},
+    work,
 };
 
 pub(super) struct GraphLookup {
@@ -150,7 +151,7 @@ impl Stage for GraphLookup {
     fn fetch<'a>(&'a mut self, host: &'a mut dyn Host) -> Task<'a, ()> {
         Box::pin(async move {
             let Some(document) = self.input.take() else { return Ok(()) };
-            let start = self.start.evaluate(&Scope::new((&document).into(), None))?;
+            let start = work::bounded(|| self.start.evaluate(&Scope::new((&document).into(), None)))?;
             let mut memory = self.context.reserve();
             memory.resize(document.as_bytes().len() + 2 * start.view().bytes.len())?;
             let reached = self.walk(start.view(), host).await?;

@@ -3,7 +3,7 @@
 //! A group can be saved as a *partial*, an array of its `_id` and its outputs' states, and merged with another. That
 //! is how groups come from the nodes that hold the documents, and how they go to the disk and back.
 
-use std::{cell::Cell, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use bson::RawDocumentBuf;
 
@@ -202,8 +202,7 @@ impl Buckets {
 
 impl Stage for Group {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
-        let work = Cell::new(0);
-        let scope = Scope::new((&document).into(), None).metered(&work);
+        let scope = Scope::new((&document).into(), None);
         let id = match (&self.id, self.id.evaluate(&scope)?) {
             // MongoDB groups an `_id` of one field by that field alone, so that its absence counts as null.
             (Expression::Document(fields), id) if fields.len() == 1 && id.view().is_empty() => {

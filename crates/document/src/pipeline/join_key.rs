@@ -1,9 +1,8 @@
 //! The equality that a join rests on, by which many documents' matches are fetched in one search and then told apart.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bson::RawDocumentBuf;
-use rustc_hash::FxHashMap;
 
 use super::{Context, Host, stages::Spec};
 use crate::{
@@ -12,6 +11,7 @@ use crate::{
     filter::Parser,
     key, path,
     value::{Kind, Value, ValueBuf},
+    work,
 };
 
 pub(super) struct JoinKey {
@@ -32,7 +32,7 @@ enum Local {
 /// The documents that a batch can match.
 pub(super) struct Candidates {
     pub documents: Arc<Vec<RawDocumentBuf>>,
-    places: FxHashMap<Vec<u8>, Vec<usize>>,
+    places: BTreeMap<Vec<u8>, Vec<usize>>,
     _memory: Reservation,
 }
 
@@ -75,11 +75,12 @@ impl JoinKey {
     ) -> Result<Option<Candidates>> {
         let filter = all_of([any_of(&self.foreign, values).view(), self.common.view()]);
         let is_null = Parser::path(&self.foreign, Value::NULL)?;
-        let mut places: FxHashMap<_, _> = values.iter().map(|value| (key::of(value.view()), Vec::new())).collect();
+        let mut places: BTreeMap<_, _> = values.iter().map(|value| (key::of(value.view()), Vec::new())).collect();
         let (mut search, mut memory) = (context.find(namespace, filter.view())?, context.reserve());
         let mut documents = Vec::new();
         while let Some(document) = search.pull(host).await? {
-            let mut keys = Vec::from_iter(is_null.matches((&document).into())?.then(|| key::of(Value::NULL)));
+            let mut keys =
+                Vec::from_iter(work::bounded(|| is_null.matches((&document).into()))?.then(|| key::of(Value::NULL)));
             path::each_value((&document).into(), Some(&self.foreign), &mut |value| keys.push(key::of(value)));
             let size = document.as_bytes().len() + ENTRY_BYTES + keys.len() * size_of::<usize>();
             if memory.bytes() > CANDIDATE_BYTES_MAX || memory.grow(size as isize).is_err() {

@@ -41,9 +41,7 @@ pub use self::{
     partial::Partial,
     source::Source,
 };
-use crate::{
-    DOCUMENT_BYTES_MAX, Reservation, Resources, Result, accumulator::ENTRY_BYTES, regex::RegexBudget, value::Value,
-};
+use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, accumulator::ENTRY_BYTES, value::Value, work};
 
 pub struct Pipeline {
     input: Input,
@@ -104,13 +102,14 @@ const PARSED_GROWTH: usize = 8;
 impl Pipeline {
     /// Without a namespace, the first stage must be `$documents`. Variables must have been bound.
     pub fn parse(namespace: Option<&str>, stages: &RawArray, environment: Environment) -> Result<Self> {
-        let _budget = RegexBudget::open();
-        let context = Context { environment: Arc::new(environment), depth: 0 };
-        let mut specs = stages::split(stages.into())?;
-        let last = specs.pop_if(|(name, _)| matches!(*name, "$out" | "$merge"));
-        let pipeline = Self::on_collection(namespace, &specs, &context)?;
-        let destination = last.map(|last| Destination::parse(last, &context.environment.database)).transpose()?;
-        Ok(Self { destination, ..pipeline })
+        work::bounded(|| {
+            let context = Context { environment: Arc::new(environment), depth: 0 };
+            let mut specs = stages::split(stages.into())?;
+            let last = specs.pop_if(|(name, _)| matches!(*name, "$out" | "$merge"));
+            let pipeline = Self::on_collection(namespace, &specs, &context)?;
+            let destination = last.map(|last| Destination::parse(last, &context.environment.database)).transpose()?;
+            Ok(Self { destination, ..pipeline })
+        })
     }
 
     /// The leading stages, which the host runs as a find. Absent if no collection is read, or once it has been opened.
@@ -146,19 +145,23 @@ impl Pipeline {
     }
 
     fn on_collection(namespace: Option<&str>, specs: &[Spec], context: &Context) -> Result<Self> {
-        let given = match (namespace, specs) {
-            (None, [("$documents", operand), rest @ ..]) => Some((Arc::new(stages::documents(*operand)?), rest)),
-            _ => namespace.and_then(|namespace| context.environment.given.get(namespace)).map(|it| (it.clone(), specs)),
-        };
-        if let Some((documents, specs)) = given {
-            let bytes: usize = documents.iter().map(|document| document.as_bytes().len() + ENTRY_BYTES).sum();
-            let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
-            return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
-        }
-        let mut stages = stages::parse(specs, context)?;
-        let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
-        let source = Source::take(specs, &mut stages);
-        Self::new(Input::Unopened(namespace.to_owned(), Box::new(source)), Chain::new(stages), specs, context)
+        work::bounded(|| {
+            let given = match (namespace, specs) {
+                (None, [("$documents", operand), rest @ ..]) => Some((Arc::new(stages::documents(*operand)?), rest)),
+                _ => namespace
+                    .and_then(|namespace| context.environment.given.get(namespace))
+                    .map(|it| (it.clone(), specs)),
+            };
+            if let Some((documents, specs)) = given {
+                let bytes: usize = documents.iter().map(|document| document.as_bytes().len() + ENTRY_BYTES).sum();
+                let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
+                return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
+            }
+            let mut stages = stages::parse(specs, context)?;
+            let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
+            let source = Source::take(specs, &mut stages);
+            Self::new(Input::Unopened(namespace.to_owned(), Box::new(source)), Chain::new(stages), specs, context)
+        })
     }
 
     fn on_documents(
@@ -173,7 +176,6 @@ impl Pipeline {
 
     fn new(input: Input, chain: Chain, specs: &[Spec], context: &Context) -> Result<Self> {
         let bytes = specs.iter().map(|(_, operand)| operand.bytes.len() + 64).sum::<usize>() * PARSED_GROWTH;
-        crate::work::count(bytes);
         let mut memory = context.reserve();
         memory.resize(bytes)?;
         Ok(Self { input, chain, destination: None, memory })

@@ -82,7 +82,6 @@ impl Progress {
     fn add(&mut self, document: &RawDocument) -> Result<()> {
         self.streaming.push(document.to_owned());
         loop {
-            work::check_allowed()?;
             match (self.streaming.step()?, &mut self.mergeable) {
                 (Step::Document(result), Some(stage)) => drop(stage.push(result)?),
                 (Step::Document(result), None) => {

@@ -17,8 +17,8 @@ use crate::{
     Error, Result,
     expression::{Expression, Scope},
     filter::{Condition, Parser},
-    regex::RegexBudget,
     value::{Value, ValueBuf, Writer},
+    work,
 };
 
 /// A stage as written: its name and its operand.
@@ -37,38 +37,40 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
 
 /// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.
 pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
-    let _budget = RegexBudget::open();
-    let mut stages = Vec::<Box<dyn Stage>>::new();
-    for (index, &(name, operand)) in specs.iter().enumerate() {
-        let wanted = || wanted(&specs[index + 1..]);
-        let stage: Box<dyn Stage> = match name {
-            "$match" => {
-                ensure!(operand.is_document(), 15959, "the match filter must be an expression in an object");
-                Box::new(Match(Parser::TOP_LEVEL.filter(operand)?))
-            }
-            "$skip" => Box::new(Skip(skip(operand)?)),
-            "$limit" => Box::new(Limit(limit(operand)?)),
-            "$count" => Box::new(Count::parse(operand)?),
-            "$sort" => Box::new(Sorting::parse(operand, wanted(), context)?),
-            "$sample" => Box::new(Sorting::parse_sample(operand, context)?),
-            "$unwind" => Box::new(Unwind::parse(operand, context)?),
-            "$group" => Box::new(Group::parse(operand, context)?),
-            "$bucket" => Box::new(Group::parse_bucket(operand, context)?),
-            "$sortByCount" => {
-                stages.push(Box::new(Group::parse_count_by(operand, context)?));
-                Box::new(Sorting::parse((&rawdoc! { "count": -1 }).into(), wanted(), context)?)
-            }
-            "$facet" => Box::new(Facet::parse(operand, context)?),
-            "$lookup" => Box::new(Lookup::parse(operand, context)?),
-            "$graphLookup" => Box::new(GraphLookup::parse(operand, context)?),
-            "$unionWith" => Box::new(Union::parse(operand, context)?),
-            "$out" | "$merge" => bail!(40601, "{name} can only be the final stage in the pipeline"),
-            "$documents" => bail!(InvalidNamespace, "$documents must come first, in a pipeline with no collection"),
-            _ => Box::new(Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?),
-        };
-        stages.push(stage);
-    }
-    Ok(stages)
+    work::bounded(|| {
+        let mut stages = Vec::<Box<dyn Stage>>::new();
+        for (index, &(name, operand)) in specs.iter().enumerate() {
+            work::charge(4 * work::ENTRY_WORK);
+            let wanted = || wanted(&specs[index + 1..]);
+            let stage: Box<dyn Stage> = match name {
+                "$match" => {
+                    ensure!(operand.is_document(), 15959, "the match filter must be an expression in an object");
+                    Box::new(Match(Parser::TOP_LEVEL.filter(operand)?))
+                }
+                "$skip" => Box::new(Skip(skip(operand)?)),
+                "$limit" => Box::new(Limit(limit(operand)?)),
+                "$count" => Box::new(Count::parse(operand)?),
+                "$sort" => Box::new(Sorting::parse(operand, wanted(), context)?),
+                "$sample" => Box::new(Sorting::parse_sample(operand, context)?),
+                "$unwind" => Box::new(Unwind::parse(operand, context)?),
+                "$group" => Box::new(Group::parse(operand, context)?),
+                "$bucket" => Box::new(Group::parse_bucket(operand, context)?),
+                "$sortByCount" => {
+                    stages.push(Box::new(Group::parse_count_by(operand, context)?));
+                    Box::new(Sorting::parse((&rawdoc! { "count": -1 }).into(), wanted(), context)?)
+                }
+                "$facet" => Box::new(Facet::parse(operand, context)?),
+                "$lookup" => Box::new(Lookup::parse(operand, context)?),
+                "$graphLookup" => Box::new(GraphLookup::parse(operand, context)?),
+                "$unionWith" => Box::new(Union::parse(operand, context)?),
+                "$out" | "$merge" => bail!(40601, "{name} can only be the final stage in the pipeline"),
+                "$documents" => bail!(InvalidNamespace, "$documents must come first, in a pipeline with no collection"),
+                _ => Box::new(Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?),
+            };
+            stages.push(stage);
+        }
+        Ok(stages)
+    })
 }
 
 /// Refuses these stages within another.

@@ -5,8 +5,6 @@
 
 mod parse;
 
-use std::cell::Cell;
-
 use bson::{RawDocument, RawDocumentBuf};
 
 pub(crate) use self::parse::Dialect;
@@ -15,9 +13,9 @@ use crate::{
     expression::{Expression, Scope, check_size},
     filter::Positional,
     path,
-    regex::RegexBudget,
     validate::check_computed_depth,
     value::{IndexName, Kind, Value, ValueBuf, Writer},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -53,8 +51,7 @@ enum Rule {
 
 impl Projection {
     pub fn parse(projection: &RawDocument) -> Result<Self> {
-        let _budget = RegexBudget::open();
-        Self::parse_as(projection.into(), Dialect::Find)
+        work::bounded(|| Self::parse_as(projection.into(), Dialect::Find))
     }
 
     pub fn is_positional(&self) -> bool {
@@ -63,7 +60,7 @@ impl Projection {
 
     /// The filter is the query's, which a positional projection consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter) -> Result<RawDocumentBuf> {
-        self.apply_in(&Scope::new(document.into(), None), filter)
+        work::bounded(|| self.apply_in(&Scope::new(document.into(), None), filter))
     }
 
     pub(crate) fn apply_in(&self, scope: &Scope, filter: &Filter) -> Result<RawDocumentBuf> {
@@ -83,7 +80,7 @@ impl Projection {
         }
         let selected = selected.finish();
         let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64);
-        self.root.compute_fields((&selected).into(), &scope.metered(&Cell::new(0)), &mut computed)?;
+        self.root.compute_fields((&selected).into(), scope, &mut computed)?;
         let computed = computed.finish_tight();
         check_computed_depth((&computed).into())?;
         Ok(computed)
@@ -141,7 +138,13 @@ impl Projection {
 
 impl Level {
     fn rule(&self, name: &[u8]) -> Option<&Rule> {
-        self.rules.iter().find(|(known, _)| known.as_bytes() == name).map(|(_, rule)| rule)
+        self.place(name).map(|place| &self.rules[place].1)
+    }
+
+    fn place(&self, name: &[u8]) -> Option<usize> {
+        let place = self.rules.iter().position(|(known, _)| known.as_bytes() == name);
+        work::charge(place.unwrap_or(self.rules.len()) * (2 + name.len() / 32));
+        place
     }
 
     fn compute_fields(&self, document: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
@@ -151,6 +154,7 @@ impl Level {
                 None => out.raw(element.raw),
             }
         }
+        work::charge(self.rules.len());
         for (name, rule) in
             self.rules.iter().filter(|(name, rule)| rule.computes() && document.get(&**name).is_missing())
         {

@@ -8,6 +8,7 @@ use crate::{
     path,
     validate::DEPTH_MAX,
     value::{Kind, Value},
+    work,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +60,7 @@ impl Projection {
 
 impl Parser {
     fn field(&mut self, path: &str, value: Value) -> Result<()> {
+        work::charge(work::ENTRY_WORK + 2 * path.len());
         if self.dialect == Dialect::Find {
             if let Some(array) = path.strip_suffix(".$") {
                 return self.positional(array, value);
@@ -158,7 +160,7 @@ impl Parser {
             ensure!(level.rules.len() < RULES_MAX, BadValue, "a projection may name at most {RULES_MAX} fields");
             level.computes |= rule.computes();
             let (name, deeper) = path::split(rest);
-            let known = level.rules.iter().position(|(known, _)| **known == *name);
+            let known = level.place(name.as_bytes());
             let Some(deeper) = deeper else {
                 level.rules.push((name.into(), rule));
                 return known.map_or(Ok(()), |_| Err(collision(31250)));

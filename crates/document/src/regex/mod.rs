@@ -1,65 +1,79 @@
-//! MongoDB's regular expressions are PCRE's. They run here on `fancy_regex`, within a budget. Where the two dialects
-//! read the same text differently, the pattern is rewritten first.
+//! Regular expressions, which run on PCRE2 as MongoDB's do, and draw on the budget at every step.
 
-mod budget;
-mod engine;
-mod shape;
+mod cost;
+mod pcre;
 
-use std::fmt::Write;
 use std::sync::Arc;
 
-use crate::{Result, value::Value};
-pub(crate) use budget::RegexBudget;
-use engine::Engine;
+use pcre2_sys::{PCRE2_CASELESS, PCRE2_DOTALL, PCRE2_ERROR_CALLOUT, PCRE2_EXTENDED, PCRE2_MULTILINE};
+
+use self::{
+    cost::{Meter, Prices},
+    pcre::{Compiled, Groups, Matcher},
+};
+use crate::{Error, Result, value::Value, work};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Regex {
-    pattern: String,
-    options: String,
-    compiled: Arc<Engine>,
+    pattern: Arc<str>,
+    options: Arc<str>,
+    compiled: Arc<(Compiled, Prices)>,
+}
+
+/// Any number of searches of one text.
+pub(crate) struct Searcher<'a> {
+    text: &'a str,
+    matcher: Matcher<'a>,
+    meter: Meter<'a>,
 }
 
 const PATTERN_BYTES_MAX: usize = 32764;
 
 impl Regex {
-    /// For `is_match` alone.
     pub(crate) fn new(pattern: &str, options: &str) -> Result<Self> {
-        // PCRE's `$` also matches before a final newline. Taking that newline in avoids a look-ahead.
-        Self::compile(pattern, options, r"(?:\n?\z)")
-    }
-
-    pub(crate) fn with_captures(pattern: &str, options: &str) -> Result<Self> {
-        Self::compile(pattern, options, r"(?=\n?\z)")
-    }
-
-    fn compile(pattern: &str, options: &str, end: &str) -> Result<Self> {
         ensure!(pattern.len() <= PATTERN_BYTES_MAX, BadValue, "Regular expression is too long");
         ensure!(!pattern.contains('\0'), BadValue, "Regular expression cannot contain an embedded null byte");
-        let mut source = String::new();
+        let mut flags = 0;
         for option in options.chars() {
-            match option {
-                'i' | 'm' | 's' | 'x' => source.extend(['(', '?', option, ')']),
-                'u' => {}
+            flags |= match option {
+                'i' => PCRE2_CASELESS,
+                'm' => PCRE2_MULTILINE,
+                's' => PCRE2_DOTALL,
+                'x' => PCRE2_EXTENDED,
+                'u' => 0,
                 _ => bail!(51108, "invalid flag in regex options: {option}"),
-            }
+            };
         }
-        let multiline = options.contains('m') || has_inline_multiline(pattern);
-        // Between lines, PCRE's `^` does not match after a final newline.
-        translate(pattern, if multiline { [r"(?:\A|^(?!\z))", "$"] } else { ["^", end] }, &mut source);
-        Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Arc::new(Engine::compile(source)?) })
+        work::charge(cost::of_compiling(pattern));
+        // It reads text without moving through it, and is newer than any MongoDB's PCRE.
+        if pattern.contains("(*scs:") || pattern.contains("(*scan_substring:") {
+            return Err(Error::unsupported("scan_substring in a regular expression"));
+        }
+        let source = with_literal_braces(pattern);
+        let compiled = Compiled::new(&source, flags)
+            .map_err(|error| error!(51091, "Regular expression is invalid: {}", pcre::message(error)))?;
+        // A counted group is written out that many times.
+        work::charge(16 * compiled.bytes());
+        let prices = Prices::of(source, &compiled);
+        Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Arc::new((compiled, prices)) })
     }
 
     pub(crate) fn is_match(&self, text: &str) -> Result<bool> {
-        self.compiled.is_match(text)
+        let Searcher { mut matcher, mut meter, .. } = self.searcher(text);
+        meter.begin(0);
+        let found = matcher.find(text, 0, &mut |progress| meter.step(progress)).map_err(gave_up)?;
+        meter.end();
+        Ok(found)
     }
 
-    pub(crate) fn captures<'t>(&self, text: &'t str, start: usize) -> Result<Option<fancy_regex::Captures<'t>>> {
-        self.compiled.captures(text, start)
+    pub(crate) fn searcher<'a>(&'a self, text: &'a str) -> Searcher<'a> {
+        let (compiled, prices) = &*self.compiled;
+        Searcher { text, meter: Meter::new(prices, text), matcher: compiled.matcher() }
     }
 
     /// Whether a stored regular expression is this one.
     pub(crate) fn is(&self, value: Value) -> bool {
-        value.regex() == Some((&self.pattern, &self.options))
+        value.regex() == Some((&*self.pattern, &*self.options))
     }
 
     /// Text that every match starts with; perhaps none.
@@ -95,76 +109,47 @@ impl PartialEq for Regex {
     }
 }
 
-fn has_inline_multiline(pattern: &str) -> bool {
-    pattern
-        .split("(?")
-        .skip(1)
-        .any(|rest| rest.chars().take_while(|flag| "imsx".contains(*flag)).any(|flag| flag == 'm'))
-}
-
-fn translate(pattern: &str, [start, end]: [&str; 2], out: &mut String) {
-    const WORD: &str = "[0-9A-Za-z_]";
-    let mut rest = pattern;
-    let mut in_class = false;
-    while let Some(character) = take(&mut rest) {
-        match character {
-            '\\' => match take(&mut rest) {
-                Some('Q') => {
-                    let (quoted, after) = rest.split_once(r"\E").unwrap_or((rest, ""));
-                    quoted.chars().for_each(|character| literal(character, out));
-                    rest = after;
-                }
-                Some('E') => {}
-                // PCRE's classes are ASCII.
-                Some('d') => out.push_str("[0-9]"),
-                Some('D') => out.push_str("[^0-9]"),
-                Some('w') => out.push_str(WORD),
-                Some('W') => out.push_str("[^0-9A-Za-z_]"),
-                Some('s') => out.push_str(r"[\t-\r\x20]"),
-                Some('S') => out.push_str(r"[^\t-\r\x20]"),
-                Some('h') => out.push_str(r"[\t\p{Zs}]"),
-                Some('H') => out.push_str(r"[^\t\p{Zs}]"),
-                Some('Z') => out.push_str(r"(?=\n?\z)"),
-                Some(other) if !other.is_ascii_alphanumeric() => literal(other, out),
-                other => out.extend(std::iter::once('\\').chain(other)),
-            },
-            '[' if !in_class => {
-                in_class = true;
-                out.push('[');
-                if let Some(after) = rest.strip_prefix('^') {
-                    out.push('^');
-                    rest = after;
-                }
-                if let Some(after) = rest.strip_prefix(']') {
-                    literal(']', out);
-                    rest = after;
-                }
-            }
-            '[' => match rest.split_once(":]").filter(|_| rest.starts_with(':')) {
-                Some((name, after)) => {
-                    out.extend(["[", name, ":]"]);
-                    rest = after;
-                }
-                None => literal('[', out),
-            },
-            ']' if in_class => {
-                in_class = false;
-                out.push(']');
-            }
-            '&' | '~' | ' ' | '#' if in_class => literal(character, out),
-            '^' if !in_class => out.push_str(start),
-            '$' if !in_class => out.push_str(end),
-            other => out.push(other),
-        }
+impl Searcher<'_> {
+    /// The first match from `start` on, and then each of its groups.
+    pub(crate) fn captures(&mut self, start: usize) -> Result<Option<Groups>> {
+        self.meter.begin(start);
+        let found = self.matcher.capture(self.text, start, &mut |progress| self.meter.step(progress));
+        found.map_err(gave_up)
     }
 }
 
-fn take(text: &mut &str) -> Option<char> {
-    let character = text.chars().next()?;
-    *text = &text[character.len_utf8()..];
-    Some(character)
+/// Since version 10.43 PCRE2 takes `{,2}` and `{1, 2}` for quantifiers. To MongoDB's they are plain text.
+fn with_literal_braces(pattern: &str) -> String {
+    let (mut source, mut rest) = (String::with_capacity(pattern.len()), pattern);
+    while let Some(at) = rest.find(['\\', '{']) {
+        source.push_str(&rest[..at]);
+        rest = &rest[at..];
+        let length = match rest.as_bytes() {
+            [b'\\', b'Q', ..] => rest.find(r"\E").unwrap_or(rest.len()),
+            [b'\\', b'x' | b'o' | b'g' | b'c', b'{', ..] | [b'\\', b'c', b'\\', ..] => 3,
+            [b'\\', ..] => rest.ceil_char_boundary(2),
+            _ => {
+                let after = rest[1..].trim_start_matches(|it| matches!(it, '0'..='9' | ',' | ' ' | '\t'));
+                let inside = &rest[1..rest.len() - after.len()];
+                if after.starts_with('}') && (inside.starts_with(',') || inside.contains([' ', '\t'])) {
+                    source.push('\\');
+                }
+                1
+            }
+        };
+        source.push_str(&rest[..length]);
+        rest = &rest[length..];
+    }
+    source + rest
 }
 
-fn literal(character: char, out: &mut String) {
-    write!(out, r"\x{{{:X}}}", u32::from(character)).expect("a string accepts any write");
+fn gave_up(error: i32) -> Error {
+    // With nothing left, a caller that takes errors for "no match" fails too.
+    work::try_charge(work::remaining().saturating_add(1));
+    match error {
+        PCRE2_ERROR_CALLOUT => {
+            error!(51156, "The regular expressions take too long: use fewer, simpler ones, or shorter strings")
+        }
+        _ => error!(51156, "Error occurred while executing the regular expression: {}", pcre::message(error)),
+    }
 }

@@ -1,13 +1,11 @@
 //! The operators that add items to an array or take them away.
 
-use rustc_hash::FxHashSet;
-
 use super::splice::Target;
 use crate::{
     Result,
     filter::{Condition, Parser},
     item_order::ItemOrder,
-    key, path,
+    path,
     validate::check_depth,
     value::{IndexName, Kind, Value, ValueBuf},
 };
@@ -99,8 +97,18 @@ pub(super) fn add_to_set(values: Value, old: Value, mut target: Target) -> Resul
     if values.len() == 1 {
         target.append_items(old, values.items().filter(|new| !old.items().any(|item| item.equals(*new))));
     } else {
-        let mut present: FxHashSet<_> = old.items().map(key::of).collect();
-        target.append_items(old, values.items().filter(|new| present.insert(key::of(*new))));
+        // The array is usually far longer than the list, so it is the list that is sorted.
+        let mut absent: Vec<_> = values.items().enumerate().map(|(place, value)| (value, Some(place))).collect();
+        absent.sort_by(|a, b| a.0.compare(b.0));
+        absent.dedup_by(|a, b| a.0.equals(b.0));
+        for item in old.items() {
+            if let Ok(found) = absent.binary_search_by(|(value, _)| value.compare(item)) {
+                absent[found].1 = None;
+            }
+        }
+        absent.retain(|(_, place)| place.is_some());
+        absent.sort_unstable_by_key(|(_, place)| *place);
+        target.append_items(old, absent.into_iter().map(|(value, _)| value));
     }
     Ok(())
 }
@@ -108,8 +116,8 @@ pub(super) fn add_to_set(values: Value, old: Value, mut target: Target) -> Resul
 /// Which items to remove.
 #[derive(Clone, Debug)]
 pub(super) enum Pull {
-    /// Those equal to any item of this array.
-    AnyOf(ValueBuf),
+    /// Those equal to any of these, which are sorted.
+    AnyOf(Vec<ValueBuf>),
     Passing(Condition),
     DocumentsMatching(Condition),
 }
@@ -124,7 +132,7 @@ impl Pull {
                 Self::Passing(Parser::path("", operand)?)
             }
             Kind::Document => Self::DocumentsMatching(Parser::IN_UPDATE.filter(operand)?),
-            _ => Self::AnyOf(ValueBuf::array([operand])),
+            _ => Self::AnyOf(vec![operand.into()]),
         })
     }
 
@@ -133,7 +141,7 @@ impl Pull {
         let mut kept = Vec::new();
         for item in old.items() {
             let pulled = match self {
-                Self::AnyOf(values) => values.view().items().any(|value| value.equals(item)),
+                Self::AnyOf(values) => values.binary_search_by(|value| value.view().compare(item)).is_ok(),
                 Self::Passing(condition) => condition.matches_leaf(item)?,
                 Self::DocumentsMatching(condition) => item.is_document() && condition.matches(item)?,
             };

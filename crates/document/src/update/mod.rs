@@ -16,9 +16,9 @@ use crate::{
     DOCUMENT_BYTES_MAX, Error, Filter, Result,
     expression::Scope,
     pipeline::Reshape,
-    regex::RegexBudget,
     validate::{check_depth, check_id, with_id},
     value::{Kind, Value, ValueBuf},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -41,23 +41,24 @@ pub struct UpdateContext {
 impl Update {
     /// Reads `u` and `arrayFilters` from an update statement.
     pub fn parse(statement: &RawDocument) -> Result<Self> {
-        let _budget = RegexBudget::open();
-        let statement = Value::from(statement);
-        let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
-        Ok(Self(match update.kind {
-            Kind::Document if is_replacement(update) => Form::Replacement(crate::trusted(update.bytes).to_owned()),
-            Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
-            Kind::Array => {
-                ensure!(
-                    array_filters.is_empty(),
-                    FailedToParse,
-                    "arrayFilters may not be specified for pipeline-style updates"
-                );
-                Form::Pipeline(Reshape::parse_update(update)?)
-            }
-            Kind::Missing => bail!(40414, "BSON field 'update.updates.u' is missing but a required field"),
-            _ => bail!(FailedToParse, "Update argument must be either an object or an array"),
-        }))
+        work::bounded(|| {
+            let statement = Value::from(statement);
+            let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
+            Ok(Self(match update.kind {
+                Kind::Document if is_replacement(update) => Form::Replacement(crate::trusted(update.bytes).to_owned()),
+                Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
+                Kind::Array => {
+                    ensure!(
+                        array_filters.is_empty(),
+                        FailedToParse,
+                        "arrayFilters may not be specified for pipeline-style updates"
+                    );
+                    Form::Pipeline(Reshape::parse_update(update)?)
+                }
+                Kind::Missing => bail!(40414, "BSON field 'update.updates.u' is missing but a required field"),
+                _ => bail!(FailedToParse, "Update argument must be either an object or an array"),
+            }))
+        })
     }
 
     pub fn is_replacement(&self) -> bool {
@@ -66,20 +67,23 @@ impl Update {
 
     /// The filter is the one that the document matched, which the positional operator consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        let _budget = RegexBudget::open();
-        let updated = self.run(document.into(), Some(filter), context)?;
-        check_size(updated)
+        work::bounded(|| {
+            let updated = self.run(document.into(), Some(filter), context)?;
+            check_size(updated)
+        })
     }
 
     /// The document to insert when nothing matched: the update, applied to the filter's equalities.
     pub fn upsert(&self, filter: &Filter, context: &UpdateContext, new_id: ObjectId) -> Result<RawDocumentBuf> {
-        let wanted = |path: &str| !self.is_replacement() || crate::path::is_within(path, "_id");
-        let seed = Modifications::seed(filter.equalities().filter(|(path, _)| wanted(path)), context)?;
-        let created = self.run((&seed).into(), None, context)?;
-        let new_id = ValueBuf::from(RawBsonRef::ObjectId(new_id));
-        let id = Value::from(&created).get("_id").present().unwrap_or(new_id.view());
-        check_id(id)?;
-        check_size(with_id(id, (&created).into()))
+        work::bounded(|| {
+            let wanted = |path: &str| !self.is_replacement() || crate::path::is_within(path, "_id");
+            let seed = Modifications::seed(filter.equalities().filter(|(path, _)| wanted(path)), context)?;
+            let created = self.run((&seed).into(), None, context)?;
+            let new_id = ValueBuf::from(RawBsonRef::ObjectId(new_id));
+            let id = Value::from(&created).get("_id").present().unwrap_or(new_id.view());
+            check_id(id)?;
+            check_size(with_id(id, (&created).into()))
+        })
     }
 
     /// There is no filter when inserting.

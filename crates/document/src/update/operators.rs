@@ -10,6 +10,7 @@ use crate::{
     Result, path,
     validate::check_depth,
     value::{Kind, Number, Pair, Value, ValueBuf},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -62,7 +63,9 @@ pub(super) fn parser(operator: &str) -> Result<fn(Value) -> Result<Operation>> {
         "$pull" => |condition| Ok(Operation::Pull(Box::new(Pull::parse(condition)?))),
         "$pullAll" => |values| {
             ensure!(values.is_array(), BadValue, "$pullAll requires an array argument but was given a {}", values.kind);
-            Ok(Operation::Pull(Box::new(Pull::AnyOf(values.into()))))
+            let mut values = values.items().map(ValueBuf::from).collect();
+            ValueBuf::sort_distinct(&mut values);
+            Ok(Operation::Pull(Box::new(Pull::AnyOf(values))))
         },
         _ => bail!(FailedToParse, "Unknown modifier: {operator}. Expected a valid update modifier or a pipeline"),
     })
@@ -181,6 +184,7 @@ fn bits(steps: Value) -> Result<Operation> {
 }
 
 fn apply_bits(steps: &[(Bitwise, Number)], old: Value, mut target: Target) -> Result<()> {
+    work::charge(8 * steps.len());
     let step = |number: Number, (operation, operand): &(Bitwise, Number)| match number.widen(*operand) {
         Pair::Ints(a, b) => Some(Number::narrowest(operation(a, b))),
         Pair::Longs(a, b) => Some(Number::Long(operation(a, b))),

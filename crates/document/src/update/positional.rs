@@ -6,6 +6,7 @@ use crate::{
     filter::{Condition, Parser, Positional},
     path,
     value::{Value, ValueBuf},
+    work,
 };
 
 #[derive(Clone, Debug)]
@@ -71,6 +72,7 @@ impl ArrayFilters {
     }
 
     fn get(&self, name: &str) -> Option<&Condition> {
+        work::charge(self.0.len() * (2 + name.len() / 32));
         self.0.iter().find(|(known, _)| known == name).map(|(_, condition)| condition)
     }
 }
@@ -80,6 +82,7 @@ pub(super) fn is_positional(path: &str) -> bool {
 }
 
 fn identifier(name: &str) -> Option<&str> {
+    work::charge(8 + name.len() / 4);
     name.strip_prefix("$[")?.strip_suffix(']')
 }
 
@@ -105,6 +108,7 @@ pub(super) fn expand(
         let mut next = Vec::new();
         for (prefix, value) in reached {
             let mut reach = |name: &str, value| {
+                work::charge(work::ENTRY_WORK + prefix.len() + name.len());
                 next.push((if prefix.is_empty() { name.to_owned() } else { format!("{prefix}.{name}") }, value))
             };
             if let Some(identifier) = identifier(name) {

@@ -10,6 +10,7 @@ use super::{UpdateContext, modifications::name_order, operators::Operation, too_
 use crate::{
     DOCUMENT_BYTES_MAX, Result, path,
     value::{IndexName, Kind, Value, Writer},
+    work,
 };
 
 #[derive(Debug)]
@@ -106,6 +107,7 @@ impl Splicer<'_> {
     }
 
     fn branch(&mut self, branch: &Branch, value: Value, in_array: bool, offset: usize) -> Result<()> {
+        work::charge(work::STEP_WORK);
         let (first, deeper) = (&branch.edits[0], offset + branch.name.len() + 1);
         if first.path.len() < deeper {
             let target =

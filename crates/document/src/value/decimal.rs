@@ -5,11 +5,16 @@ use std::{cmp::Ordering, fmt};
 
 use dec::{Context, Rounding};
 
+use crate::work;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Decimal(u128);
 
 /// The library's form, with room for 36 digits.
 pub(crate) type Unpacked = dec::Decimal<12>;
+
+/// Putting a number into digits and back.
+const DECIMAL_WORK: usize = 600;
 
 const DIGITS: u32 = 34;
 const EXPONENT_BIAS: i32 = 6176;
@@ -39,6 +44,7 @@ impl Decimal {
     /// With exactly 15 digits, as MongoDB converts: all that a double is sure to have kept of the number it was
     /// written as.
     pub(crate) fn from_double(double: f64) -> Self {
+        work::charge(DECIMAL_WORK);
         if double == 0.0 {
             return Self::finite(double.is_sign_negative(), 0, 0);
         }
@@ -50,11 +56,13 @@ impl Decimal {
         if double.fract() == 0.0 && double.abs() < 1e34 {
             return Self::finite(double.is_sign_negative(), double.abs() as u128, 0);
         }
+        work::charge(exact_work(double));
         let exact = format!("{double:.1074}");
         Self::parse(if double.abs() < 1e34 { exact.trim_end_matches('0') } else { &exact }).unwrap_or(Self(NAN))
     }
 
     pub(crate) fn parse(text: &str) -> Option<Self> {
+        work::charge(DECIMAL_WORK + 2 * text.len());
         context().parse(text).ok().map(Self::pack)
     }
 
@@ -85,6 +93,7 @@ impl Decimal {
 
     /// The coefficient and the exponent, if finite. The standard reads a coefficient of over 34 digits as zero.
     fn parts(self) -> Option<(u128, i32)> {
+        work::charge(work::STEP_WORK);
         if self.0 & INFINITY == INFINITY {
             return None;
         }
@@ -131,6 +140,7 @@ impl Decimal {
     pub(crate) fn remainder(self, divisor: Self) -> Self {
         match (self.parts(), divisor.parts()) {
             (Some((dividend, exponent)), Some((modulus @ 1.., least))) if exponent > least => {
+                work::charge(16 * exponent.abs_diff(least) as usize);
                 let rest = (least..exponent).fold(dividend % modulus, |rest, _| rest * 10 % modulus);
                 Self::finite(self.is_negative(), rest, least)
             }
@@ -147,6 +157,7 @@ impl Decimal {
     }
 
     fn unpack(self) -> Unpacked {
+        work::charge(DECIMAL_WORK);
         let sign = if self.is_negative() { 0x80 } else { 0 };
         let Some((mut coefficient, exponent)) = self.parts() else {
             let special = if self.is_nan() { 0x20 } else { 0x40 };
@@ -173,6 +184,11 @@ impl Decimal {
         let coefficient = number.coefficient_units().iter().rev().fold(0, |sum, &unit| sum * 1000 + u128::from(unit));
         Self::finite(negative, coefficient, exponent)
     }
+}
+
+/// Writing out every digit of a double, of which there are more the further it is from one.
+fn exact_work(double: f64) -> usize {
+    2_000 + 80 * (double.to_bits() >> 52 & 0x7FF).abs_diff(1023) as usize
 }
 
 fn context() -> Context<Unpacked> {
@@ -219,6 +235,7 @@ impl Scientific {
         if double == 0.0 {
             return Self::ZERO;
         }
+        work::charge(exact_work(double));
         // No double has more than 767 significant digits, so this is exact.
         let text = format!("{:.766e}", double.abs());
         let Some((mantissa, exponent)) = text.split_once('e') else { return Self::INFINITY };

@@ -3,6 +3,9 @@
 use bson::{RawBsonRef, RawDocument};
 
 use super::{Kind, Value, length, utf8};
+use crate::work;
+
+const ELEMENT_WORK: usize = 12;
 
 /// The first top-level field of that name.
 pub fn field<'a>(document: &'a RawDocument, name: &str) -> Option<RawBsonRef<'a>> {
@@ -68,9 +71,12 @@ impl<'a> Iterator for Elements<'a> {
             Kind::DbPointer => 16 + length(body),
             Kind::Regex => {
                 let pattern = terminator(body)? + 1;
-                pattern + terminator(&body[pattern..])? + 1
+                let size = pattern + terminator(&body[pattern..])? + 1;
+                work::charge(size / 2);
+                size
             }
         };
+        work::charge(ELEMENT_WORK + name.len() / 2);
         let (raw, rest) = self.rest.split_at(name.len() + 2 + size);
         self.rest = rest;
         Some(Element { name, value: Value { kind, bytes: &body[..size] }, raw })

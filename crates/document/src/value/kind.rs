@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::Value;
-use crate::Result;
+use crate::{Result, work};
 
 macro_rules! kinds {
     ($($kind:ident = $byte:literal $name:literal,)*) => {
@@ -128,6 +128,7 @@ impl Kinds {
     }
 
     pub(crate) fn contains(&self, kind: Kind) -> bool {
+        work::charge(self.0.len());
         self.0.contains(&kind)
     }
 }

@@ -15,13 +15,14 @@ mod writer;
 use bson::{RawArray, RawDocument};
 
 pub(crate) use self::{
-    decimal::{Decimal, Scientific},
+    decimal::{Decimal, Scientific, Unpacked},
     kind::{Kind, Kinds},
     number::{Number, Pair, Sum},
     owned::ValueBuf,
     writer::{ArrayWriter, IndexName, Writer},
 };
 pub use self::{elements::field, order::compare};
+use crate::work;
 pub use display::show;
 
 /// A borrowed value: its type, and the bytes that follow its name in a document. `==` means identical bytes; MongoDB's
@@ -166,6 +167,7 @@ impl<'a> From<&'a RawArray> for Value<'a> {
 }
 
 fn utf8(bytes: &[u8]) -> &str {
+    work::charge(4 + bytes.len() / 2);
     str::from_utf8(bytes).expect("validated text is UTF-8")
 }
 

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use bson::RawBsonRef;
 
 use super::{Kind, Value, ValueBuf};
+use crate::work;
 
 pub fn compare(a: RawBsonRef, b: RawBsonRef) -> Ordering {
     ValueBuf::from(a).view().compare(ValueBuf::from(b).view())
@@ -17,6 +18,7 @@ impl Value<'_> {
     }
 
     pub(crate) fn compare(self, other: Value) -> Ordering {
+        work::charge(20 + self.bytes.len().min(other.bytes.len()) / 32);
         if let (Some(a), Some(b)) = (self.number(), other.number()) {
             return a.compare(b);
         }

@@ -4,10 +4,11 @@ use bson::{RawBsonRef, RawDocumentBuf, raw::cstr};
 use smallvec::SmallVec;
 
 use super::{ArrayWriter, Decimal, Kind, Number, Value, Writer};
+use crate::work;
 
 /// Stored as a document of one unnamed field, so that `bson` can read it too. Numbers and short strings need no
 /// allocation. `==` means identical bytes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct ValueBuf(SmallVec<[u8; 36]>);
 
 /// A length, a type and an empty name.
@@ -16,6 +17,7 @@ const HEADER_BYTES: usize = 6;
 impl ValueBuf {
     pub(crate) fn new(kind: Kind, parts: &[&[u8]]) -> Self {
         let size = HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>() + 1;
+        work::charge_copy(size);
         let mut bytes = SmallVec::with_capacity(size);
         let [a, b, c, d] = (size as u32).to_le_bytes();
         bytes.extend_from_slice(&[a, b, c, d, kind as u8, 0]);
@@ -63,6 +65,12 @@ impl ValueBuf {
         document.into_value(Kind::Document)
     }
 
+    /// Readies a list for binary search. Of equal values, the first stays.
+    pub(crate) fn sort_distinct(values: &mut Vec<Self>) {
+        values.sort_by(|a, b| a.view().compare(b.view()));
+        values.dedup_by(|a, b| a.view().equals(b.view()));
+    }
+
     pub(crate) fn kind(&self) -> Kind {
         Kind::from_byte(self.0[4]).expect("written from a Kind")
     }
@@ -74,6 +82,13 @@ impl ValueBuf {
 
     pub(crate) fn as_raw(&self) -> Option<RawBsonRef<'_>> {
         super::field(crate::trusted(&self.0), "")
+    }
+}
+
+impl Clone for ValueBuf {
+    fn clone(&self) -> Self {
+        work::charge_copy(self.0.len());
+        Self(SmallVec::from_slice(&self.0))
     }
 }
 

@@ -3,6 +3,7 @@
 use bson::RawDocumentBuf;
 
 use super::{Kind, Value, ValueBuf};
+use crate::work;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Writer {
@@ -28,12 +29,13 @@ impl Writer {
     pub(crate) fn field(&mut self, name: impl AsRef<[u8]>, value: Value) {
         if !value.is_missing() {
             self.header(value.kind, name.as_ref());
-            self.bytes.extend_from_slice(value.bytes);
+            self.raw(value.bytes);
         }
     }
 
     /// Appends whole elements taken from another container.
     pub(crate) fn raw(&mut self, elements: &[u8]) {
+        work::charge_copy(elements.len());
         self.bytes.extend_from_slice(elements);
     }
 
@@ -72,6 +74,7 @@ impl Writer {
     }
 
     fn header(&mut self, kind: Kind, name: &[u8]) {
+        work::charge(32 + name.len() / 3);
         self.bytes.push(kind as u8);
         self.bytes.extend_from_slice(name);
         self.bytes.push(0);

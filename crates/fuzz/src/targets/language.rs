@@ -56,7 +56,7 @@ fn ask(case: &RawDocument, documents: &[&RawDocument]) {
     bound.into_iter().filter_map(Result::transpose).for_each(check);
     let validator = Validator::parse(&rawdoc! {"validator": part("filter").to_owned()}).unwrap_or_default();
     for document in documents {
-        let _ = validator.as_ref().map(|validator| validator.accepts(document).then(|| validator.refusal(document)));
+        let _ = validator.as_ref().map(|validator| (validator.accepts(document), validator.refusal(document)));
         let _ = filter.matches(document);
         let _ = sort.as_ref().map(|sort| sort.key(document));
         let _ = pattern.as_ref().map(|pattern| pattern.shard_key(document));

@@ -53,7 +53,11 @@ impl Worker {
     }
 
     pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
-        let specs = specs.iter().map(|spec| IndexSpec::parse(trusted(spec))).collect::<Result<Vec<_>, _>>()?;
+        let meter = waybill_document::WorkMeter::start();
+        let specs = specs
+            .iter()
+            .map(|spec| meter.check().and_then(|()| IndexSpec::parse(trusted(spec))))
+            .collect::<Result<Vec<_>, _>>()?;
         let mut created_collection = false;
         loop {
             let (route, created) = self.create_collection(namespace).await?;

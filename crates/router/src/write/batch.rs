@@ -84,7 +84,7 @@ impl Operation {
         if lent.is_some() {
             self.sent_after = Some(self.worker.cluster_time());
         }
-        let mut routed_by = None;
+        let (mut routed_by, mut pacer) = (None, self.worker.pacer());
         while let Some((index, _)) = batch.peek() {
             match self.route(namespace, create).await? {
                 Some(route) => {
@@ -96,6 +96,9 @@ impl Operation {
                     Box::pin(self.miss_for_good(&mut batch, index)).await?;
                 }
                 None => {
+                    if pacer.is_due() {
+                        Box::pin(pacer.pause()).await;
+                    }
                     batch.take(index);
                     batch.record(index, batch.writes[index].check().map(|()| Applied::default()))?;
                 }
@@ -117,13 +120,14 @@ impl Operation {
         Ok(outcomes)
     }
 
-    /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`.
+    /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`, which is one.
     async fn miss_for_good(&mut self, batch: &mut Batch, first: usize) -> Result<(), Cause> {
         let fresh = if first == batch.next { batch.writes.len() - first } else { 1 };
-        let well_formed =
-            batch.writes[first..][..fresh.min(MISSES_AT_ONCE)].iter().take_while(|write| write.check().is_ok());
+        let pacer = self.worker.pacer();
+        let others = batch.writes[first + 1..][..fresh.min(MISSES_AT_ONCE) - 1].iter();
+        let well_formed = 1 + others.take_while(|write| !pacer.is_due() && write.check().is_ok()).count();
         let number = batch.first_number + first as u32;
-        for (index, result) in (first..).zip(self.record_misses(number..number + well_formed.count() as u32).await?) {
+        for (index, result) in (first..).zip(self.record_misses(number..number + well_formed as u32).await?) {
             if !batch.stopped {
                 batch.take(index);
                 batch.record(index, Applied::from_result(result))?;
@@ -153,8 +157,11 @@ impl Operation {
     /// Sends as many of the next writes as can go together, or runs the next one alone.
     async fn step(&mut self, batch: &mut Batch, route: &Arc<Route>, id: Option<TransactionId>) -> Result<(), Cause> {
         let one_group = batch.strict && self.transaction().is_none();
-        let mut round = Round::default();
+        let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
         while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
+            if pacer.is_due() {
+                Box::pin(pacer.pause()).await;
+            }
             let has_followers = self.transaction().is_some() && index + 1 < batch.writes.len();
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
             let path = if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) };

@@ -214,8 +214,9 @@ pub(super) fn matching(
     documents: impl IntoIterator<Item = RawDocumentBuf>,
     filter: &Filter,
 ) -> Result<Vec<Document>, Error> {
-    let mut kept = Vec::new();
+    let (mut kept, meter) = (Vec::new(), waybill_document::WorkMeter::start());
     for document in documents {
+        meter.check()?;
         if filter.matches(&document)? {
             kept.push(document.into_bytes().into());
         }

@@ -24,7 +24,10 @@ pub(super) async fn find(operation: &mut Operation, namespace: &str, find: &Find
     let window = found.into_iter().skip(find.skip as usize).take(find.limit.unwrap_or(u64::MAX) as usize);
     let Some(projection) = &find.projection else { return Ok(window.collect()) };
     let projection = Projection::parse(trusted(projection))?;
-    window.map(|document| Ok(owned(projection.apply(trusted(&document), &filter)?))).collect()
+    let meter = waybill_document::WorkMeter::start();
+    window
+        .map(|document| Ok(owned(meter.check().and_then(|()| projection.apply(trusted(&document), &filter))?)))
+        .collect()
 }
 
 /// The documents of each collection that the pipeline reads.

@@ -1,0 +1,256 @@
+//! Input that would hold a primary for seconds is answered cheaply or refused, and ordinary input works at the largest
+//! sizes. With `--nocapture`, each case shows how long a unit of work took, which is how the prices are set.
+
+// The crate reads no clock, but a measurement must.
+#![allow(clippy::disallowed_methods)]
+
+mod memory_host;
+
+use std::time::Instant;
+
+use bson::{Bson, DateTime, Decimal128, Document, RawDocumentBuf, Timestamp, bson, doc};
+use waybill_document::*;
+
+const REGEX: Code = Code(51156);
+const BUDGET: Code = Code::ExceededMemoryLimit;
+
+fn raw(document: &Document) -> RawDocumentBuf {
+    document.try_into().unwrap()
+}
+
+fn measured<T>(task: impl FnOnce() -> Result<T>) -> Result<T, Code> {
+    let (meter, start) = (WorkMeter::start(), Instant::now());
+    let result = task().map_err(|error| error.code);
+    let (time, work) = (start.elapsed(), meter.read());
+    println!("{time:>10.1?} {:>6.2} ns a unit, {:?}", time.as_nanos() as f64 / work as f64, result.as_ref().err());
+    result
+}
+
+fn matches(filter: Document, a: impl Into<Bson>) -> Result<bool, Code> {
+    let (filter, document) = (raw(&filter), raw(&doc! { "a": a.into() }));
+    measured(|| Filter::parse(&filter)?.matches(&document))
+}
+
+fn updated(statement: Document, a: impl Into<Bson>) -> Result<RawDocumentBuf, Code> {
+    let (statement, document) = (raw(&statement), raw(&doc! { "a": a.into() }));
+    let context = UpdateContext { now: DateTime::MIN, timestamp: Timestamp { time: 1, increment: 1 } };
+    measured(|| Update::parse(&statement)?.apply(&document, &Filter::default(), &context))
+}
+
+fn on(pattern: &str) -> Document {
+    doc! { "a": { "$regex": pattern } }
+}
+
+fn noise(length: usize) -> String {
+    (0..length as u64).map(|place| ['a', 'b'][xxhash_rust::xxh3::xxh3_64(&place.to_le_bytes()) as usize % 2]).collect()
+}
+
+fn names(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("n{number}")).collect()
+}
+
+fn fields(count: usize, value: impl Into<Bson>) -> Document {
+    let value = value.into();
+    names(count).into_iter().map(|name| (name, value.clone())).collect()
+}
+
+fn numbers(count: i32) -> Vec<i32> {
+    (0..count).map(|number| number.wrapping_mul(1_000_003)).collect()
+}
+
+#[test]
+fn patterns_mean_what_they_do_in_mongodb() {
+    assert_eq!(matches(on(r"(?:(a\1?)b){2}"), "abab"), Ok(true));
+    assert_eq!(matches(on("a{,2}"), "zzz"), Ok(false));
+    assert_eq!(matches(on("a{,2}"), "a{,2}"), Ok(true));
+    assert_eq!(matches(on(r"^(\((?1)*\))$"), "(()())"), Ok(true));
+    assert_eq!(matches(on(r"s\b"), "Tromsø"), Ok(true));
+    assert_eq!(matches(on(r"a++a"), "aaa"), Ok(false));
+    assert_eq!(matches(on(r"^a{1, 2}\Q{,1}\E\{,1}b{1,}$"), "a{1, 2}{,1}{,1}bb"), Ok(true));
+    assert_eq!(matches(on(""), ""), Ok(true));
+}
+
+#[test]
+fn costly_patterns_are_refused() {
+    let many = |count, pattern: &str| doc! { "$or": vec![on(pattern); count] };
+    let find_all = doc! { "$expr": { "$regexFindAll": { "input": "$a", "regex": ".*x|a" } } };
+    let cases = [
+        (on(r"(a*)*\1c"), "a".repeat(40) + "bc"),
+        (on("[ab]*a[ab]{30}[cd]"), noise(8 << 20)),
+        (on("(.{100}){100}[xy]"), noise(1 << 20)),
+        (on("(?=.*[xy])a"), noise(900_000)),
+        (on("(?:(?=.*b).)*[xy]"), noise(900_000)),
+        (on("a{60000}"), ("a".repeat(59_999) + "b").repeat(100)),
+        (on(r"(?i)^(a*)\1{9}[xy]"), "a".repeat(1 << 20)),
+        (on(r"(?<=\d.{60000})."), "é".repeat(1 << 20)),
+        (on(r"\X+\d"), "🇳🇴".repeat(1 << 19)),
+        (on(r"(*sr:.*)\d"), noise(1 << 20)),
+        (on(r"^(a(?1)?)\d"), "a".repeat(1 << 20)),
+        (on(&format!(r"[{}é]*\d", r"\p{Nd}\p{Lu}".repeat(1000))), "é".repeat(4 << 20)),
+        (on(&format!(r"{}(?:a|b)*\d", "()".repeat(2000))), noise(1 << 20)),
+        (many(100_000, r"\pL{20}x"), String::new()),
+        (many(100, &format!("(?i){}", r"[\x{100}-\x{10ffff}]".repeat(500))), String::new()),
+        (many(1000, "a[ab]+[xy]"), noise(8 << 20)),
+        (many(1000, "[xy]"), noise(8 << 20)),
+        (find_all, "a".repeat(1 << 20)),
+    ];
+    for (place, (filter, text)) in cases.into_iter().enumerate() {
+        let outcome = matches(filter, text);
+        assert!(matches!(outcome, Err(REGEX | BUDGET)), "case {place}: {outcome:?}");
+    }
+    assert_eq!(matches(on("((a{1000}){1000}){1000}"), ""), Err(Code(51091)));
+}
+
+#[test]
+fn ordinary_patterns_work_on_long_text_and_in_numbers() {
+    let text = "pallet 17 left Oslo for Riga. ".repeat(500_000) + "Crate 9 lost";
+    for (pattern, expected) in [(r"(?i)crate \d+ lost$", true), (r"\bCrate\b.*lost", true), (r"^\w+@\w+\.com", false)] {
+        assert_eq!(matches(on(pattern), &text), Ok(expected), "{pattern}");
+    }
+    assert_eq!(matches(on(r"\bRiga\w+"), "Tromsø Riga ".repeat(50_000)), Ok(false));
+    assert_eq!(matches(on("^(?!.*Bergen).*Riga"), &text[..1 << 20]), Ok(true));
+    assert_eq!(matches(on("^((?!Bergen).)*$"), &text[..50_000]), Ok(true));
+    assert_eq!(matches(on(r"(\w+) \1\b"), &text[..100_000]), Ok(false));
+    let customers: Vec<_> = (0..2000).map(|number| on(&format!("^customer-{number}$"))).collect();
+    assert_eq!(matches(doc! { "$or": customers }, "customer-1999"), Ok(true));
+    assert_eq!(matches(on(&format!("^({})$", names(1200).join("|"))), "n1000"), Ok(true));
+}
+
+#[test]
+fn a_path_of_numbers_is_not_exponential() {
+    let nested = (0..80).fold(bson!(1), |inner, _| bson!([{ "0": inner }]));
+    for (steps, value, expected) in [(120, 1, true), (120, 2, false), (79, 1, false)] {
+        let meter = WorkMeter::start();
+        assert_eq!(matches(doc! { format!("a{}", ".0".repeat(steps)): value }, nested.clone()), Ok(expected));
+        assert!(meter.read() < WORK_MAX / 50);
+    }
+}
+
+#[test]
+fn long_lists_are_not_quadratic() {
+    let (all, wanted) = (names(30_000), &names(30_000)[18_000..]);
+    assert_eq!(matches(doc! { "a": { "$all": wanted } }, all.clone()), Ok(true));
+    let lacking: Vec<_> = all.iter().filter(|name| *name != "n20000").collect();
+    assert_eq!(matches(doc! { "a": { "$all": wanted } }, lacking), Ok(false));
+    let within: Vec<_> = all.chunks(7).map(|names| doc! { "b": names }).collect();
+    assert_eq!(matches(doc! { "a.b": { "$all": wanted } }, within), Ok(true));
+    assert_eq!(matches(doc! { "a": { "$elemMatch": { "$all": vec![1.0; 20] } } }, vec![0, 1]), Ok(true));
+    let kept = updated(doc! { "u": { "$pullAll": { "a": wanted } } }, all.clone());
+    assert!(kept == Ok(raw(&doc! { "a": &all[..18_000] })));
+    let trim = doc! { "$trim": { "input": "$a", "chars": "b".repeat(1 << 20) + "é" } };
+    assert_eq!(matches(doc! { "$expr": { "$eq": [trim, "x"] } }, "é".repeat(1 << 20) + "x"), Ok(true));
+    let schema = doc! { "properties": { "a": { "items": { "enum": &all } } } };
+    assert_eq!(matches(doc! { "$jsonSchema": schema }, all), Ok(true));
+}
+
+#[test]
+fn the_longest_arrays_can_be_searched_and_changed() {
+    assert_eq!(matches(doc! { "a": -5 }, numbers(1_200_000)), Ok(false));
+    assert_eq!(matches(doc! { "a": { "$in": numbers(400_000) } }, 0), Ok(true));
+    assert_eq!(matches(doc! { "$expr": { "$map": { "input": "$a", "in": 1 } } }, numbers(1_200_000)), Ok(true));
+    assert!(updated(doc! { "u": { "$pull": { "a": { "$lt": 0 } } } }, numbers(1_200_000)).is_ok());
+    assert!(updated(doc! { "u": { "$addToSet": { "a": { "$each": [1, 2] } } } }, numbers(1_200_000)).is_ok());
+    assert!(updated(doc! { "u": { "$push": { "a": { "$each": [1], "$sort": 1 } } } }, numbers(400_000)).is_ok());
+    assert!(updated(doc! { "u": { "$inc": { "a.$[]": 0 } } }, numbers(200_000)).is_ok());
+}
+
+#[test]
+fn costly_filters_are_refused() {
+    let each = |count: usize, test: Bson| doc! { "$or": vec![doc! { "a": test }; count] };
+    let mask = bson::Binary { subtype: bson::spec::BinarySubtype::Generic, bytes: vec![0xFF; 1 << 18] };
+    let cases = [
+        (each(10_000, bson!(-1)), bson!(numbers(100_000))),
+        (doc! { "$nor": [each(10_000, bson!(-1))] }, bson!(numbers(100_000))),
+        (doc! { "$or": vec![doc! { "a.x": 1 }; 10_000] }, bson!(fields(100_000, 1))),
+        (each(1000, bson!("1E-300".parse::<Decimal128>().unwrap())), bson!(vec![1.1e-300; 100_000])),
+        (doc! { "a": { "$bitsAnySet": mask } }, bson!(vec![0; 100_000])),
+        (doc! { "a": { "$type": vec![2; 100_000] } }, bson!(numbers(100_000))),
+        (doc! { format!("a.{}", "b".repeat(1 << 20)): 1 }, bson!(vec![doc! {}; 100_000])),
+        (doc! { "$jsonSchema": { "properties": { "a": { "required": names(50_000) } } } }, bson!(fields(50_000, 1))),
+        (
+            doc! { "$jsonSchema": { "properties": { "a": { "properties": fields(50_000, doc! {}) } } } },
+            bson!(fields(50_000, 1)),
+        ),
+    ];
+    for (place, (filter, value)) in cases.into_iter().enumerate() {
+        assert_eq!(matches(filter, value).err(), Some(BUDGET), "case {place}");
+    }
+}
+
+#[test]
+fn costly_expressions_are_refused() {
+    let decimal = |text: &str| bson!(text.parse::<Decimal128>().unwrap());
+    let (text, list, date) = (bson!("aé".repeat(100_000)), bson!(numbers(100_000)), bson!(DateTime::from_millis(0)));
+    let cases = [
+        (bson!({ "$add": [1, 2] }), bson!(1)),
+        (bson!("$a"), bson!("a".repeat(15 << 20))),
+        (bson!({ "$concat": ["$a", "$a", "$a"] }), bson!("a".repeat(15 << 20))),
+        (bson!({ "$substrCP": ["$a", 1, 1_000_000] }), text.clone()),
+        (bson!({ "$split": ["$a", "a"] }), text.clone()),
+        (bson!({ "$replaceAll": { "input": "$a", "find": "", "replacement": "b" } }), text.clone()),
+        (bson!({ "$indexOfCP": ["$a", "b", 199_999] }), text.clone()),
+        (bson!({ "$regexFindAll": { "input": "$a", "regex": "(.)" } }), text),
+        (bson!({ "$regexMatch": { "input": "b", "regex": "$a" } }), bson!("(a|b)+c")),
+        (bson!({ "$sortArray": { "input": "$a", "sortBy": 1 } }), list.clone()),
+        (bson!({ "$setUnion": ["$a", "$a"] }), list.clone()),
+        (bson!({ "$zip": { "inputs": ["$a", "$a"] } }), list.clone()),
+        (bson!({ "$sum": "$a" }), list),
+        (bson!({ "$mergeObjects": ["$a", "$a"] }), bson!(fields(100_000, 1))),
+        (
+            bson!({ "$dateToString": { "date": "$a", "timezone": "Europe/Oslo", "format": "%G%V".repeat(99) } }),
+            date.clone(),
+        ),
+        (bson!({ "$dateTrunc": { "date": "$a", "unit": "month", "timezone": "Europe/Oslo" } }), date),
+        (bson!({ "$toDate": "$a" }), bson!("2020-01-01T00:00:00Z")),
+        (bson!({ "$toString": "$a" }), bson!(1.1e-300)),
+        (bson!({ "$round": ["$a", 20] }), bson!(1.1e-300)),
+        (bson!({ "$toDouble": "$a" }), decimal("1.234567890123456789012345678901234E-300")),
+        (bson!({ "$mod": ["$a", decimal("7E-6000")] }), decimal("1E+6000")),
+        (bson!({ "$pow": ["$a", "$a"] }), decimal("1.234567890123456789012345678901234")),
+        (bson!({ "$ln": "$a" }), decimal("1.234567890123456789012345678901234E+6000")),
+        (bson!({ "$log10": "$a" }), decimal("1.234567890123456789012345678901234")),
+        (bson!({ "$exp": "$a" }), decimal("1234.567890123456789012345678901234")),
+        (bson!({ "$sqrt": "$a" }), decimal("1234.567890123456789012345678901234")),
+    ];
+    let repeated = |body| bson!({ "$reduce": { "input": { "$range": [0, 10_000] }, "initialValue": 0, "in": body } });
+    for (place, (body, value)) in cases.into_iter().enumerate() {
+        print!("{place:>2}");
+        assert_eq!(matches(doc! { "$expr": repeated(repeated(body)) }, value), Err(BUDGET), "case {place}");
+    }
+}
+
+#[test]
+fn costly_updates_and_stages_are_refused() {
+    let filters: Vec<_> = names(50_000).into_iter().map(|name| doc! { name: 1 }).collect();
+    assert_eq!(updated(doc! { "u": { "$set": { "b": 1 } }, "arrayFilters": filters }, 1).err(), Some(BUDGET));
+    let long = doc! { "u": { "$unset": { format!("a.$[].{}", "b".repeat(1 << 20)): 1 } } };
+    assert_eq!(updated(long, vec![doc! {}; 100_000]).err(), Some(BUDGET));
+    let renames: Document = names(50_000).iter().map(|name| (format!("a.{name}"), bson!(name))).collect();
+    assert_eq!(updated(doc! { "u": { "$rename": renames } }, fields(50_000, 1)).err(), Some(BUDGET));
+    let stages = vec![doc! { "$set": { "b": 1 } }; 1000];
+    assert_eq!(updated(doc! { "u": stages }, "a".repeat(15 << 20)).err(), Some(BUDGET));
+
+    let stages = raw(&doc! { "stages": [{ "$project": { "a": fields(9000, 1) } }] });
+    let input = [raw(&doc! { "a": vec![doc! { "x": 1 }; 500_000] })];
+    let outcome = measured(|| memory_host::aggregate(stages.get_array("stages")?, &input, 1 << 20));
+    assert_eq!(outcome.err(), Some(BUDGET));
+}
+
+#[test]
+fn a_validator_that_is_too_much_work_neither_accepts_nor_refuses() {
+    for rule in [doc! { "$nor": vec![doc! { "a": "x" }; 10_000] }, doc! { "b": { "$not": { "$regex": "^(a+)+$" } } }] {
+        let options = raw(&doc! { "validator": rule, "validationLevel": "moderate" });
+        let validator = Validator::parse(&options).unwrap().unwrap();
+        let document = raw(&doc! { "a": numbers(100_000), "b": "a".repeat(50) + "b" });
+        assert_eq!(measured(|| validator.allows(Some(&document), &document)), Err(BUDGET));
+    }
+}
+
+#[test]
+fn planning_is_bounded() {
+    let filter = Filter::parse(&raw(&doc! { "a": "x".repeat(4 << 20), "b": { "$in": numbers(100_000) } })).unwrap();
+    let spec = IndexSpec::parse(&raw(&doc! { "key": { "a": 1, "b": 1 } })).unwrap();
+    let candidates = [Candidate { spec: &spec, multikey: false }];
+    assert_eq!(measured(|| plan(&filter, None, None, &candidates)).err(), Some(BUDGET));
+    assert_eq!(spec.pattern().ranges(&filter), [KeyRange::full()]);
+}

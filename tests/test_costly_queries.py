@@ -1,0 +1,88 @@
+"""Requests that once held a primary or a router for seconds, or killed it, are answered or refused."""
+
+import threading
+
+import pytest
+from harness import Cluster, eventually, fails
+
+pytestmark = pytest.mark.waybill_only
+
+NAMES = [f"n{number}" for number in range(30_000)]
+# A fifth of the budget on each document that holds NAMES.
+SLOW = {"$or": [{"a": number} for number in range(30)]}
+
+
+@pytest.fixture(scope="module")
+def client():
+    with Cluster.running(groups=1, settings={"router_threads": 1}) as cluster:
+        with cluster.router(0, timeoutMS=None, socketTimeoutMS=30_000) as connected:
+            yield connected
+
+
+def test_patterns_are_pcres(db):
+    db.c.insert_many([{"_id": 1, "a": "zzz"}, {"_id": 2, "a": "a{,2}"}])
+    assert db.c.distinct("_id", {"a": {"$regex": "a{,2}"}}) == [2]
+    assert db.c.count_documents({"$expr": {"$regexMatch": {"input": "abab", "regex": r"(?:(a\1?)b){2}"}}}) == 2
+
+
+def test_a_path_of_numbers_in_a_filter_and_a_partial_index(db):
+    nested = 1
+    for _ in range(60):
+        nested = [{"0": nested}]
+    path = "a" + ".0" * 90
+    db.c.create_index("b", partialFilterExpression={path: 2})
+    db.c.insert_one({"a": nested})
+    assert [db.c.count_documents({path: value}) for value in (1, 2)] == [1, 0]
+
+
+def test_long_lists(db):
+    db.c.insert_one({"_id": 1, "a": NAMES})
+    assert db.c.count_documents({"a": {"$all": NAMES[18_000:]}}) == 1
+    db.c.update_one({"_id": 1}, {"$pullAll": {"a": NAMES[18_000:]}})
+    assert db.c.find_one()["a"] == NAMES[:18_000]
+    trim = {"$trim": {"input": "a" * 4_000_000 + "x", "chars": "b" * 4_000_000 + "a"}}
+    assert list(db.aggregate([{"$documents": [{"v": trim}]}])) == [{"v": "x"}]
+
+
+def test_too_much_work_is_an_error_and_never_no_match(db):
+    costly = {"$nor": [{"a": number} for number in range(20_000)]}
+    db.c.insert_one({"_id": 1, "a": NAMES})
+    db.create_collection("checked", validator=costly, validationAction="warn")
+    for attempt in (
+        lambda: db.c.find_one(costly),
+        lambda: db.c.delete_many(costly),
+        lambda: list(db.c.aggregate([{"$skip": 0}, {"$limit": 5}, {"$match": costly}])),
+        lambda: db.checked.insert_one({"a": NAMES}),
+        lambda: db.c.create_index("b", partialFilterExpression={"$or": costly["$nor"]}),
+    ):
+        with fails(146):
+            attempt()
+    assert db.c.count_documents({}) == 1
+
+
+def test_a_costly_scan_heeds_its_time_limit_and_kill_op(client, db):
+    db.c.insert_many({"_id": key, "a": NAMES} for key in range(200))
+    with fails(50):
+        db.c.find_one(SLOW, max_time_ms=200)
+    with fails(50):
+        db.command("delete", "c", deletes=[{"q": SLOW, "limit": 0}], maxTimeMS=200)
+    codes = []
+
+    def run():
+        with fails(11601) as caught:
+            db.c.find_one(SLOW)
+        codes.append(caught.value.code)
+
+    costly = threading.Thread(target=run)
+    costly.start()
+    running = lambda: client.admin.command({"currentOp": 1, "ns": db.c.full_name, "op": "query"})["inprog"]
+    client.admin.command("killOp", op=eventually(running, "the scan is listed")[0]["opid"])
+    costly.join()
+    assert codes == [11601]
+
+
+def test_a_batch_of_costly_patterns_heeds_its_time_limit(db):
+    pattern = "(?i)" + r"[\x{100}-\x{10ffff}]" * 500
+    updates = [{"q": {"a": {"$regex": pattern}}, "u": {"$set": {"b": 1}}}] * 1000
+    with fails(50):
+        db.command("update", "missing", updates=updates, maxTimeMS=200)
