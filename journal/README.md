@@ -60,6 +60,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 **Speed**
 - [The baseline](baseline.md)
 - [The load generator has its own client](load-generator.md)
+- [What the load generators were hiding](honest-generators.md)
 - [Threads and sockets](threads.md)
 - [CPU per write: the request path](cpu-per-write.md)
 - [Past capacity, transactions go first](overload.md)
