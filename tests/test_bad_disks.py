@@ -105,8 +105,8 @@ def fetch(member, path):
         return response.read().decode()
 
 
-def given_up(member):
-    lines = waybill("given-up", member["data_dir"]).splitlines()
+def given_up(member, *flags):
+    lines = waybill("given-up", member["data_dir"], *flags).splitlines()
     return [json_util.loads(line) for line in lines if line.startswith("{")]
 
 
@@ -151,7 +151,10 @@ def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_
         own.run("vouch", old["name"], "--accept-data-loss")
         own.primary("g0")
         assert pallets.find_one(added) is None
+        on_its_disk = given_up(holder, "--all")
         start(own, holder)
+        assert all(write in on_its_disk for write in given_up(holder))
+        assert kept in (write["document"]["_id"] for write in on_its_disk)
 
         writes = {write["document"]["_id"]: write for write in given_up(holder)}
         assert {write["ns"] for write in writes.values()} == {"db.pallets"}

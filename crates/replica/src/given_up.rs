@@ -16,7 +16,6 @@ use crate::Replica;
 
 /// More elections than a group will ever hold.
 const TERMS_PER_ERA: u64 = 1_000_000_000;
-const READ_BYTES: usize = 1 << 20;
 
 pub(crate) fn first_of_next_era(term: Term) -> Term {
     Term((term.0 / TERMS_PER_ERA + 1) * TERMS_PER_ERA)
@@ -76,9 +75,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         // Deltas rest on earlier entries, so those that the store lacks go too.
         let unapplied = LogIndex(self.applier.applied.index.0 + 1);
-        let from = first.unwrap_or(unapplied).min(unapplied).max(LogIndex(base.index.0 + 1));
+        let from = first.unwrap_or(unapplied).min(unapplied);
         let given_up = GivenUp { first, end };
-        let kept = self.store.set_aside(given_up, &mut readable_entries(log, from));
+        let kept = self.store.set_aside(given_up, &mut log.readable_from(from));
         if self.check(kept).is_none() {
             return false;
         }
@@ -91,16 +90,4 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.counters.histories_set_aside += 1;
         true
     }
-}
-
-/// Passes over any that are damaged.
-fn readable_entries<F: LogFiles>(log: &Log<F>, mut next: LogIndex) -> impl Iterator<Item = (LogIndex, Bytes)> {
-    let last = log.end().index;
-    let slices = std::iter::from_fn(move || {
-        let first = Some(next).filter(|next| *next <= last)?;
-        let entries = log.read(first, last, READ_BYTES).unwrap_or_default();
-        next.0 += entries.len().max(1) as u64;
-        Some((first.0..).map(LogIndex).zip(entries))
-    });
-    slices.flatten()
 }

@@ -11,9 +11,12 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use rust_rocksdb::ReadTier;
 use rust_rocksdb::checkpoint::Checkpoint;
 use waybill_protocol::{FORMAT_VERSION, LogIndex, decode, encode, unknown_format};
-use waybill_storage::{GivenUp, MemoryStore, Rows, Scan, Store, StoreError, Table};
+use waybill_storage::{
+    FileNumber, Found, GivenUp, Log, LogConfig, LogFiles, MemoryStore, Rows, Scan, Store, StoreError, Table,
+};
 
 use crate::database::Database;
 use crate::directories::{remove, sync};
@@ -62,6 +65,47 @@ impl SetAside {
         let store = path.join("store");
         let database = store.exists().then(|| Database::open_read_only(&store)).transpose()?;
         Ok(Self { given_up, entries, database, empty: MemoryStore::default() })
+    }
+
+    /// All that a stopped member holds, for one that can no longer rejoin its group. Changes nothing on the disk.
+    pub fn of_stopped_member(store: &Path, log: impl LogFiles) -> Result<Self, StoreError> {
+        let database = Database::open_read_only(&store.join("live"))?;
+        let applied = database.applied(ReadTier::All)?;
+        // It also refuses another format.
+        let config = LogConfig { segment_bytes: u64::MAX, cache_bytes: 0, salt: 0 };
+        let (log, found) =
+            Log::open(ReadOnly(log), config, applied).map_err(|error| StoreError::Failed(error.to_string()))?;
+        if let Found::Damaged(why) = found {
+            return Err(StoreError::Damaged(format!("its log: {why}")));
+        }
+        let entries = log.readable_from(LogIndex(applied.index.0 + 1)).collect();
+        let given_up = GivenUp { first: None, end: log.end().max(applied) };
+        Ok(Self { given_up, entries, database: Some(database), empty: MemoryStore::default() })
+    }
+}
+
+/// Opening a log writes its last segment again, unchanged, which a reader can do without.
+struct ReadOnly<F>(F);
+
+impl<F: LogFiles> LogFiles for ReadOnly<F> {
+    fn list(&self) -> io::Result<Vec<(FileNumber, u64)>> {
+        self.0.list()
+    }
+
+    fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.0.read(file, offset, length)
+    }
+
+    fn write(&mut self, _: FileNumber, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&mut self, _: FileNumber) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&mut self, _: FileNumber) -> io::Result<()> {
+        Ok(())
     }
 }
 

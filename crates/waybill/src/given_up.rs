@@ -1,5 +1,6 @@
 //! Prints the writes that a group gave up when an operator vouched for an old disk.
 
+use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
@@ -7,6 +8,7 @@ use anyhow::{Context, ensure};
 use bson::{Bson, Document, RawDocument, Timestamp, Uuid, doc};
 use waybill_rocks::SetAside;
 use waybill_shard::{Salvage, SalvagedWrite};
+use waybill_storage::LogDirectory;
 
 pub(crate) const HELP: &str = "\
 Each line is canonical Extended JSON, and has the last state of one document:
@@ -15,33 +17,48 @@ Each line is canonical Extended JSON, and has the last state of one document:
   document   as it was left, or as it was before the deletion; `error` takes its place if it cannot be read
   prepared   the transaction that was to write it, if this member never learnt the outcome
 
-The node may be running. Nothing is changed: remove the directory once you have what you need.";
+Without --all, the node may be running. Nothing is changed: remove the directory once you have what you need.";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// A node's data directory, or one of the directories in its `store/given-up`
     path: PathBuf,
+    /// Print every document of a stopped node instead, such as one that was replaced and so cannot rejoin
+    #[arg(long)]
+    all: bool,
 }
 
-pub(crate) fn run(Args { path }: Args) -> anyhow::Result<()> {
-    let histories =
-        if path.join("entries").exists() { vec![path.clone()] } else { SetAside::list(&path.join("store"))? };
-    ensure!(!histories.is_empty(), "nothing has been set aside in {}", path.display());
-    let mut output = BufWriter::new(std::io::stdout().lock());
+pub(crate) fn run(Args { path, all }: Args) -> anyhow::Result<()> {
+    if all {
+        ensure!(path.join("log").exists(), "{} is not a node's data directory", path.display());
+        let claim = File::open(&path)?;
+        claim.try_lock_shared().context("the node is running; stop it first")?;
+        return print(&SetAside::of_stopped_member(&path.join("store"), LogDirectory::open(path.join("log"))?)?);
+    }
+    let is_one = path.join("entries").exists();
+    let histories = if is_one { vec![path.clone()] } else { SetAside::list(&path.join("store"))? };
+    ensure!(!histories.is_empty(), "nothing has been set aside in {}; see --all", path.display());
     for path in histories {
         let history = SetAside::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let (first, last) = (history.given_up.first, history.given_up.end.index);
-        match first {
-            Some(first) => eprintln!("{}: the writes of log entries {first} to {last}", path.display()),
+        match history.given_up.first {
+            Some(first) => {
+                eprintln!("{}: the writes of log entries {first} to {}", path.display(), history.given_up.end.index);
+            }
             None => eprintln!(
                 "{}: the logs did not reach back to where the histories parted, so this is every document that the \
                  member held; compare their times with that of the failure",
                 path.display()
             ),
         }
-        Salvage::new(&history, &history.entries, first)?
-            .visit(&mut |write| anyhow::Ok(writeln!(output, "{}", describe(write).into_canonical_extjson())?))?;
+        print(&history)?;
     }
+    Ok(())
+}
+
+fn print(history: &SetAside) -> anyhow::Result<()> {
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    Salvage::new(history, &history.entries, history.given_up.first)?
+        .visit(&mut |write| anyhow::Ok(writeln!(output, "{}", describe(write).into_canonical_extjson())?))?;
     Ok(output.flush()?)
 }
 

@@ -187,6 +187,12 @@ impl<F: LogFiles> Log<F> {
         Ok(entries)
     }
 
+    /// Every entry that it holds from this one on, except for any that are damaged.
+    pub fn readable_from(&self, first: LogIndex) -> impl Iterator<Item = (LogIndex, Bytes)> {
+        let indexes = (first.0.max(self.base().index.0 + 1)..=self.index.last()).map(LogIndex);
+        indexes.filter_map(|index| Some((index, self.read(index, index, 0).ok()?.pop()?)))
+    }
+
     /// Adds as many of the entries from `first` up to `end` as lie close together in one file.
     fn read_file(&self, first: u64, end: u64, entries: &mut Vec<Bytes>) -> Result<(), Unreadable> {
         if first <= self.damaged_index.get() {
