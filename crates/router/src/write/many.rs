@@ -21,6 +21,8 @@ use crate::read::{Scan, ScanPlan};
 use crate::{Applied, Operation, WriteOp};
 
 const TRANSACTION_DOCUMENTS_MAX: usize = 1_000_000;
+const BYTES_PER_STRETCH: usize = 128 << 10;
+const STRETCH_MAX: usize = 16;
 
 /// One `updateMany` or `deleteMany` whose read has begun. From here on it must not start again, so it fails with a
 /// `Cause` and never with `Fault::Moved`.
@@ -86,9 +88,10 @@ impl ManyWrite<'_> {
     }
 
     async fn next_round(&mut self) -> Result<Vec<Document>, Cause> {
-        // The filter and the update are sent once for all of a round's statements.
+        // The filter and the update are sent once for all of a round's statements, so long ones get longer rounds.
+        let stretch = self.write.bytes().div_ceil(BYTES_PER_STRETCH).clamp(1, STRETCH_MAX);
         let (mut ids, mut bytes) = (Vec::new(), 0);
-        while Round::has_room(ids.len(), bytes) {
+        while Round::has_room(ids.len() / stretch, bytes) {
             let next = match self.found.pop_front() {
                 None => self.scan.next(self.operation).await?.map(|(_, id)| id),
                 found => found,
