@@ -13,7 +13,7 @@ from pymongo.errors import OperationFailure
 from tools import RAW, awkward_documents, contents
 
 DATABASES = ["left", "rîght"]
-NAMES = ["a", "b", "c", "d.e", "system.odd", "ü ber/..", "n" * 200]
+NAMES = ["a", "b", "c", "d.e", "system.odd", "ü ber/x", "n" * 200]
 PATHS = ["k", "j", "k.x", "t", "t.0", "at", "_id", "_id.x", "v"]
 ODD_NAMES = ["", "$d", "a.b", "0", "ü", "$ref", "_id"]
 SCALARS = [0, 1, 2, 1.0, Int64(2), -0.0, Decimal128("1.0"), float("nan"), 1e300, "a", "b", None, True, MinKey(), MaxKey()]

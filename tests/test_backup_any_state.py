@@ -115,7 +115,11 @@ def test_random_commands_leave_a_state_that_restores_and_drains(seed, tmp_path):
         assert not differences(before, restored(target, tmp_path / "slow"))
 
         before = state(client)
-        eventually(lambda: client.admin.command("removeShard", f"g{seed % 3}")["state"] == "completed", "it is drained", 300)
+        try:
+            eventually(lambda: client.admin.command("removeShard", f"g{seed % 3}")["state"] == "completed", "it is drained")
+        except AssertionError as error:
+            error.add_note(source.log_tails())
+            raise
         assert not differences(before, state(client))
 
 

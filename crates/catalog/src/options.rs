@@ -34,7 +34,10 @@ impl CollectionEntry {
             options = overlaid(&defaults(), &options);
         }
         let is_blank = |name: &str| name == "validator" && options.get_document(name).is_ok_and(RawDocument::is_empty);
-        let options: RawDocumentBuf = options.iter().flatten().filter(|(name, _)| !is_blank(name.as_str())).collect();
+        // In the order that `create` gives them, so that a restored collection is listed as its original was.
+        let order = defaults();
+        let names = order.iter().flatten().map(|(name, _)| name).filter(|name| !is_blank(name.as_str()));
+        let options: RawDocumentBuf = names.filter_map(|name| Some((name, field(&options, name.as_str())?))).collect();
         let mut next = self.redefined().with_options(&options)?;
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
