@@ -1,6 +1,6 @@
 //! What a group does by itself in a move. The simulator cannot show this: routers' own clocks cover for it.
 
-use waybill_protocol::{GroupId, Install, KeySpan, Ownership, PastMove, Request, Timestamp};
+use waybill_protocol::{GroupId, KeySpan, Ownership, PastMove, Timestamp};
 use waybill_shard::ShardConfig;
 
 use crate::primary::{GROUP, Primary};
@@ -11,13 +11,7 @@ fn a_recipients_clock_is_above_the_donors_even_after_an_election() {
     let moved = PastMove { keys: KeySpan::default(), from: GroupId(9), time: handover };
     primary.collection.ownership = Ownership { starts: vec![(Default::default(), GROUP)], moves: vec![moved] };
     primary.collection.version += 1;
-    primary
-        .call(Request::Install(Install {
-            collection: primary.collection.clone(),
-            unless_empty: None,
-            floor: Default::default(),
-        }))
-        .unwrap();
+    primary.install();
     primary.fail_over();
     assert!(primary.shard.cluster_time() > handover);
 }

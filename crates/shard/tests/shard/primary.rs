@@ -86,7 +86,7 @@ impl Primary {
         primary
     }
 
-    fn install(&mut self) {
+    pub(crate) fn install(&mut self) {
         self.call(Request::Install(Install {
             collection: self.collection.clone(),
             unless_empty: None,

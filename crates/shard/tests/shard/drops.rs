@@ -1,0 +1,88 @@
+//! What a backup can still read of a collection that has been dropped, and when that ends.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+use waybill_storage::{Scan, Store, Table};
+
+use crate::primary::*;
+
+const HISTORY_MS: u64 = 400;
+
+/// With one document, and a time after it was written.
+fn with_a_pallet() -> (Primary, Timestamp) {
+    let mut primary = Primary::new(ShardConfig { history: Duration::from_millis(HISTORY_MS), ..Default::default() });
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
+    let time = primary.begin().snapshot;
+    (primary, time)
+}
+
+fn drop_collection(primary: &mut Primary) {
+    (primary.collection.dropped, primary.collection.version) = (true, 2);
+    primary.install();
+}
+
+fn read_stored(primary: &mut Primary, time: Timestamp) -> RequestId {
+    let read = primary.read_request(query(rawdoc! {}), ReadTime::At(time), None);
+    primary.send(Request::Read(Read { yields: Yield::Stored, ..read }))
+}
+
+fn count_stored(primary: &mut Primary, time: Timestamp) -> Result<usize, Code> {
+    let read = read_stored(primary, time);
+    match primary.await_answer(read) {
+        Err(Failure::Error(error)) => Err(error.code),
+        answer => Ok(page(answer).documents.len()),
+    }
+}
+
+fn has_rows(primary: &Primary) -> bool {
+    let scan = Scan { table: Table::Documents, start: &[], end: &[0xFF], reverse: false, one_document: false };
+    primary.store.scan(scan).advance().unwrap()
+}
+
+#[test]
+fn a_dropped_collections_documents_stay_while_an_earlier_time_is_held() {
+    let (mut primary, time) = with_a_pallet();
+    primary.oldest_snapshot = Some(time);
+    drop_collection(&mut primary);
+    primary.fail_over();
+    primary.pass(4 * HISTORY_MS);
+    assert_eq!(count_stored(&mut primary, time), Ok(1));
+
+    primary.oldest_snapshot = None;
+    primary.pass(4 * HISTORY_MS);
+    assert_eq!(count_stored(&mut primary, time), Err(Code::SnapshotUnavailable));
+    assert!(!has_rows(&primary));
+}
+
+#[test]
+fn a_full_disk_gets_its_space_back_from_a_drop_at_once() {
+    let (mut primary, time) = with_a_pallet();
+    primary.oldest_snapshot = Some(time);
+    primary.shard.set_disk_full(true);
+    drop_collection(&mut primary);
+    primary.pass(HISTORY_MS);
+    assert_eq!(count_stored(&mut primary, time), Err(Code::SnapshotUnavailable));
+    assert!(!has_rows(&primary));
+}
+
+#[test]
+fn a_transaction_prepared_before_a_drop_is_whole_in_a_backup() {
+    for fails_over in [false, true] {
+        let (mut primary, _) = with_a_pallet();
+        let mut transaction = primary.begin();
+        primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": 2 })));
+        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        drop_collection(&mut primary);
+        if fails_over {
+            primary.fail_over();
+        }
+        let read = read_stored(&mut primary, time);
+        primary.pass(10);
+        primary.call(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }).unwrap();
+        assert_eq!(page(primary.await_answer(read)).documents.len(), 2);
+    }
+}
