@@ -11,7 +11,9 @@ time, and applications rest on it. We could refuse such filters, but `{a: {$gt: 
 
 The last condition to run decides, and MongoDB first simplifies a filter and then sorts it by kind and path. We guessed that
 projections do the same, and 340 of 15,000 random cases differed: a projection uses the filter simplified but *not* sorted.
-Three of those were another oddity, that an `$or` of one repeated equality becomes an `$in` and stays one. Then none differed.
+Three of those were another oddity, that an `$or` of one repeated equality becomes an `$in` and stays one. Then none differed,
+and a fresh seed of 15,000 found one more: an `$or` with a branch that never holds must collapse before its neighbours are ordered.
+A third seed found none.
 
 The filter is rewritten only when a `$` asks for its position, so other requests pay nothing. The same run showed that
 `findAndModify` with a positional projection of the new document wrote first and failed afterwards. It is now refused.

@@ -114,8 +114,13 @@ impl Condition {
         }
     }
 
-    pub(super) fn any_of(conditions: Vec<Self>) -> Self {
+    pub(super) fn any_of(mut conditions: Vec<Self>) -> Self {
+        conditions.retain(|condition| !condition.is_never());
         <[Self; 1]>::try_from(conditions).map_or_else(Self::Or, |[only]| only)
+    }
+
+    pub(super) fn is_never(&self) -> bool {
+        matches!(self, Self::Or(branches) if branches.is_empty())
     }
 
     pub(super) fn negated(self) -> Self {

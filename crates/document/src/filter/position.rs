@@ -33,7 +33,7 @@ fn simplify(condition: &Condition) -> Condition {
     work::charge(work::ENTRY_WORK);
     match condition {
         Condition::And(conditions) => match conditions.iter().map(simplify).collect() {
-            Condition::And(conditions) if conditions.iter().any(is_never) => Condition::Or(Vec::new()),
+            Condition::And(conditions) if conditions.iter().any(Condition::is_never) => Condition::Or(Vec::new()),
             other => other,
         },
         Condition::Or(conditions) => simplify_or(conditions),
@@ -88,10 +88,6 @@ fn as_in(branches: &[Condition]) -> Option<Condition> {
     }
     values.sort_by(|a, b| a.view().compare(b.view()));
     Some(Condition::Path(shared.clone(), Test::In(values, regexes)))
-}
-
-fn is_never(condition: &Condition) -> bool {
-    matches!(condition, Condition::Or(branches) if branches.is_empty())
 }
 
 fn sort(condition: &mut Condition) {
