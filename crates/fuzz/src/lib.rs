@@ -1,4 +1,5 @@
-//! Coverage-guided fuzzing of the cores. A target takes any bytes, and must return without a panic.
+//! Coverage-guided fuzzing of the cores. A target takes any bytes, and must return without a panic, in
+//! bounded memory, and in about as long as the work that the query engine counted should take.
 //!
 //! Targets keep up with the code by themselves: their vocabulary is every word that the source quotes, their seeds
 //! are the golden cases and the router's own list of commands, and forged messages are edits of real traffic.

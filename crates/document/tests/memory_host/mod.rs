@@ -11,8 +11,8 @@ use std::{
 use bson::{RawArray, RawDocument, RawDocumentBuf};
 use waybill_document::*;
 
-/// Every collection has these documents.
-struct MemoryHost<'a>(&'a [RawDocumentBuf]);
+/// Every collection has these documents. The meter stands in for a time limit.
+struct MemoryHost<'a>(&'a [RawDocumentBuf], WorkMeter);
 
 #[derive(Debug)]
 struct MemoryFiles;
@@ -31,7 +31,8 @@ pub(crate) fn aggregate(
     let environment = Environment { database: "d".into(), resources: resources.clone(), ..Environment::default() };
     let run = async {
         let (mut pipeline, mut results) = (Pipeline::parse(Some("d.c"), stages, environment)?, Vec::new());
-        while let Some(result) = pipeline.next(&mut MemoryHost(input)).await? {
+        let mut host = MemoryHost(input, WorkMeter::start());
+        while let Some(result) = pipeline.next(&mut host).await? {
             results.push(result);
         }
         Ok(results)
@@ -87,7 +88,8 @@ impl Host for MemoryHost<'_> {
     }
 
     fn pause(&mut self, _: usize) -> Option<Task<'_, ()>> {
-        None
+        let expired = async { Err(Error::new(Code::MaxTimeMSExpired, "the pipeline has run for too long")) };
+        (self.1.read() > 4 * WORK_MAX).then(|| Box::pin(expired) as Task<()>)
     }
 }
 

@@ -8,10 +8,17 @@
 use std::backtrace::Backtrace;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant};
 use std::{env, fs, panic};
 
 use libfuzzer_sys::{Corpus, fuzz_crossover, fuzz_mutator, fuzz_target, fuzzer_mutate};
+use waybill_document::WorkMeter;
 use waybill_fuzz::{Mutator, TARGETS, Target};
+
+/// For what is not the query engine's work, such as simulating a cluster.
+const TIME_ALLOWED: Duration = Duration::from_secs(2);
+/// One is usual, but this build counts its branches and checks its sums.
+const NANOS_PER_WORK: u64 = 12;
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let name = env::var("FUZZ_TARGET").unwrap_or_default();
@@ -22,7 +29,7 @@ static MUTATOR: LazyLock<Mutator> = LazyLock::new(|| Mutator::new(Path::new(".")
 static PANIC: Mutex<(String, String)> = Mutex::new((String::new(), String::new()));
 
 fuzz_target!(init: start(), |input: &[u8]| -> Corpus {
-    if panic::catch_unwind(|| (TARGET.run)(input)).is_ok() {
+    if panic::catch_unwind(|| run_in_time(input)).is_ok() {
         return Corpus::Keep;
     }
     let (place, message) = PANIC.lock().unwrap().clone();
@@ -49,6 +56,17 @@ fuzz_crossover!(|input: &[u8], donor: &[u8], out: &mut [u8], seed: u32| {
     };
     fill(out, &child).unwrap_or(0)
 });
+
+/// Work that the budget does not count shows as time. A slow input is run again, in case the machine was busy.
+#[allow(clippy::disallowed_methods, reason = "this is no core")]
+fn run_in_time(input: &[u8]) {
+    let is_in_time = |_| {
+        let (meter, start) = (WorkMeter::start(), Instant::now());
+        (TARGET.run)(input);
+        start.elapsed() < TIME_ALLOWED + Duration::from_nanos(NANOS_PER_WORK * meter.read() as u64)
+    };
+    assert!((0..3).any(is_in_time), "it took far longer than the work that was counted");
+}
 
 fn start() {
     let seeds = directory("seeds");
