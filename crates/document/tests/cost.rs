@@ -68,6 +68,7 @@ fn patterns_mean_what_they_do_in_mongodb() {
     assert_eq!(matches(on(r"a++a"), "aaa"), Ok(false));
     assert_eq!(matches(on(r"^a{1, 2}\Q{,1}\E\{,1}b{1,}$"), "a{1, 2}{,1}{,1}bb"), Ok(true));
     assert_eq!(matches(on(""), ""), Ok(true));
+    assert_eq!(matches(doc! { "$expr": { "$regexMatch": { "input": "$a", "regex": "(?i)é?" } } }, ""), Ok(true));
 }
 
 #[test]

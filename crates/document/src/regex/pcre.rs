@@ -63,7 +63,7 @@ impl Compiled {
         let (mut error, mut offset) = (0, 0);
         // SAFETY: the pointer and length are a live string's, and a null context means the defaults.
         let code = unsafe {
-            pcre2_compile_8(pattern.as_ptr(), pattern.len(), options, &mut error, &mut offset, ptr::null_mut())
+            pcre2_compile_8(address(pattern), pattern.len(), options, &mut error, &mut offset, ptr::null_mut())
         };
         NonNull::new(code).map(Self).ok_or(error)
     }
@@ -123,7 +123,7 @@ impl Matcher<'_> {
         // the search, and is replaced before the next.
         let outcome = unsafe {
             pcre2_set_callout_8(context, callout, ptr::from_mut(&mut observer).cast());
-            pcre2_match_8(code, text.as_ptr(), text.len(), start, PCRE2_NO_UTF_CHECK, data, context)
+            pcre2_match_8(code, address(text), text.len(), start, PCRE2_NO_UTF_CHECK, data, context)
         };
         match outcome {
             0.. => Ok(true),
@@ -174,6 +174,12 @@ impl Progress {
         let offsets = unsafe { std::slice::from_raw_parts(self.offsets, 2 * self.capture_top as usize) };
         groups(offsets).flatten().map(|group| group.len()).max().unwrap_or(0)
     }
+}
+
+/// An empty string may have the address 1, from which PCRE2 would subtract a character's length and wrap around.
+fn address(text: &str) -> *const u8 {
+    static EMPTY: [u8; 1] = [0];
+    if text.is_empty() { EMPTY.as_ptr() } else { text.as_ptr() }
 }
 
 fn groups(offsets: &[usize]) -> impl Iterator<Item = Option<Range<usize>>> {

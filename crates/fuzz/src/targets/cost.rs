@@ -124,7 +124,7 @@ const TEXTS: [&str; 8] = ["a", "ab", "aaab", "é", "aé\n", "a 1", "🇳🇴", "
 /// A text, from the first two bytes, and a pattern, from two bytes for each item.
 pub(super) fn regex(input: &[u8]) {
     let [text, length, items @ ..] = input else { return };
-    let text = TEXTS[usize::from(text % 8)].repeat(1 << (length % 20)) + ["", "b"][usize::from(text / 8 % 2)];
+    let text = TEXTS[usize::from(text % 8)].repeat(1 << (length % 21) >> 1) + ["", "b"][usize::from(text / 8 % 2)];
     let (mut pattern, mut depth) = (String::new(), 0);
     for item in items.chunks_exact(2).take(24) {
         let (choice, quantifier) = (usize::from(item[0]), QUANTIFIERS[usize::from(item[1] % 16)]);
