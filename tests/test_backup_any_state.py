@@ -10,7 +10,9 @@ import json
 import os
 import threading
 
+import bson
 import pytest
+from bson.raw_bson import RawBSONDocument
 from commotion import Commotion, state
 from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient
@@ -236,6 +238,17 @@ def test_an_index_cannot_give_a_document_more_entries_than_an_insert_may(old, ro
         old.shop.things.create_index([("tags", -1)])
     [home] = locate(old.shop.things, [{"_id": 1}])
     old.admin.command("moveCollection", "shop.things", toShard="g1" if home == "g0" else "g0")
+    round_trip()
+
+
+def test_a_filter_that_repeats_a_field_keeps_both_conditions(old, round_trip):
+    body = bson.encode({"n": {"$gt": 1}})[4:-1] + bson.encode({"n": {"$lt": 5}})[4:]
+    between = RawBSONDocument((len(body) + 4).to_bytes(4, "little") + body)
+    old.shop.things.insert_many({"site": 1, "n": number} for number in range(3))
+    old.shop.command("createIndexes", "things", indexes=[{"key": {"site": 1}, "name": "one", "unique": True, "partialFilterExpression": between}])
+    old.shop.command("collMod", "things", validator=between)
+    old.shop.command("create", "some", viewOn="things", pipeline=[{"$match": between}])
+    old.shop.command("createUser", "ann", pwd="s3cret", roles=[], customData=between)
     round_trip()
 
 

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bson::{Binary, Document, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_bench::{Caller, Deployment};
 
 pub(crate) const ADMIN: &str = "admin";
@@ -124,10 +124,10 @@ impl Client {
         }
     }
 
-    pub(crate) fn all(&mut self, database: &str, command: &RawDocument) -> Result<Vec<Document>> {
+    pub(crate) fn all(&mut self, database: &str, command: &RawDocument) -> Result<Vec<RawDocumentBuf>> {
         let mut all = Vec::new();
         self.each(database, command, |document| {
-            all.push(document.try_into()?);
+            all.push(document.to_owned());
             Ok(())
         })?;
         Ok(all)

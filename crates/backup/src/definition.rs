@@ -1,8 +1,9 @@
 //! All of a collection but its documents: reading that from one cluster, and making it in another.
 
 use anyhow::{Context, Result};
-use bson::{Bson, Document, RawDocumentBuf, doc, rawdoc};
+use bson::{Bson, Document, RawDocument, RawDocumentBuf, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
+use waybill_document::field;
 
 use crate::client::{ADMIN, Client, code_of, documents};
 
@@ -18,8 +19,9 @@ pub(crate) struct Definition {
     /// `collection` or `view`, unless it comes from MongoDB.
     pub(crate) kind: String,
     pub(crate) uuid: Option<Vec<u8>>,
-    pub(crate) options: Document,
-    pub(crate) indexes: Vec<Document>,
+    /// These stay as bytes, since a filter or a pipeline may repeat a field's name.
+    pub(crate) options: RawDocumentBuf,
+    pub(crate) indexes: Vec<RawDocumentBuf>,
     pub(crate) shard_key: Option<Document>,
 }
 
@@ -48,13 +50,12 @@ impl Definition {
                 };
                 let namespace = format!("{database}.{name}");
                 let sharding = keys.iter().find(|entry| entry.get_str("_id").is_ok_and(|id| id == namespace));
+                let key = sharding.and_then(|entry| entry.get_document("key").ok());
                 definitions.push(Self {
-                    uuid: match entry.get_document("info").ok().and_then(|info| info.get("uuid")) {
-                        Some(Bson::Binary(uuid)) => Some(uuid.bytes.clone()),
-                        _ => None,
-                    },
-                    options: entry.get_document("options").cloned().unwrap_or_default(),
-                    shard_key: sharding.and_then(|entry| entry.get_document("key").ok()).cloned(),
+                    uuid: (entry.get_document("info").and_then(|info| info.get_binary("uuid")).ok())
+                        .map(|uuid| uuid.bytes.to_vec()),
+                    options: entry.get_document("options").map(ToOwned::to_owned).unwrap_or_default(),
+                    shard_key: key.map(Document::try_from).transpose()?,
                     database: database.clone(),
                     name: name.to_owned(),
                     kind: kind.to_owned(),
@@ -70,44 +71,43 @@ impl Definition {
     }
 
     pub(crate) fn is_view(&self) -> bool {
-        self.options.contains_key("viewOn")
+        field(&self.options, "viewOn").is_some()
     }
 
     pub(crate) fn create(&self, client: &mut Client) -> Result<()> {
-        let mut command = doc! {"create": &self.name};
-        command.extend(self.options.clone());
-        run(client, &self.database, command)
+        self.create_by(client, rawdoc! {"create": self.name.as_str()})
+    }
+
+    fn create_by(&self, client: &mut Client, mut command: RawDocumentBuf) -> Result<()> {
+        self.options.iter().flatten().for_each(|(name, value)| command.append(name, value));
+        client.run(&self.database, &command).map(drop)
     }
 
     /// Whether or not it can be read: views that were defined at the same moment may form a cycle, or too long a chain.
     pub(crate) fn create_view_as_it_was(&self, client: &mut Client) -> Result<()> {
-        let mut command = doc! {"create": &self.name, "checkNesting": false};
-        command.extend(self.options.clone());
-        run(client, &self.database, command).with_context(|| format!("cannot create {}", self.namespace()))
+        let command = rawdoc! {"create": self.name.as_str(), "checkNesting": false};
+        self.create_by(client, command).with_context(|| format!("cannot create {}", self.namespace()))
     }
 
-    pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &Document> {
+    pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &RawDocumentBuf> {
         self.indexes.iter().filter(|index| index.get_str("name").ok() != Some("_id_"))
     }
 
-    pub(crate) fn create_index(&self, client: &mut Client, mut index: Document) -> Result<()> {
+    pub(crate) fn create_index(&self, client: &mut Client, index: &RawDocument) -> Result<()> {
         // Older versions of MongoDB list this, and nothing depends on it.
-        index.remove("ns");
-        run(client, &self.database, doc! {"createIndexes": &self.name, "indexes": [index]})
+        let command = rawdoc! {"createIndexes": self.name.as_str(), "indexes": [without(index, "ns")]};
+        client.run(&self.database, &command).map(drop)
     }
 
-    /// TTL indexes expire nothing until `start_expiry`.
-    pub(crate) fn create_indexes_without_expiry(&self, client: &mut Client) -> Result<()> {
-        self.secondary_indexes().cloned().try_for_each(|mut index| {
-            index.remove(LIFETIME);
-            self.create_index(client, index)
-        })
+    /// A TTL index expires nothing until `start_expiry`.
+    pub(crate) fn create_index_without_expiry(&self, client: &mut Client, index: &RawDocument) -> Result<()> {
+        self.create_index(client, &without(index, LIFETIME))
     }
 
     pub(crate) fn start_expiry(&self, client: &mut Client) -> Result<()> {
         for index in self.secondary_indexes() {
-            if let Some(lifetime) = index.get(LIFETIME) {
-                let index = doc! {"name": index.get_str("name")?, LIFETIME: lifetime};
+            if let Some(lifetime) = field(index, LIFETIME) {
+                let index = doc! {"name": index.get_str("name")?, LIFETIME: Bson::try_from(lifetime)?};
                 run(client, &self.database, doc! {"collMod": &self.name, "index": index})?;
             }
         }
@@ -133,7 +133,8 @@ impl Definition {
     }
 
     /// Gives each group an equal run of these ranges. If that is refused, the balancer spreads them later.
-    pub(crate) fn spread(&self, client: &mut Client, boundaries: &[Document]) -> Result<()> {
+    pub(crate) fn spread(&self, client: &mut Client, boundaries: &[RawDocumentBuf]) -> Result<()> {
+        let boundaries = &boundaries.iter().map(Document::try_from).collect::<Result<Vec<_>, _>>()?;
         let first_field = self.shard_key.as_ref().and_then(|key| key.values().next());
         if boundaries.is_empty() || first_field.is_none_or(|kind| kind.as_str().is_some()) {
             return Ok(());
@@ -169,6 +170,10 @@ impl Definition {
             outcome => outcome,
         }
     }
+}
+
+fn without(document: &RawDocument, unwanted: &str) -> RawDocumentBuf {
+    document.iter().flatten().filter(|(name, _)| name.as_str() != unwanted).collect()
 }
 
 pub(crate) fn list_databases(client: &mut Client) -> Result<Vec<String>> {

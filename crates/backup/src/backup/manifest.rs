@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, Timestamp};
+use bson::{RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::checksums::{Summed, Sums};
@@ -49,10 +49,10 @@ pub(super) struct DataFile {
 /// A document that is kept as Extended JSON, or as its bytes if that would change it.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "serde_json::Value", into = "serde_json::Value")]
-pub(super) struct Extended(pub(super) Document);
+pub(super) struct Extended(RawDocumentBuf);
 
 impl Manifest {
-    pub(super) fn new(time: Timestamp, collections: Vec<Collection>, users: Vec<Document>) -> Self {
+    pub(super) fn new(time: Timestamp, collections: Vec<Collection>, users: Vec<RawDocumentBuf>) -> Self {
         Self { format: FORMAT, time: (time.time, time.increment), collections, users: extend(users) }
     }
 
@@ -94,9 +94,13 @@ impl Manifest {
 }
 
 impl Collection {
-    pub(super) fn new(definition: Definition, boundaries: Vec<Document>) -> Self {
+    pub(super) fn new(definition: Definition, boundaries: Vec<RawDocumentBuf>) -> Self {
         let Definition { database, name, options, indexes, shard_key, .. } = definition;
-        let (options, indexes, shard_key) = (Extended(options), extend(indexes), shard_key.map(Extended));
+        let (options, indexes, shard_key) = (
+            Extended(options),
+            extend(indexes),
+            shard_key.map(|key| Extended((&key).try_into().expect("it came from BSON"))),
+        );
         Self { database, name, options, indexes, shard_key, boundaries: extend(boundaries), files: Vec::new() }
     }
 
@@ -106,25 +110,24 @@ impl Collection {
             name: self.name.clone(),
             options: self.options.0.clone(),
             indexes: plain(&self.indexes),
-            shard_key: self.shard_key.clone().map(|key| key.0),
+            shard_key: self.shard_key.as_ref().map(|key| (&key.0).try_into().expect("it has been validated")),
             ..Definition::default()
         }
     }
 }
 
-fn extend(documents: Vec<Document>) -> Vec<Extended> {
+fn extend(documents: Vec<RawDocumentBuf>) -> Vec<Extended> {
     documents.into_iter().map(Extended).collect()
 }
 
-pub(super) fn plain(documents: &[Extended]) -> Vec<Document> {
+pub(super) fn plain(documents: &[Extended]) -> Vec<RawDocumentBuf> {
     documents.iter().map(|document| document.0.clone()).collect()
 }
 
 impl From<Extended> for serde_json::Value {
     fn from(Extended(document): Extended) -> Self {
-        let bytes = document.to_vec().expect("it came from BSON");
-        let is_exact = json::write(waybill_document::trusted(&bytes)).is_ok();
-        if is_exact { json::of(document) } else { bytes.into() }
+        let exact = json::write(&document).and_then(|text| json::parse(text.as_bytes()));
+        exact.unwrap_or_else(|_| document.into_bytes().into())
     }
 }
 
@@ -133,8 +136,8 @@ impl TryFrom<serde_json::Value> for Extended {
 
     fn try_from(value: serde_json::Value) -> Result<Self> {
         if !value.is_array() {
-            return json::to_document(value).map(Self);
+            return Ok(Self((&json::to_document(value)?).try_into()?));
         }
-        Ok(Self(waybill_document::validate(&serde_json::from_value::<Vec<u8>>(value)?)?.try_into()?))
+        Ok(Self(waybill_document::validate(&serde_json::from_value::<Vec<u8>>(value)?)?.to_owned()))
     }
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
-use bson::{Document, RawDocument, RawDocumentBuf};
+use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
 use waybill_catalog::{CollectionEntry, Layout, SystemCollection};
 use waybill_document::{EntryBytes, Error, IndexSpec, KeyPattern, check_stored, encode_id, field, show};
@@ -70,15 +70,14 @@ pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs:
 
 impl Rules {
     fn of(definition: &Definition) -> Result<Self> {
-        let raw = |document: &Document| RawDocumentBuf::try_from(document);
         let blank = SystemCollection::Nothing.route().entry().clone();
-        let mut entry = CollectionEntry::with_options(blank, &raw(&definition.options)?).map_err(plainly)?;
+        let mut entry = CollectionEntry::with_options(blank, &definition.options).map_err(plainly)?;
         let mut shard_key = None;
-        if let Some(key) = definition.shard_key.as_ref().map(raw).transpose()? {
+        if let Some(key) = definition.shard_key.as_ref().map(RawDocumentBuf::try_from).transpose()? {
             entry = entry.shard_in_place(&key, &entry.layout.groups()).map_err(plainly)?;
             shard_key = Some(Layout::parse_shard_key(&key).map_err(plainly)?);
         }
-        let indexes = definition.secondary_indexes().map(|index| IndexSpec::parse(&raw(index)?).map_err(plainly));
+        let indexes = definition.secondary_indexes().map(|index| IndexSpec::parse(index).map_err(plainly));
         let indexes = indexes.collect::<Result<Vec<_>>>()?;
         let (_, ids) = entry.begin_indexes(&indexes).map_err(plainly)?;
         ensure!(ids.len() == indexes.len(), "it has a second index on _id");

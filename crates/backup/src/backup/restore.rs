@@ -9,7 +9,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use bson::{Document, doc, rawdoc};
+use bson::raw::CStr;
+use bson::{RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
 use waybill_bench::Deployment;
 
 use super::checksums::Sums;
@@ -122,7 +123,9 @@ impl Restore<'_> {
             let client = &mut self.client;
             (staged.create(client))
                 .and_then(|()| staged.shard_without_index(client))
-                .and_then(|()| staged.create_indexes_without_expiry(client))
+                .and_then(|()| {
+                    staged.secondary_indexes().try_for_each(|index| staged.create_index_without_expiry(client, index))
+                })
                 .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
                 .with_context(|| format!("cannot create {}", real.namespace()))?;
             files.extend(collection.files.iter().map(|file| (real.namespace(), staged.name.clone(), file)));
@@ -168,11 +171,11 @@ impl Restore<'_> {
         let marker = staged.iter().find(|name| name.starts_with(PUBLISHING) && name.ends_with(run_name));
         ensure!(marker.is_some(), "another restore has begun");
         run(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
-        own_account.map_or(Ok(()), |user| send_user(&mut self.client, "updateUser", &user))
+        own_account.map_or(Ok(()), |user| send_user(&mut self.client, cstr!("updateUser"), &user))
     }
 
     /// Returns our own user, if that is to be replaced. It must come last, since it may end our rights.
-    fn restore_users(&mut self) -> Result<Option<Document>> {
+    fn restore_users(&mut self) -> Result<Option<RawDocumentBuf>> {
         let status = self.client.run(ADMIN, &rawdoc! {"connectionStatus": 1})?;
         let own = documents(status.get_document("authInfo")?, "authenticatedUsers")?.pop();
         let mut own_account = None;
@@ -180,13 +183,13 @@ impl Restore<'_> {
             let (name, database) = (user.get_str("user")?, user.get_str("db")?);
             let is_own = own
                 .is_some_and(|own| (own.get_str("user").ok(), own.get_str("db").ok()) == (Some(name), Some(database)));
-            match send_user(&mut self.client, "createUser", &user) {
+            match send_user(&mut self.client, cstr!("createUser"), &user) {
                 Err(error) if code_of(&error) != Some(USER_EXISTS) => return Err(error),
                 Err(_) if !self.args.replace_users => {
                     eprintln!("The cluster already has {name}@{database}, who is kept.")
                 }
                 Err(_) if is_own => own_account = Some(user),
-                Err(_) => send_user(&mut self.client, "updateUser", &user)?,
+                Err(_) => send_user(&mut self.client, cstr!("updateUser"), &user)?,
                 Ok(()) => {}
             }
         }
@@ -211,13 +214,14 @@ impl Restore<'_> {
     }
 }
 
-fn send_user(client: &mut Client, verb: &str, user: &Document) -> Result<()> {
+fn send_user(client: &mut Client, verb: &CStr, user: &RawDocument) -> Result<()> {
     let (name, database) = (user.get_str("user")?, user.get_str("db")?);
-    let mut command = doc! {verb: name};
-    command.extend(
-        user.clone().into_iter().filter(|(field, _)| matches!(&field[..], "credentials" | "roles" | "customData")),
-    );
-    run(client, database, command).with_context(|| format!("cannot restore the user {name}@{database}"))
+    let mut command = RawDocumentBuf::new();
+    command.append(verb, name);
+    let kept =
+        user.iter().flatten().filter(|(field, _)| matches!(field.as_str(), "credentials" | "roles" | "customData"));
+    kept.for_each(|(field, value)| command.append(field, value));
+    client.run(database, &command).map(drop).with_context(|| format!("cannot restore the user {name}@{database}"))
 }
 
 fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Bson, Document, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{Document, RawBsonRef, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_bench::Deployment;
 
 use super::checksums::{Summed, Sums};
@@ -47,13 +47,13 @@ const SNAPSHOT_UNAVAILABLE: i32 = 246;
 struct Snapshot {
     time: Timestamp,
     collections: Vec<Listed>,
-    users: Vec<Document>,
+    users: Vec<RawDocumentBuf>,
 }
 
 struct Listed {
     definition: Definition,
     /// Where each range begins, but for the first.
-    boundaries: Vec<Document>,
+    boundaries: Vec<RawDocumentBuf>,
     groups: Vec<String>,
 }
 
@@ -163,7 +163,7 @@ impl Snapshot {
         // A cursor does not outlive its router.
         let entries =
             (1..ATTEMPTS).fold(client.all(ADMIN, &command), |it, _| it.or_else(|_| client.all(ADMIN, &command)));
-        let (users, others): (Vec<_>, _) = entries?.into_iter().partition(|entry| entry.contains_key("user"));
+        let (users, others): (Vec<_>, _) = entries?.into_iter().partition(|entry| entry.get_str("user").is_ok());
         let mut collections = others.iter().map(Listed::read).collect::<Result<Vec<_>>>()?;
         collections.sort_by_cached_key(|listed| listed.definition.namespace());
         let is_restoring = collections.iter().any(|listed| listed.definition.database == STAGING);
@@ -173,19 +173,19 @@ impl Snapshot {
 }
 
 impl Listed {
-    fn read(entry: &Document) -> Result<Self> {
-        let items = |field| entry.get_array(field).into_iter().flatten();
-        let documents = |field| items(field).filter_map(Bson::as_document).cloned().collect();
+    fn read(entry: &RawDocumentBuf) -> Result<Self> {
+        let items = |field| entry.get_array(field).into_iter().flatten().flatten();
+        let documents = |field| items(field).filter_map(RawBsonRef::as_document).map(ToOwned::to_owned).collect();
         let (database, name) = entry.get_str("ns")?.split_once('.').context("a malformed reply")?;
         let definition = Definition {
             database: database.to_owned(),
             name: name.to_owned(),
-            options: entry.get_document("options")?.clone(),
+            options: entry.get_document("options")?.to_owned(),
             indexes: documents("indexes"),
-            shard_key: entry.get_document("key").ok().cloned(),
+            shard_key: entry.get_document("key").ok().map(Document::try_from).transpose()?,
             ..Definition::default()
         };
-        let groups = items("groups").filter_map(Bson::as_str).map(str::to_owned).collect();
+        let groups = items("groups").filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
         Ok(Self { definition, boundaries: documents("boundaries"), groups })
     }
 }

@@ -98,7 +98,7 @@ impl Export<'_> {
             let ending = if self.format == Format::Bson { ".bson" } else { ".jsonl" };
             self.write_file(&path(ending), |output| self.write_documents(client, definition, output))?;
         }
-        self.write_file(&path(METADATA), |output| Ok(output.write_all(write_metadata(definition).as_bytes())?))
+        self.write_file(&path(METADATA), |output| Ok(output.write_all(write_metadata(definition)?.as_bytes())?))
     }
 
     fn write_documents(&self, client: &mut Client, definition: &Definition, output: &mut dyn Write) -> Result<()> {

@@ -143,10 +143,10 @@ impl Import<'_> {
             }
             // The key's own index comes first, lest sharding make one under another name.
             let key = definition.shard_key.as_ref();
-            for index in definition.secondary_indexes().filter(|index| index.get_document("key").ok() == key) {
-                let mut index = index.clone();
-                index.remove("expireAfterSeconds");
-                definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
+            let key_of = |index: &bson::RawDocument| bson::Document::try_from(index.get_document("key").ok()?).ok();
+            for index in definition.secondary_indexes().filter(|index| key_of(index).as_ref() == key) {
+                let made = definition.create_index_without_expiry(client, index);
+                made.or_else(|error| code_of(&error).map(drop).ok_or(error))?;
             }
             self.attempt(&definition, "the shard key", definition.shard(client))?;
         }
@@ -156,7 +156,7 @@ impl Import<'_> {
         // Indexes come last, so that nothing expires during the load.
         for index in definition.secondary_indexes() {
             let what = format!("the index {}", index.get_str("name").unwrap_or_default());
-            self.attempt(&definition, &what, definition.create_index(client, index.clone()))?;
+            self.attempt(&definition, &what, definition.create_index(client, index))?;
         }
         Ok(())
     }

@@ -74,16 +74,17 @@ pub(super) fn find_metadata(directory: &Path, stem: &str) -> Option<PathBuf> {
 }
 
 /// `shardKey` is our own addition, which mongorestore ignores.
-pub(super) fn write_metadata(definition: &Definition) -> String {
+pub(super) fn write_metadata(definition: &Definition) -> Result<String> {
+    let indexes = definition.indexes.iter().map(bson::Document::try_from).collect::<Result<Vec<_>, _>>()?;
     let mut metadata = doc! {
-        "indexes": &definition.indexes,
+        "indexes": indexes,
         "collectionName": &definition.name,
         "type": &definition.kind,
-        "options": &definition.options,
+        "options": bson::Document::try_from(&definition.options)?,
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
     metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
-    json::of(metadata).to_string()
+    Ok(json::of(metadata).to_string())
 }
 
 /// Fills in all but the database.
@@ -96,9 +97,9 @@ pub(super) fn read_metadata(path: &Path, definition: &mut Definition) -> Result<
     let metadata = json::to_document(json::parse(&text)?)?;
     metadata.get_str("collectionName").into_iter().for_each(|name| name.clone_into(&mut definition.name));
     definition.kind = metadata.get_str("type").unwrap_or_default().to_owned();
-    definition.options = metadata.get_document("options").cloned().unwrap_or_default();
+    definition.options = (&metadata.get_document("options").cloned().unwrap_or_default()).try_into()?;
     definition.shard_key = metadata.get_document("shardKey").ok().cloned();
-    let indexes = metadata.get_array("indexes").into_iter().flatten().map(|index| index.as_document().cloned());
+    let indexes = metadata.get_array("indexes").into_iter().flatten().map(|index| index.as_document()?.try_into().ok());
     definition.indexes = indexes.collect::<Option<_>>().context("an index is not a document")?;
     Ok(())
 }
