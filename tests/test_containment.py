@@ -170,3 +170,14 @@ def test_an_index_build_that_crashes_each_primary_is_given_up(lone):
     assert all("shop.things" in line for line in logged(lone, "crashing") + logged(lone, "could not be built"))
     things.insert_one({"_id": "later"})
     assert list(things.index_information()) == ["_id_"]
+
+
+def test_a_new_primary_serves_once_it_has_read_every_definition(lone):
+    rule = {"kind": {"$in": ["a", "x" * 300_000]}}
+    for number in range(20):
+        lone.db.create_collection(f"c{number}", validator=rule).insert_one({"kind": "a"})
+    with lone.killed(lone.primary("g0")):
+        for number in range(20):
+            assert lone.db[f"c{number}"].count_documents({}) == 1
+            with fails(121):
+                lone.db[f"c{number}"].insert_one({"kind": "b"})

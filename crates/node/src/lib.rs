@@ -22,7 +22,7 @@ pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
 pub use waybill_shard::{Activity, HotDocument, Job, Requester, ShardConfig, ShardStatus};
-use waybill_shard::{Shard, count_prepared};
+use waybill_shard::{Definitions, Shard, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
 use crate::departure::Reason;
@@ -33,6 +33,8 @@ pub struct Node<S, F: LogFiles, M> {
     shard_config: ShardConfig,
     replica: Replica<S, F, M>,
     primary: Option<Primary>,
+    /// Elected, and not yet ready to serve: the term, and when its next turn is due.
+    starting: Option<(Term, Instant, Definitions)>,
     is_retiring: bool,
     links: BTreeSet<LinkId>,
     /// What the links were last told, and those that are owed the news or an answer.
@@ -86,6 +88,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             shard_config,
             replica: Replica::open(replica, store, files, mark, now.instant)?,
             primary: None,
+            starting: None,
             is_retiring: false,
             links: BTreeSet::new(),
             announced: Default::default(),
@@ -168,17 +171,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     pub fn flush(&mut self, now: Now) -> Result<(), Fatal> {
         self.replica.advance(now.instant);
         self.drop_deposed_primary();
-        if self.primary.is_none() && self.replica.is_primary() {
-            let term = self.replica.term();
-            match Shard::open(self.replica.store(), self.shard_config.clone(), self.group, term, now) {
-                Ok(shard) => self.primary = Some(Primary::new(term, shard)),
-                Err(error) => self.abandon_shard(error),
-            }
+        if let Err(error) = self.start_shard(now) {
+            self.abandon_shard(error);
         }
         self.with_primary(|primary, replica| primary.exchange(replica, now));
         self.tend_departure(now.instant);
 
-        let leadership = (self.replica.term(), self.replica.primary());
+        let leadership = (self.replica.term(), self.replica.primary().filter(|_| self.starting.is_none()));
         let roster = self.replica.roster().version();
         if (self.announced, self.announced_roster) != (leadership, roster) {
             (self.announced, self.announced_roster) = (leadership, roster);
@@ -214,7 +213,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     /// When `flush` is next due if no input comes. It may be now, when a long job is being done in slices.
     pub fn poll_timeout(&self) -> Instant {
-        self.primary.iter().filter_map(Primary::poll_timeout).fold(self.replica.poll_timeout(), Instant::min)
+        let starting = self.starting.iter().map(|&(_, due, _)| due);
+        self.primary
+            .iter()
+            .filter_map(Primary::poll_timeout)
+            .chain(starting)
+            .fold(self.replica.poll_timeout(), Instant::min)
     }
 
     /// On a backup this counts rows in the store, so it is not for the hot path.
@@ -256,6 +260,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Reports damage or a failure that the driver has learnt of by itself, as from a compaction.
     pub fn handle_store_error(&mut self, error: StoreError) {
         self.replica.handle_store_error(error);
+    }
+
+    /// Takes one turn at it, if this member has been elected.
+    fn start_shard(&mut self, now: Now) -> Result<(), StoreError> {
+        let (term, starting) = (self.replica.term(), self.starting.take());
+        if self.primary.is_some() || !self.replica.is_primary() {
+            return Ok(());
+        }
+        let mut definitions = starting.filter(|it| it.0 == term).map(|it| it.2).unwrap_or_default();
+        definitions.read_more(self.replica.store())?;
+        if definitions.are_complete() {
+            let shard = Shard::open_with(definitions, self.store(), self.shard_config.clone(), self.group, term, now)?;
+            self.primary = Some(Primary::new(term, shard));
+        } else {
+            self.starting = Some((term, now.instant, definitions));
+        }
+        Ok(())
     }
 
     fn lead(&self) -> Option<Lead> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, trusted};
+use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId, Timestamp};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -15,6 +15,10 @@ use crate::keys;
 use crate::lingering::Lingering;
 use crate::moves::Custody;
 use crate::overlay::{EntryNumber, Overlay};
+
+/// For one turn of reading definitions: a thousand or two ordinary ones.
+const TURN_BYTES: usize = 256 << 10;
+const TURN_WORK: usize = 20_000_000;
 
 pub(crate) struct Collections {
     /// Shared, so that a request can hold one while it changes the rest of the shard.
@@ -100,20 +104,56 @@ impl CollectionState {
     }
 }
 
-impl Collections {
-    pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        let [start, end] = keys::COLLECTIONS;
-        let mut rows = store.scan(Scan { table: Table::Records, start, end, reverse: false, one_document: false });
-        let mut by_id = BTreeMap::new();
+/// The definitions that a new primary has read so far.
+///
+/// Clients choose how many there are and what each costs to parse, so they are read a turn at a time. A primary that
+/// fell silent for all of it would be deposed, and so would each of its successors.
+pub struct Definitions {
+    by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
+    /// The key of the first that is unread, if any is.
+    next: Option<Vec<u8>>,
+}
+
+impl Default for Definitions {
+    fn default() -> Self {
+        Self { by_id: BTreeMap::new(), next: Some(keys::COLLECTIONS[0].to_vec()) }
+    }
+}
+
+impl Definitions {
+    pub fn are_complete(&self) -> bool {
+        self.next.is_none()
+    }
+
+    pub fn read_more(&mut self, store: &dyn Store) -> Result<(), StoreError> {
+        let Some(start) = self.next.take() else { return Ok(()) };
+        let end = keys::COLLECTIONS[1];
+        let mut rows =
+            store.scan(Scan { table: Table::Records, start: &start, end, reverse: false, one_document: false });
+        let (meter, mut bytes) = (WorkMeter::start(), 0);
         while rows.advance()? {
+            if bytes >= TURN_BYTES || meter.read() >= TURN_WORK {
+                self.next = Some(rows.key().to_vec());
+                break;
+            }
+            bytes += rows.value().len();
             let (definition, states) = decode_row(rows.value())?;
             let mut state = CollectionState::new(definition, states).map_err(damaged)?;
             if let Some(custody) = store.get(Table::Records, &keys::custody(state.id()))? {
                 state.custody = decode_row(&custody)?;
             }
-            by_id.insert(state.id(), Arc::new(state));
+            self.by_id.insert(state.id(), Arc::new(state));
         }
-        Ok(Self { by_id, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
+        Ok(())
+    }
+}
+
+impl Collections {
+    pub(crate) fn load(store: &dyn Store, mut definitions: Definitions) -> Result<Self, StoreError> {
+        while !definitions.are_complete() {
+            definitions.read_more(store)?;
+        }
+        Ok(Self { by_id: definitions.by_id, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
     }
 
     pub(crate) fn was_dropped(&self, id: CollectionId) -> bool {

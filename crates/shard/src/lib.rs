@@ -59,6 +59,7 @@ mod waiting;
 mod write;
 
 pub use activity::{Activity, Job, Requester};
+pub use collections::Definitions;
 pub use config::ShardConfig;
 pub use hot::HotDocument;
 pub use outbox::Round;

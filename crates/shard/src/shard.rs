@@ -10,7 +10,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::collections::Collections;
+use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
@@ -121,7 +121,19 @@ impl Shard {
         term: Term,
         now: Now,
     ) -> Result<Self, StoreError> {
-        let collections = Collections::load(store)?;
+        Self::open_with(Definitions::default(), store, config, group, term, now)
+    }
+
+    /// As `open`, for a caller that has read the definitions in turns.
+    pub fn open_with(
+        definitions: Definitions,
+        store: &dyn Store,
+        config: ShardConfig,
+        group: GroupId,
+        term: Term,
+        now: Now,
+    ) -> Result<Self, StoreError> {
+        let collections = Collections::load(store, definitions)?;
         let mut shard = Self {
             group,
             term,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::*;
-use waybill_shard::ShardConfig;
+use waybill_shard::{Definitions, ShardConfig};
 use waybill_storage::{Scan, Store, Table};
 
 use crate::primary::*;
@@ -80,4 +80,20 @@ fn retirement_keeps_up_with_sessions_that_are_used_once_and_leaves_their_status(
     let (early, late) = (live_after(4000), live_after(16_000));
     assert!(late < early * 2, "{early} sessions were live, and later {late}");
     assert_eq!(vote(primary.call(Request::Poll { id: first, attempt: None })), Vote::Committed { time: None });
+}
+
+#[test]
+fn a_new_primary_reads_large_definitions_one_to_a_turn() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let options = bytes(rawdoc! { "validator": { "kind": "x".repeat(300_000) } });
+    for id in 1000..1010 {
+        let collection = Collection { id: CollectionId(id), options: options.clone(), ..primary.collection.clone() };
+        primary.call(Request::Install(Install { collection, unless_empty: None, floor: Timestamp::ZERO })).unwrap();
+    }
+    let (mut definitions, mut turns) = (Definitions::default(), 0);
+    while !definitions.are_complete() {
+        definitions.read_more(&primary.store).unwrap();
+        turns += 1;
+    }
+    assert_eq!(turns, 10);
 }
