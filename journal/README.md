@@ -56,6 +56,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 **Operating it**
 - [Watching a cluster](watching.md)
 - [Nothing grows without bound, but status](bounds.md)
+- [One request fails alone](containment.md)
 
 **Speed**
 - [The baseline](baseline.md)

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from bson import Int64, MinKey
 from harness import Cluster, eventually, fails, locate, shard
-from pymongo import MongoClient
-from pymongo.errors import WriteError
+from pymongo import MongoClient, UpdateOne
+from pymongo.errors import BulkWriteError, WriteError
 from raw import Connection, new_session
 
 pytestmark = pytest.mark.waybill_only
@@ -181,3 +181,48 @@ def test_a_new_primary_serves_once_it_has_read_every_definition(lone):
             assert lone.db[f"c{number}"].count_documents({}) == 1
             with fails(121):
                 lone.db[f"c{number}"].insert_one({"kind": "b"})
+
+
+def test_a_panic_in_evaluation_fails_its_request_alone(cluster, client, db):
+    def processes():
+        return [(process["pid"], process.get("term")) for process in cluster.processes()]
+
+    def inner(name, **stage):
+        return {name: {"from": "things", "as": "found", **stage}}
+
+    before, things = processes(), db.things
+    things.insert_many([{"_id": 1, "n": 0}, {"_id": 2, "n": 0, "fault": "panic"}, {"_id": 3, "n": 0}])
+    db.create_collection("checked", validator={"$expr": FAULT})
+    db.indexed.insert_one({"n": 1, "_testFault": "panic"})
+    on_the_router = {"$documents": [{"fault": "panic"}]}
+    for request in [
+        lambda: list(things.find({"$expr": FAULT})),
+        lambda: list(things.find({}, {"x": FAULT})),
+        lambda: things.delete_one({"_id": 2, "$expr": FAULT}),
+        lambda: things.find_one_and_update({"_id": 2}, [{"$set": {"n": FAULT}}]),
+        lambda: things.update_one({"fault": "panic", "_id": 4}, [{"$set": {"n": FAULT}}], upsert=True),
+        lambda: db.checked.insert_one({"fault": "panic"}),
+        lambda: db.indexed.create_index("n", partialFilterExpression={"n": 1}),
+        lambda: list(things.aggregate([{"$group": {"_id": FAULT}}])),
+        lambda: list(things.aggregate([{"$sort": {"n": 1}}, {"$facet": {"a": [{"$set": {"x": FAULT}}]}}])),
+        lambda: list(things.aggregate([inner("$lookup", let={"x": FAULT}, pipeline=[])])),
+        lambda: list(things.aggregate([inner("$graphLookup", startWith=FAULT, connectFromField="a", connectToField="b")])),
+        lambda: list(db.aggregate([on_the_router, {"$match": {"$expr": FAULT}}])),
+        lambda: list(db.aggregate([{"$documents": [{"x": {"$_testFault": "panic"}}]}])),
+        lambda: list(things.find({}, let={"x": {"$_testFault": "panic"}})),
+    ]:
+        with fails(1, mentioning="bug"):
+            request()
+
+    add = [{"$set": {"n": {"$cond": [FAULT, {"$add": ["$n", 1]}, None]}}}]
+    with pytest.raises(BulkWriteError) as caught:
+        things.bulk_write([UpdateOne({"_id": key}, add) for key in (1, 2, 3)], ordered=False)
+    assert [(error["index"], error["code"]) for error in caught.value.details["writeErrors"]] == [(1, 1)]
+    with client.start_session() as session, fails(1), session.start_transaction():
+        things.update_one({"_id": 1}, add, session=session)
+        things.update_one({"_id": 2}, add, session=session)
+    assert things.update_many({}, {"$inc": {"n": 10}}).modified_count == 3
+    assert [thing["n"] for thing in things.find().sort("_id")] == [11, 10, 11]
+    assert db.checked.count_documents({}) == 0
+    assert processes() == before
+    assert any(things.full_name in line and "{$expr: ?}" in line for line in logged(cluster, "met a bug"))

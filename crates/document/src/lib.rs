@@ -30,7 +30,7 @@ mod variables;
 mod work;
 
 pub use error::{Code, Error, Result};
-pub use faults::arm_fail_point;
+pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::Filter;
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};

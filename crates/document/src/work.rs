@@ -14,7 +14,7 @@ use std::{
     panic::{self, AssertUnwindSafe},
 };
 
-use crate::{Error, Result};
+use crate::{Error, Result, faults};
 
 /// About a quarter of a second: well short of an election's timeout.
 pub const WORK_MAX: usize = 300_000_000;
@@ -93,17 +93,19 @@ pub(crate) fn bounded<T>(task: impl FnOnce() -> Result<T>) -> Result<T> {
 /// As `bounded`, with at most this much.
 #[inline]
 pub(crate) fn within<T>(work: usize, task: impl FnOnce() -> Result<T>) -> Result<T> {
-    let allowed = ALLOWED.get().min(DONE.get() + work);
-    let outer = ALLOWED.replace(allowed);
-    let outcome = panic::catch_unwind(AssertUnwindSafe(task));
-    ALLOWED.set(outer);
-    match outcome {
-        // The task may have ignored an error that came of overdrawing.
-        Ok(Ok(_)) if DONE.get() > allowed => Err(too_much_work()),
-        Ok(result) => result,
-        Err(payload) if payload.is::<Overdrawn>() => Err(too_much_work()),
-        Err(payload) => panic::resume_unwind(payload),
-    }
+    faults::contain(|| {
+        let allowed = ALLOWED.get().min(DONE.get() + work);
+        let outer = ALLOWED.replace(allowed);
+        let outcome = panic::catch_unwind(AssertUnwindSafe(task));
+        ALLOWED.set(outer);
+        match outcome {
+            // The task may have ignored an error that came of overdrawing.
+            Ok(Ok(_)) if DONE.get() > allowed => Err(too_much_work()),
+            Ok(result) => result,
+            Err(payload) if payload.is::<Overdrawn>() => Err(too_much_work()),
+            Err(payload) => panic::resume_unwind(payload),
+        }
+    })
 }
 
 /// For setting up a static, which must neither be abandoned nor cost its first user more than later ones.

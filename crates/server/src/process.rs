@@ -31,7 +31,13 @@ pub(crate) fn prepare(settings: &Settings) -> anyhow::Result<()> {
 
     // A node that has lost a thread could look alive and never sync again. Its peers cope better with a dead one.
     let report = std::panic::take_hook();
+    waybill_document::survive_panics();
     std::panic::set_hook(Box::new(move |panic| {
+        if waybill_document::is_panic_survivable() {
+            // The message may quote a document.
+            let place = panic.location().map(ToString::to_string);
+            return tracing::error!(place, "evaluation panicked, and its request has failed");
+        }
         match log_format {
             LogFormat::Text => report(panic),
             LogFormat::Json => tracing::error!("{panic}"),

@@ -203,10 +203,10 @@ impl IndexSpec {
     }
 
     pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
-        if self.partial.is_some() {
-            crate::faults::strike_if_marked(document.into());
-        }
         work::bounded(|| {
+            if self.partial.is_some() {
+                crate::faults::strike_if_marked(document.into());
+            }
             if let Some((_, filter)) = &self.partial
                 && !filter.matches(document)?
             {

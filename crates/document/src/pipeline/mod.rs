@@ -41,7 +41,7 @@ pub use self::{
     partial::Partial,
     source::Source,
 };
-use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, accumulator::ENTRY_BYTES, value::Value, work};
+use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, accumulator::ENTRY_BYTES, faults, value::Value, work};
 
 pub struct Pipeline {
     input: Input,
@@ -72,6 +72,23 @@ pub trait Host {
 
     /// A pause for other work, if one is due. The pipeline has `held_bytes` in hand that no stage has counted.
     fn pause(&mut self, held_bytes: usize) -> Option<Task<'_, ()>>;
+}
+
+/// A host whose panics are its own.
+struct Exposed<'h>(&'h mut dyn Host);
+
+impl Host for Exposed<'_> {
+    fn open<'a>(&'a mut self, namespace: &'a str, source: &'a Source) -> Task<'a, Feed> {
+        Box::pin(faults::expose(self.0.open(namespace, source)))
+    }
+
+    fn next<'a>(&'a mut self, feed: &'a mut Feed) -> Task<'a, Option<Vec<u8>>> {
+        Box::pin(faults::expose(self.0.next(feed)))
+    }
+
+    fn pause(&mut self, held_bytes: usize) -> Option<Task<'_, ()>> {
+        Some(Box::pin(faults::expose(self.0.pause(held_bytes)?)))
+    }
 }
 
 /// The host's own state for one source.
@@ -134,7 +151,7 @@ impl Pipeline {
     }
 
     pub async fn next(&mut self, host: &mut dyn Host) -> Result<Option<RawDocumentBuf>> {
-        let result = self.pull(host).await?;
+        let result = faults::contain_future(self.pull(&mut Exposed(host))).await?;
         let size = result.as_ref().map_or(0, |document| document.as_bytes().len());
         ensure!(
             size <= DOCUMENT_BYTES_MAX,

@@ -70,7 +70,7 @@ impl Partial {
             output
         };
         let outputs = match self.progress {
-            Some(Progress { mergeable: Some(mut stage), .. }) => stage.take_partials()?,
+            Some(Progress { mergeable: Some(mut stage), .. }) => crate::faults::contain(|| stage.take_partials())?,
             Some(progress) => progress.outputs,
             None => return Ok(self.inputs.iter().map(|input| marked(input, UNTOUCHED)).collect()),
         };
