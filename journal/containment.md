@@ -66,7 +66,9 @@ An index build is resumed by each new primary, so it has no router to give up on
 about to take the step, and after two such tries at one position the build fails. Our first version did that as soon as
 it was elected, and a randomised test failed a sound build with three failovers in a row. It now serves for 2 s first.
 
-Expiry that fails on a document logs the collection and rests, where it used to try again every 5 s in silence.
+Expiry that fails on a document logs the collection and rests, where it used to try again every 5 s in silence. So
+does a sweep of orphans, which used to try again every millisecond. Sweeps and parcels also give way by the work that
+their indexes take, and not only by their size.
 
 Reading turned up one more: a new primary parsed every definition before its first heartbeat. With 160 collections
 whose validators had 50,000 clauses, and an election timeout of 300 ms, a restarted group took 17 elections and 25 s to

@@ -10,6 +10,7 @@ use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use crate::dropped::Dropped;
+use crate::effort::STEP_WORK_MAX;
 use crate::halt::{damaged, decode_row};
 use crate::keys;
 use crate::lingering::Lingering;
@@ -18,7 +19,6 @@ use crate::overlay::{EntryNumber, Overlay};
 
 /// For one turn of reading definitions: a thousand or two ordinary ones.
 const TURN_BYTES: usize = 256 << 10;
-const TURN_WORK: usize = 20_000_000;
 
 pub(crate) struct Collections {
     /// Shared, so that a request can hold one while it changes the rest of the shard.
@@ -132,7 +132,7 @@ impl Definitions {
             store.scan(Scan { table: Table::Records, start: &start, end, reverse: false, one_document: false });
         let (meter, mut bytes) = (WorkMeter::start(), 0);
         while rows.advance()? {
-            if bytes >= TURN_BYTES || meter.read() >= TURN_WORK {
+            if bytes >= TURN_BYTES || meter.read() >= STEP_WORK_MAX {
                 self.next = Some(rows.key().to_vec());
                 break;
             }

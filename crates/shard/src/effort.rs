@@ -19,6 +19,8 @@ use crate::waiting::Wait;
 pub(crate) const ROWS_PER_STATEMENT: usize = 8;
 /// Listing this many of a document's index keys, or passing this many dead entries, takes about as long as examining a row.
 pub(crate) const KEYS_PER_ROW: usize = 16;
+/// What one step of a move, or of a new primary's start, may ask of the query engine before it gives way.
+pub(crate) const STEP_WORK_MAX: usize = 20_000_000;
 const BYTES_PER_ROW: usize = 8 << 10;
 /// Other work that has waited this long goes ahead of transactions, so it cannot starve.
 const HEAD_START: Duration = Duration::from_secs(1);

@@ -141,6 +141,8 @@ impl Shard {
                 custody.tidy_since = custody.tidy_since.max(moved_at);
                 custody.sweep = (!arrived).then(Bytes::new);
             });
+        } else if custody.sweep.is_some() {
+            self.moves.sweeps.insert(next.id);
         }
     }
 }

@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
-use waybill_document::Code;
+use waybill_document::{Code, WorkMeter};
 use waybill_protocol::{CollectionRef, Document, KeySpan, Parcel, Transferred};
 use waybill_storage::Store;
 
 use super::custody::Inbound;
 use crate::collections::{Build, CollectionState};
 use crate::documents::Version;
+use crate::effort::STEP_WORK_MAX;
 use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::LockKey;
@@ -56,16 +57,23 @@ impl Shard {
             } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4 {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
+            let meter = WorkMeter::start();
             let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
             // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
             for (first, shard_key) in &parcel.departed {
                 let first = DocumentKey::from_row(first).filter(|key| key.collection() == collection.id);
                 let first = first.filter(|_| inbound.keys.contains(shard_key)).ok_or_else(misnamed)?;
-                self.import_document(store, first, shard_key, None)?;
+                self.import_document(store, first, shard_key, None, &meter)?;
             }
             for body in &parcel.documents {
                 let shard_key = Some(held.shard_key_of(body)).filter(|key| inbound.keys.contains(key));
-                self.import_document(store, key_of(&held, body)?, &shard_key.ok_or_else(misnamed)?, Some(body))?;
+                self.import_document(
+                    store,
+                    key_of(&held, body)?,
+                    &shard_key.ok_or_else(misnamed)?,
+                    Some(body),
+                    &meter,
+                )?;
             }
             self.adopt_sessions(store, &parcel.sessions)?;
             let inbound = Inbound { keys: inbound.keys.clone(), parcels: sequence + 1 };
@@ -81,6 +89,7 @@ impl Shard {
         first: DocumentKey,
         shard_key: &[u8],
         body: Option<&Document>,
+        meter: &WorkMeter,
     ) -> Result<()> {
         let collection = self.collections.known(first.collection()).expect("the caller found it").clone();
         let places = Places::load(self.overlay.view(store), &mut self.documents, &collection, first.clone())?;
@@ -95,7 +104,9 @@ impl Shard {
             return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
         }
         self.note_place(&first, &place);
-        self.write_unseen(&collection, place, before, body.cloned())
+        self.write_unseen(&collection, place, before, body.cloned())?;
+        // Costly indexes could make one parcel take minutes.
+        if meter.read() >= STEP_WORK_MAX { Err(Wait::Until(self.now.instant + RETRY_PAUSE).into()) } else { Ok(()) }
     }
 
     /// Changes a document that no request can see, without pushing those that they use out of the cache.

@@ -2,15 +2,20 @@
 //!
 //! They are deleted as any document is, so reads of earlier times still find them until history lets them go. The
 //! sweep's position is logged, and a new primary goes on from there.
+//!
+//! A sweep that cannot delete a document stops, since passing it by would let it be seen. It is tried again by the next
+//! primary, or when the collection's definition changes, as it does if the index that was too costly is dropped.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_protocol::Timestamp;
+use waybill_document::WorkMeter;
+use waybill_protocol::{Failure, Timestamp};
 use waybill_storage::{Store, StoreError};
 
 use crate::collections::CollectionState;
-use crate::halt::Halt;
+use crate::effort::STEP_WORK_MAX;
+use crate::halt::{Halt, Result};
 use crate::locks::LockKey;
 use crate::shard::Shard;
 
@@ -35,7 +40,17 @@ impl Shard {
             self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
             let next = self.sweep_step(store, &collection, start);
             self.config.activity.end();
-            let next = next?;
+            let next = match next {
+                Ok(next) => next,
+                Err(Halt::Store(error)) => return Err(error),
+                Err(Halt::Fail(Failure::Error(error))) => {
+                    // The message may quote a document.
+                    let (namespace, code) = (&collection.definition.namespace, error.code.name());
+                    tracing::error!(namespace, code, "an orphan cannot be deleted, so its sweep has stopped");
+                    continue;
+                }
+                Err(Halt::Wait(_) | Halt::Fail(_)) => Some(start.clone()),
+            };
             let time = self.tick();
             self.change_custody(id, |custody| (custody.sweep, custody.tidy_since) = (next, time));
         }
@@ -43,14 +58,10 @@ impl Shard {
     }
 
     /// Returns where the next step starts, if there is one.
-    fn sweep_step(
-        &mut self,
-        store: &dyn Store,
-        collection: &CollectionState,
-        start: &[u8],
-    ) -> Result<Option<Bytes>, StoreError> {
+    fn sweep_step(&mut self, store: &dyn Store, collection: &CollectionState, start: &[u8]) -> Result<Option<Bytes>> {
         let rows = self.rows_per_step(false, Duration::ZERO).min(self.config.rows_per_turn as usize / 4);
         let stretch = self.stretch(store, collection.id(), start, rows, STEP_BYTES_MAX)?;
+        let meter = WorkMeter::start();
         for (key, body) in stretch.documents {
             if collection.shows(&body, Timestamp::MAX) {
                 continue;
@@ -60,10 +71,10 @@ impl Shard {
                 return Ok(Some(key.bytes().clone()));
             }
             let before = crate::documents::Version { body: Some(body), ..Default::default() };
-            match self.write_unseen(collection, key.clone(), before, None) {
-                Ok(()) => self.counters.orphans_deleted += 1,
-                Err(Halt::Store(error)) => return Err(error),
-                Err(Halt::Wait(_) | Halt::Fail(_)) => return Ok(Some(key.bytes().clone())),
+            self.write_unseen(collection, key.clone(), before, None)?;
+            self.counters.orphans_deleted += 1;
+            if meter.read() >= STEP_WORK_MAX {
+                return Ok(Some(key.bytes().clone()));
             }
         }
         Ok(stretch.next.map(|key| key.bytes().clone()))
