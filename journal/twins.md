@@ -44,6 +44,10 @@ The mark between an `_id` and its number is `0xFFFF`. Our first choice was `0x81
 But in an index entry the `_id` is followed by its length, and with an `_id` of 33,024 bytes a page that ended on one twin
 would have skipped the other.
 
+Forty batches of 500 inserts went in turn to builds from just before and just after the change. The medians were 110 and
+100 microseconds of the servers' processor time for each document, with quartiles of 86 to 149 and 86 to 141. That shows no
+cost, but on so crowded a machine it could not show one of 3% either.
+
 ## What is left
 
 - A document that changes its shard key while its range is being copied can meet its own stale copy, and take a numbered

@@ -61,3 +61,5 @@ other field as it was. Instead a statement that repeats the one before is encode
 
 The same delete now takes 0.4 to 0.6 s, by `_id` or by another index, in one group or three (a development build, one
 run). `find` and `count` take 0.2 to 0.3 s. They parse the filter for each page, so a long filter now gets longer pages.
+With 200,000 values, a write takes 7 to 12 s on a crowded machine, against 2 to 5 s for an update of the same documents
+with no list.
