@@ -195,6 +195,7 @@ def test_a_panic_in_evaluation_fails_its_request_alone(cluster, client, db):
     things.insert_many([{"_id": 1, "n": 0}, {"_id": 2, "n": 0, "fault": "panic"}, {"_id": 3, "n": 0}])
     db.create_collection("checked", validator={"$expr": FAULT})
     db.indexed.insert_one({"n": 1, "_testFault": "panic"})
+    edges = {"connectFromField": "a", "connectToField": "b"}
     on_the_router = {"$documents": [{"fault": "panic"}]}
     for request in [
         lambda: list(things.find({"$expr": FAULT})),
@@ -207,7 +208,7 @@ def test_a_panic_in_evaluation_fails_its_request_alone(cluster, client, db):
         lambda: list(things.aggregate([{"$group": {"_id": FAULT}}])),
         lambda: list(things.aggregate([{"$sort": {"n": 1}}, {"$facet": {"a": [{"$set": {"x": FAULT}}]}}])),
         lambda: list(things.aggregate([inner("$lookup", let={"x": FAULT}, pipeline=[])])),
-        lambda: list(things.aggregate([inner("$graphLookup", startWith=FAULT, connectFromField="a", connectToField="b")])),
+        lambda: list(things.aggregate([inner("$graphLookup", startWith=FAULT, **edges)])),
         lambda: list(db.aggregate([on_the_router, {"$match": {"$expr": FAULT}}])),
         lambda: list(db.aggregate([{"$documents": [{"x": {"$_testFault": "panic"}}]}])),
         lambda: list(things.find({}, let={"x": {"$_testFault": "panic"}})),
