@@ -57,9 +57,14 @@ reads a larger collection more than once.
 `test_random_commands_leave_a_state_that_restores_and_drains` has three clients run commands of every kind over a few names.
 It backs up meanwhile, restores into one, two or four groups, compares every byte, and drains a group.
 
+On its first seeds it found two things. `collMod` listed options in another order than `create`, and so than a restore. And a
+`deleteMany` ran for minutes: a scan of a multikey index listed all 70,000 keys of a document at each of its 70,000 entries.
+A scan now remembers the costly documents that it has done with (`shard/src/passed.rs`).
+
 Reading the code with the rule in mind found these, and each has a test:
 
 - An index build applied the limit on a document's entries to one index, and a write applies it to all. Two indexes on one
   long array made a document that could be neither moved nor restored.
+- The backup parsed options into maps, so a validator, a view or a partial filter that repeated a field lost a condition.
 - Sharding could add a 65th index, which a restore could not.
 - A router refused arrays by the shard key of a collection that another router had dropped. A test tripped over this one.

@@ -134,3 +134,12 @@ def test_uniqueness_across_groups_needs_the_shard_key(db):
     stock.insert_many({"warehouse": warehouse, "item": "nails"} for warehouse in range(20))
     with pytest.raises(DuplicateKeyError):
         stock.insert_one({"warehouse": 3, "item": "nails"})
+
+
+def test_a_long_array_is_judged_once_however_many_of_its_keys_are_in_range(db):
+    db.things.create_index([("site", 1), ("tags", 1)])
+    db.things.insert_many({"_id": key, "site": 1, "tags": list(range(key, 40_000, 2))} for key in range(3))
+    for direction in (1, -1):
+        found = db.things.find({"site": {"$lt": 5}, "_id": {"$ne": 2}}, {"_id": 1}, batch_size=1, max_time_ms=60_000)
+        found = found.hint([("site", 1), ("tags", 1)]).sort("site", direction)
+        assert sorted(document["_id"] for document in found) == [0, 1]

@@ -36,6 +36,7 @@ mod moves;
 mod open;
 mod outbox;
 mod overlay;
+mod passed;
 mod passed_on;
 mod race;
 mod read;

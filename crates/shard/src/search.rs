@@ -1,5 +1,6 @@
 //! Finding the documents that match a query at one time.
 
+use std::cmp::Ordering;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use crate::keys::{DocumentKey, collection_prefix, index_prefix};
 use crate::locks::LockKey;
 use crate::open::Writes;
 use crate::overlay::View;
+use crate::passed::Passed;
 use crate::sealed::SealedTransactions;
 use crate::statement::key_of;
 
@@ -83,6 +85,7 @@ pub(crate) struct Stop {
     ranges_done: usize,
     /// The last row examined in the next range.
     after: Option<Bytes>,
+    passed: Passed,
 }
 
 /// What a search runs against.
@@ -312,7 +315,16 @@ impl Search {
     pub(crate) fn run(&self, source: Source<'_>, bookmark: Option<&Bookmark>, visit: Visit<'_>) -> Result<Searched> {
         let searched = Searched { rows: self.planning_rows, ..Searched::default() };
         let rows_max = source.rows_max as usize;
-        let mut run = Run { search: self, rows_max, source, visit, searched, legs_done: 0, ranges_done: 0 };
+        let mut run = Run {
+            search: self,
+            rows_max,
+            source,
+            visit,
+            searched,
+            legs_done: 0,
+            ranges_done: 0,
+            passed: Passed::default(),
+        };
         if let Access::Point(key) = &self.access {
             let version = run.fetch(key)?;
             // There is nothing after it, so whether the visitor wants more does not matter.
@@ -325,6 +337,7 @@ impl Search {
         let mut stop = bookmark.map(|bookmark| &bookmark.stop);
         for (legs_done, leg) in self.legs().iter().enumerate().skip(stop.map_or(0, |stop| stop.legs_done)) {
             run.legs_done = legs_done;
+            run.passed = stop.map(|stop| stop.passed.clone()).unwrap_or_default();
             if run.leg(leg, stop.take())?.is_break() {
                 break;
             }
@@ -363,6 +376,7 @@ struct Run<'a, 'b, 'c> {
     rows_max: usize,
     legs_done: usize,
     ranges_done: usize,
+    passed: Passed,
 }
 
 impl Run<'_, '_, '_> {
@@ -378,7 +392,7 @@ impl Run<'_, '_, '_> {
         let ranges = in_direction(plan.ranges.iter(), plan.reverse).enumerate();
         for (ranges_done, range) in ranges.skip(stop.map_or(0, |stop| stop.ranges_done)) {
             if self.searched.rows >= self.rows_max {
-                self.searched.stopped_at = Some(Stop { legs_done: self.legs_done, ranges_done, after: None });
+                self.stop(ranges_done, None);
                 return Ok(ControlFlow::Break(()));
             }
             self.ranges_done = ranges_done;
@@ -469,20 +483,29 @@ impl Run<'_, '_, '_> {
                     }
                     ControlFlow::Continue(())
                 }
+                _ if index.state.multikey && self.passed.contains(&entry.document()) => {
+                    self.searched.keys += 1;
+                    ControlFlow::Continue(())
+                }
                 _ => {
                     self.searched.keys += 1;
-                    let key = entry.document();
+                    let (key, rows_before) = (entry.document(), self.searched.rows);
                     let version = self.fetch(&key)?;
                     // A document is offered once, at the first of its keys in range, and only if it has this one now.
-                    let mut listed = 0;
-                    let flow = self.offer(key, version, |body| {
+                    let (mut listed, mut is_ahead) = (0, false);
+                    let flow = self.offer(key.clone(), version, |body| {
                         let keys = index.spec.keys(trusted(body))?.keys;
                         listed = keys.len();
                         let mut in_range = in_direction(keys.iter(), plan.reverse)
                             .filter(|key| keys.len() == 1 || is_within(&plan.ranges, key));
-                        Ok(in_range.next().is_some_and(|first| first == entry.key()))
+                        let order = in_range.next().map(|first| first[..].cmp(entry.key()));
+                        is_ahead = order == Some(if plan.reverse { Ordering::Less } else { Ordering::Greater });
+                        Ok(order == Some(Ordering::Equal))
                     })?;
                     self.searched.rows += listed / KEYS_PER_ROW;
+                    if index.state.multikey && !is_ahead {
+                        self.passed.note(key, self.searched.rows - rows_before);
+                    }
                     flow
                 }
             };
@@ -530,12 +553,16 @@ impl Run<'_, '_, '_> {
         Ok(union.assigns(&self.search.filter, trusted(body), self.legs_done)?)
     }
 
+    fn stop(&mut self, ranges_done: usize, after: Option<Bytes>) {
+        let (legs_done, passed) = (self.legs_done, std::mem::take(&mut self.passed));
+        self.searched.stopped_at = Some(Stop { legs_done, ranges_done, after, passed });
+    }
+
     fn stops_at(&mut self, row: &Bytes, flow: ControlFlow<()>) -> bool {
         self.searched.rows += 1;
         let stops = flow.is_break() || self.searched.rows >= self.rows_max;
         if stops {
-            self.searched.stopped_at =
-                Some(Stop { legs_done: self.legs_done, ranges_done: self.ranges_done, after: Some(row.clone()) });
+            self.stop(self.ranges_done, Some(row.clone()));
         }
         stops
     }
