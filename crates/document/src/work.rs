@@ -23,12 +23,26 @@ pub(crate) const STEP_WORK: usize = 48;
 /// Making a small allocation and finding its place in a map.
 pub(crate) const ENTRY_WORK: usize = 192;
 
-const UNLIMITED: usize = usize::MAX;
+/// More than a thread can do in a century.
+const UNLIMITED: isize = isize::MAX / 2;
 
+// A charge is one subtraction, and the total is worked out when it is wanted.
 thread_local! {
-    static DONE: Cell<usize> = const { Cell::new(0) };
-    /// How much may have been done when the current work must stop.
-    static ALLOWED: Cell<usize> = const { Cell::new(UNLIMITED) };
+    /// How much may still be done. Negative once the budget is overdrawn.
+    static LEFT: Cell<isize> = const { Cell::new(UNLIMITED) };
+    /// The thread's total when nothing is left.
+    static END: Cell<isize> = const { Cell::new(UNLIMITED) };
+}
+
+fn done() -> usize {
+    (END.get() - LEFT.get()).cast_unsigned()
+}
+
+/// Changes how much may be done, and not how much has been.
+#[inline]
+fn extend(work: isize) {
+    LEFT.with(|left| left.set(left.get() + work));
+    END.with(|end| end.set(end.get() + work));
 }
 
 /// Measures this thread's work from when it was started. A caller uses it to know when to let other work run.
@@ -37,11 +51,11 @@ pub struct WorkMeter(usize);
 
 impl WorkMeter {
     pub fn start() -> Self {
-        Self(DONE.get())
+        Self(done())
     }
 
     pub fn read(&self) -> usize {
-        DONE.get() - self.0
+        done() - self.0
     }
 
     /// For a caller that makes several calls with no chance to pause: fails once they have together spent a budget.
@@ -70,13 +84,19 @@ pub(crate) fn charge_copy(bytes: usize) {
 /// For code that must not unwind. Returns whether the work may go on.
 #[inline]
 pub(crate) fn try_charge(work: usize) -> bool {
-    let done = DONE.get() + work.min(WORK_MAX + 1);
-    DONE.set(done);
-    done <= ALLOWED.get()
+    LEFT.with(|left| {
+        left.set(left.get() - work.cast_signed());
+        left.get() >= 0
+    })
 }
 
 pub(crate) fn remaining() -> usize {
-    ALLOWED.get().saturating_sub(DONE.get())
+    LEFT.get().try_into().unwrap_or(0)
+}
+
+/// Spends the rest of the budget, so that the work fails even if an error is ignored.
+pub(crate) fn exhaust() {
+    try_charge(remaining().min(WORK_MAX) + 1);
 }
 
 #[cold]
@@ -94,26 +114,27 @@ pub(crate) fn bounded<T>(task: impl FnOnce() -> Result<T>) -> Result<T> {
 #[inline]
 pub(crate) fn within<T>(work: usize, task: impl FnOnce() -> Result<T>) -> Result<T> {
     faults::contain(|| {
-        let allowed = ALLOWED.get().min(DONE.get() + work);
-        let outer = ALLOWED.replace(allowed);
-        let outcome = panic::catch_unwind(AssertUnwindSafe(task));
-        ALLOWED.set(outer);
-        match outcome {
-            // The task may have ignored an error that came of overdrawing.
-            Ok(Ok(_)) if DONE.get() > allowed => Err(too_much_work()),
-            Ok(result) => result,
-            Err(payload) if payload.is::<Overdrawn>() => Err(too_much_work()),
-            Err(payload) => panic::resume_unwind(payload),
+        let withheld = remaining().saturating_sub(work).cast_signed();
+        extend(-withheld);
+        // Writing the result in place spares copies of it.
+        let mut result = None;
+        let outcome = panic::catch_unwind(AssertUnwindSafe(|| result = Some(task())));
+        let is_overdrawn = LEFT.get() < 0;
+        extend(withheld);
+        match (outcome, result) {
+            (Err(payload), _) if !payload.is::<Overdrawn>() => panic::resume_unwind(payload),
+            // A task that succeeds all the same has ignored an error that came of overdrawing.
+            (_, Some(result)) if !is_overdrawn || result.is_err() => result,
+            _ => Err(too_much_work()),
         }
     })
 }
 
 /// For setting up a static, which must neither be abandoned nor cost its first user more than later ones.
 pub(crate) fn for_free<T>(task: impl FnOnce() -> T) -> T {
-    let (done, allowed) = (DONE.get(), ALLOWED.replace(UNLIMITED));
+    let left = LEFT.replace(UNLIMITED);
     let result = task();
-    DONE.set(done);
-    ALLOWED.set(allowed);
+    LEFT.set(left);
     result
 }
 

@@ -61,7 +61,14 @@ impl<'a> Meter<'a> {
         let flags = if prices.has_graphemes { text.chars().filter(is_flag).count() } else { 0 };
         work::charge(if prices.has_graphemes { text.len() } else { 0 } + 200);
         let (text_bytes, is_ascii) = (text.len(), text.is_ascii());
-        Self { prices, text_bytes, is_ascii, flag_work: flags * flags, position: 0, work_per_byte: 1 }
+        Self {
+            prices,
+            text_bytes,
+            is_ascii,
+            flag_work: (flags * flags).min(work::WORK_MAX),
+            position: 0,
+            work_per_byte: 1,
+        }
     }
 
     /// PCRE2 first skims the text for where a match could start.
@@ -103,7 +110,7 @@ impl<'a> Meter<'a> {
             _ => 1,
         };
         work += item.len() / 2 + rest.min(unit_bytes * least_repeats(item)) * self.work_per_byte;
-        work::try_charge(work)
+        work::try_charge(work.min(work::WORK_MAX))
     }
 }
 

@@ -144,8 +144,7 @@ fn with_literal_braces(pattern: &str) -> String {
 }
 
 fn gave_up(error: i32) -> Error {
-    // With nothing left, a caller that takes errors for "no match" fails too.
-    work::try_charge(work::remaining().saturating_add(1));
+    work::exhaust();
     match error {
         PCRE2_ERROR_CALLOUT => {
             error!(51156, "The regular expressions take too long: use fewer, simpler ones, or shorter strings")

@@ -35,6 +35,12 @@ impl<'a> Element<'a> {
     pub(crate) fn key(&self) -> &'a str {
         utf8(self.name)
     }
+
+    /// What stepping over it costs. Only a name and a regular expression have no length written before them.
+    #[inline]
+    fn work(&self) -> usize {
+        ELEMENT_WORK + if self.value.kind == Kind::Regex { self.raw.len() } else { self.name.len() } / 2
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +60,13 @@ impl<'a> Iterator for Elements<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Element<'a>> {
+        self.next_unpaid().inspect(|element| work::charge(element.work()))
+    }
+}
+
+impl<'a> Elements<'a> {
+    #[inline(always)]
+    fn next_unpaid(&mut self) -> Option<Element<'a>> {
         let (&kind, after_kind) = self.rest.split_first()?;
         let kind = Kind::from_byte(kind)?;
         let name = &after_kind[..terminator(after_kind)?];
@@ -71,12 +84,9 @@ impl<'a> Iterator for Elements<'a> {
             Kind::DbPointer => 16 + length(body),
             Kind::Regex => {
                 let pattern = terminator(body)? + 1;
-                let size = pattern + terminator(&body[pattern..])? + 1;
-                work::charge(size / 2);
-                size
+                pattern + terminator(&body[pattern..])? + 1
             }
         };
-        work::charge(ELEMENT_WORK + name.len() / 2);
         let (raw, rest) = self.rest.split_at(name.len() + 2 + size);
         self.rest = rest;
         Some(Element { name, value: Value { kind, bytes: &body[..size] }, raw })
@@ -116,8 +126,17 @@ impl<'a> Value<'a> {
 
     #[inline]
     pub(crate) fn get(self, name: impl AsRef<[u8]>) -> Self {
-        let name = name.as_ref();
-        self.elements().find(|element| element.name == name).map_or(Self::MISSING, |element| element.value)
+        // This is the hottest loop of all, so it pays once, at its end.
+        let (name, mut elements, mut owed) = (name.as_ref(), self.elements(), 0);
+        let found = loop {
+            let Some(element) = elements.next_unpaid() else { break Self::MISSING };
+            owed += element.work();
+            if element.name == name {
+                break element.value;
+            }
+        };
+        work::charge(owed);
+        found
     }
 
     pub(crate) fn item(self, index: usize) -> Self {
