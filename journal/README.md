@@ -52,6 +52,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Logins, signed times, and whose a session is](logins.md)
 - [TLS, and what it costs](tls.md)
 - [Limits on clients, their memory and logins, and on regular expressions](limits.md)
+- [One budget for all work on a client's input, and PCRE2](work-budget.md)
 
 **Operating it**
 - [Watching a cluster](watching.md)

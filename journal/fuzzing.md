@@ -2,7 +2,7 @@
 
 `make fuzz` runs each target below for an hour under libFuzzer; `make fuzz ARGS="60 query query"` runs one for a minute on
 two cores. It needs only the stable toolchain. Overflow checks are on. There is no address sanitizer, so a memory error in a
-C library (zstd, decNumber) shows only if it crashes. `make test` replays every finding and a small corpus, in about a second.
+C library (zstd, decNumber, PCRE2) shows only if it crashes. `make test` replays every finding and a small corpus, in about a second.
 
 | Target | Input | Runs on |
 |---|---|---|
@@ -10,9 +10,13 @@ C library (zstd, decNumber) shows only if it crashes. `make test` replays every 
 | `commands` | Up to 12 commands, after which a primary is killed | A simulated cluster of real cores |
 | `bson` | Bytes | Validation, keys and order, checked against the `bson` crate |
 | `query` | A filter, update, projection, pipeline or index, and documents | The query language, with spilling |
+| `inflated` | The same, with a few lists, strings and paths made long or deep | The query language, at up to 1 MiB a part |
+| `regex` | A pattern from a grammar, and up to 4 MB of text | PCRE2, whose branches are not seen |
 | `messages` | Edits to real messages: router to node, node to router, member to member | That cluster, during work, an election and a resync |
 | `log` | Edits to a log's files, mostly with the checksums mended | Recovery, reading, applying and appending |
 | `restart` | The same edits, to one member's log or to all three | That cluster, as the group restarts |
+
+Time and memory are failures too: 2 GB, a minute, or far longer than [the work that was counted](work-budget.md).
 
 Random bytes seldom decode, and a message that names the wrong run of a member is ignored. So the last three edit what the
 real cores wrote. That also keeps them up with the code: a new message is attacked as soon as the simulator's workload sends
@@ -70,4 +74,4 @@ from being read by a primary, which was the point of forging it.
 - A malformed row that is on all three members crashes none of them. But each that reads it declares its store damaged, so
   the group can stop serving. No request was found that could write one.
 - Sockets, TLS, HTTP and RocksDB are outside the cores, and are not fuzzed. Nor is `commands` run with a login required.
-- Inputs are at most 4 KiB. `tests/test_limits.py` covers size.
+- Inputs are at most 4 KiB, and only `inflated` and `regex` enlarge them. `tests/test_limits.py` covers size.

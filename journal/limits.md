@@ -14,6 +14,8 @@ can run is given a small DFA once its worst case matters, and then costs only th
 Nine hostile cases in `regex_cost.rs` are all refused, the slowest after 0.45 s in a test build on a busy machine.
 Compiling is charged too: a list of 100,000 patterns is as good an attack as one bad pattern.
 
+All of this has since given way to [PCRE2 and one budget for all work](work-budget.md).
+
 ## Slow clients
 
 A timer for each message would cost every request something. Nearly all clients hold no bytes between turns of the loop,
