@@ -29,6 +29,9 @@ Three things were less obvious.
 - **A slow clock could date a write before the definition that allowed it**: a duplicate key before its unique index was
   dropped. Every `Install` now carries the router's clock. This one was found by reading, and no test has shown it.
 
+The simulator then failed a seed: a collection dropped in the middle of a move now had a document on two groups' disks after
+all moves had ended. That check now waits for the horizon to pass such a drop, and then demands as much as before.
+
 A transaction that was prepared before a drop now also writes its versions into the dropped collection. Otherwise a backup
 could hold the rest of it and not that part.
 

@@ -63,6 +63,7 @@ pub use activity::{Activity, Job, Requester};
 pub use collections::Definitions;
 pub use config::ShardConfig;
 pub use hot::HotDocument;
+pub use lingering::is_lingering;
 pub use outbox::Round;
 pub use overlay::EntryNumber;
 pub use salvage::{Salvage, SalvagedWrite};

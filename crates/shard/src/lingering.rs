@@ -15,6 +15,12 @@ use crate::overlay::Overlay;
 /// Bounds one log entry.
 const REMOVED_AT_ONCE_MAX: usize = 1000;
 
+/// Whether the store's row of documents belongs to a dropped collection, and so is only waiting for the horizon.
+pub fn is_lingering(store: &dyn Store, document_row: &[u8]) -> Result<bool, StoreError> {
+    let Some(id) = document_row.first_chunk().map(|id| CollectionId(u32::from_be_bytes(*id))) else { return Ok(false) };
+    Ok(store.get(Table::Records, &keys::lingering(id))?.is_some())
+}
+
 /// When each was dropped.
 pub(crate) struct Lingering(BTreeMap<CollectionId, Timestamp>);
 

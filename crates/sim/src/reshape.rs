@@ -122,25 +122,46 @@ impl Shift {
                 break;
             }
         }
-        // Twins in different groups rightly have the same key.
-        let (mut keepers, mut twin_id) = (BTreeMap::new(), Vec::new());
-        waybill_document::key::encode(TWIN_ID.into(), &mut twin_id);
-        for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
-            let Some(store) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else {
-                continue;
-            };
-            let rows = store.store().map(|store| rows_after_compaction(store.rows())).unwrap_or_default();
-            let documents = rows.iter().filter(|(table, ..)| *table == Table::Documents);
-            let mut versions: Vec<_> = documents.filter_map(|(_, key, _)| split_version(key)).collect();
-            versions.dedup_by_key(|(document, ..)| *document);
-            versions.retain(|(document, ..)| !document.windows(twin_id.len()).any(|part| part == twin_id));
-            for (document, ..) in versions.into_iter().filter(|(.., kind)| *kind != VersionKind::Deleted) {
-                let other = keepers.insert(document.to_vec(), store.name());
-                ensure!(other.is_none(), Promise::NothingLeft, "{document:?} is in {} and {other:?}", store.name());
-            }
+        // A collection that is dropped in the middle of a move keeps both copies, as old versions. They too must go.
+        let deadline = world.now() + LINGERING_MAX;
+        while let Some(SecondCopy { place, is_lingering }) = find_second_copy(world) {
+            ensure!(is_lingering && world.now() < deadline, Promise::NothingLeft, "{place}");
+            world.run_for(seconds(10))?;
         }
         Ok(())
     }
+}
+
+/// The longest history, and the lifetime of an idle cursor that may hold it.
+const LINGERING_MAX: std::time::Duration = std::time::Duration::from_secs(20 * 60);
+
+struct SecondCopy {
+    place: String,
+    is_lingering: bool,
+}
+
+/// One of a live collection is given first.
+fn find_second_copy(world: &World) -> Option<SecondCopy> {
+    // Twins in different groups rightly have the same key.
+    let (mut keepers, mut twin_id, mut copies) = (BTreeMap::new(), Vec::new(), Vec::new());
+    waybill_document::key::encode(TWIN_ID.into(), &mut twin_id);
+    for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
+        let Some(host) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else { continue };
+        let Some(store) = host.store() else { continue };
+        let rows = rows_after_compaction(store.rows());
+        let documents = rows.iter().filter(|(table, ..)| *table == Table::Documents);
+        let mut versions: Vec<_> = documents.filter_map(|(_, key, _)| split_version(key)).collect();
+        versions.dedup_by_key(|(document, ..)| *document);
+        versions.retain(|(document, ..)| !document.windows(twin_id.len()).any(|part| part == twin_id));
+        for (document, ..) in versions.into_iter().filter(|(.., kind)| *kind != VersionKind::Deleted) {
+            let is_lingering = waybill_shard::is_lingering(store.rows(), document).unwrap_or(false);
+            if let Some((other, lingers_there)) = keepers.insert(document.to_vec(), (host.name(), is_lingering)) {
+                let place = format!("{document:?} is in {} and {other}", host.name());
+                copies.push(SecondCopy { place, is_lingering: is_lingering || lingers_there });
+            }
+        }
+    }
+    copies.into_iter().min_by_key(|copy| copy.is_lingering)
 }
 
 async fn is_at_rest(driver: &mut Driver, lost_router: Option<usize>) -> Result<bool, Violation> {
