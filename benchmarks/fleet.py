@@ -31,7 +31,7 @@ import time
 import urllib.request
 
 SAMPLE_EVERY_S = 2
-PATIENCE_S = 240
+PATIENCE_S = 180
 
 
 @dataclasses.dataclass
@@ -128,28 +128,30 @@ def up(args):
 
 def await_groups(args, me):
     """The first router's machine adds the groups, and the others wait for that."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline, reply = time.monotonic() + PATIENCE_S, None
     while True:
         with contextlib.suppress(OSError):
-            listed = run_on_admin(me, args.port, "listShards", "all")
+            reply = listed = run_on_admin(me, args.port, "listShards", 1)
             groups = [(group, members) for group, members in groups_of(args).items() if group != "catalog"]
             missing = [f"{group}/{addresses(members)}" for group, members in groups if f"{group}/".encode() not in listed]
             if not missing:
                 return
             for group in missing if me == routers_of(args)[0] else []:
-                run_on_admin(me, args.port, "addShard", group)
+                reply = run_on_admin(me, args.port, "addShard", group)
         if time.monotonic() > deadline:
-            sys.exit(f"the groups were not all added within {PATIENCE_S} s: try `status`")
+            sys.exit(f"the groups were not all added within {PATIENCE_S} s; the last reply was {reply}")
         time.sleep(0.5)
 
 
 def run_on_admin(host, port, command, value):
     """Sends one OP_MSG, and returns its reply's bytes unread."""
 
-    def string(name, text):
-        return b"\x02" + name.encode() + b"\0" + struct.pack("<i", len(text) + 1) + text.encode() + b"\0"
+    def field(name, value):
+        if isinstance(value, int):
+            return b"\x10" + name.encode() + b"\0" + struct.pack("<i", value)
+        return b"\x02" + name.encode() + b"\0" + struct.pack("<i", len(value) + 1) + value.encode() + b"\0"
 
-    fields = string(command, value) + string("$db", "admin") + b"\0"
+    fields = field(command, value) + field("$db", "admin") + b"\0"
     body = bytes(5) + struct.pack("<i", 4 + len(fields)) + fields
     with socket.create_connection((host, port), timeout=30) as connection, connection.makefile("rb") as replies:
         connection.sendall(struct.pack("<4i", 16 + len(body), 1, 0, 2013) + body)
