@@ -62,7 +62,8 @@ It backs up meanwhile, restores into one, two or four groups, compares every byt
 
 On its first seeds it found two things. `collMod` listed options in another order than `create`, and so than a restore. And a
 `deleteMany` ran for minutes: a scan of a multikey index listed all 70,000 keys of a document at each of its 70,000 entries.
-A scan now remembers the costly documents that it has done with (`shard/src/passed.rs`).
+A scan now remembers the costly documents that it has done with (`shard/src/passed.rs`). Seeds 3 to 26 then passed.
+The clients race, so a seed does not replay exactly.
 
 Reading the code with the rule in mind found these, and each has a test:
 
