@@ -5,6 +5,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 **Replication**
 - [The log holds rows, and only a primary has a shard](physical-log.md)
 - [The log's files](log-format.md)
+- [Noticing a change of format](format-versions.md)
 - [Failover, and what replication costs](failover.md)
 - [The restart gate](restart-gate.md)
 - [Writes that vouching gives up](given-up-writes.md)

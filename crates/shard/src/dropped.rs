@@ -40,6 +40,6 @@ impl Dropped {
     }
 }
 
-fn place(id: CollectionId) -> (u32, u128) {
+pub(crate) fn place(id: CollectionId) -> (u32, u128) {
     (id.0 / u128::BITS, 1 << (id.0 % u128::BITS))
 }

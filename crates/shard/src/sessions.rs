@@ -81,6 +81,12 @@ impl Bits {
     }
 }
 
+pub(crate) fn sample_bits(numbers: &[u64]) -> Vec<u8> {
+    let mut bits = Bits::default();
+    numbers.iter().for_each(|number| bits.insert(*number));
+    bits.0
+}
+
 pub(crate) struct Sessions {
     cache: Cache<SessionId, Session>,
     pub(crate) passed_on: PassedOn,

@@ -141,7 +141,7 @@ impl MarkFile for TmpfsMark {
     }
 }
 
-fn encode_mark(mark: Mark) -> [u8; MARK_BYTES] {
+pub(crate) fn encode_mark(mark: Mark) -> [u8; MARK_BYTES] {
     let mut bytes = [0; MARK_BYTES];
     bytes[..4].copy_from_slice(&MARK_FORMAT.to_le_bytes());
     bytes[4..12].copy_from_slice(&mark.token.to_le_bytes());

@@ -3,6 +3,7 @@
 //! This crate knows rows and bytes. It never looks inside a document.
 
 mod batch;
+mod format_samples;
 mod fs;
 mod log;
 mod mark;
@@ -12,6 +13,7 @@ mod retention;
 mod store;
 
 pub use batch::{Batch, Mutation};
+pub use format_samples::format_samples;
 pub use fs::{LogDirectory, TmpfsMark};
 pub use log::{
     FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing, TermHistory, Unreadable,

@@ -51,6 +51,14 @@ mod tests {
         bytes
     }
 
+    /// The greeting's version travels in a frame, so no version may change this.
+    #[test]
+    fn a_frame_has_these_bytes_in_every_version() {
+        let mut bytes = Vec::new();
+        append(b"123456789", &mut bytes);
+        assert_eq!(bytes, b"\x09\0\0\0\x83\x92\x06\xe3123456789");
+    }
+
     #[test]
     fn a_frame_is_taken_only_when_whole() {
         let bytes = [framed("pallet"), framed("invoice")].concat();

@@ -34,13 +34,13 @@ pub(super) struct State {
     pub(super) oldest_sync: u64,
 }
 
-pub(super) struct FrameBuilder {
+pub(crate) struct FrameBuilder {
     bytes: Vec<u8>,
     record_headers_sum: u32,
 }
 
 impl FrameBuilder {
-    pub(super) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize) -> Self {
         let mut bytes = Vec::with_capacity(capacity);
         bytes.resize(FRAME_HEADER_BYTES, 0);
         Self { bytes, record_headers_sum: 0 }
@@ -51,7 +51,7 @@ impl FrameBuilder {
     }
 
     /// Returns the record's offset in the frame.
-    pub(super) fn push_entry(&mut self, position: LogPosition, entry: &[u8]) -> usize {
+    pub(crate) fn push_entry(&mut self, position: LogPosition, entry: &[u8]) -> usize {
         self.push(|bytes| {
             bytes.push(ENTRY);
             bytes.extend_from_slice(&position.index.0.to_le_bytes());
@@ -71,7 +71,7 @@ impl FrameBuilder {
         start
     }
 
-    pub(super) fn finish(mut self, salt: u64, sync: u64) -> Vec<u8> {
+    pub(crate) fn finish(mut self, salt: u64, sync: u64) -> Vec<u8> {
         let body_bytes = narrow(self.bytes.len() - FRAME_HEADER_BYTES);
         self.bytes[..8].copy_from_slice(&salt.to_le_bytes());
         self.bytes[8..16].copy_from_slice(&sync.to_le_bytes());

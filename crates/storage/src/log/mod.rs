@@ -18,7 +18,8 @@ use bytes::Bytes;
 use waybill_protocol::{LogIndex, Roster, Term};
 
 pub use self::files::{FileNumber, LogError, LogFiles, LogJob, LogStep};
-use self::frame::{ENTRY_OVERHEAD_BYTES, FRAME_HEADER_BYTES, FrameBuilder, Record, State};
+pub(crate) use self::frame::FrameBuilder;
+use self::frame::{ENTRY_OVERHEAD_BYTES, FRAME_HEADER_BYTES, Record, State};
 use self::index::Index;
 pub use self::index::TermHistory;
 pub use self::recovery::Found;

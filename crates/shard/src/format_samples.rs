@@ -1,0 +1,30 @@
+//! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
+
+use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp, encode};
+
+use crate::keys::{self, DocumentKey, EntryKey};
+use crate::{dropped, sessions};
+
+#[doc(hidden)]
+pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
+    let (collection, session, time) = (CollectionId(0x0102), SessionId([5; 16]), Timestamp(0x0304));
+    let document = DocumentKey::new(collection, b"id");
+    vec![
+        ("document's key", document.bytes().to_vec()),
+        ("twin's key", document.numbered_place(9).bytes().to_vec()),
+        ("index entry's key", EntryKey::new(IndexId(7), b"key", &document).bytes().to_vec()),
+        ("collection's key", keys::collection(collection)),
+        ("custody's key", keys::custody(collection)),
+        ("deletion's key", keys::deletion(time, document.bytes())),
+        ("dropped block's key", keys::dropped(6)),
+        ("dropped collection's bit", encode(&dropped::place(collection))),
+        ("idle session's key", keys::idle_session(session)),
+        ("ledger's key", keys::ledger(session, 6)),
+        ("ledger's bits", sessions::sample_bits(&[0, 9, 515])),
+        ("lingering collection's key", keys::lingering(collection)),
+        ("prepare record's key", keys::sealed(time)),
+        ("receipts' key", keys::receipts(session, 6)),
+        ("session's key", keys::session(session)),
+        ("size's key", keys::size(collection)),
+    ]
+}
