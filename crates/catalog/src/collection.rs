@@ -10,7 +10,7 @@ use waybill_protocol::{
 };
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
-use crate::{Arrival, Departure, IndexEntry, Layout, Moves};
+use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionEntry {
@@ -30,6 +30,8 @@ pub struct CollectionEntry {
     pub coming_shard_key: Option<Document>,
     pub moves: Moves,
     pub indexes: Vec<IndexEntry>,
+    /// Of its global indexes.
+    pub generations: Vec<Generation>,
     pub last_index: IndexId,
     /// As `listCollections` shows them.
     pub options: Document,
@@ -74,6 +76,7 @@ impl CollectionEntry {
             coming_shard_key: None,
             moves: Moves::default(),
             indexes: Vec::new(),
+            generations: Vec::new(),
             last_index: IndexId::PRIMARY,
             options: shared(&RawDocumentBuf::new()),
             stage: Stage::Ready,
@@ -89,6 +92,7 @@ impl CollectionEntry {
             shard_key: self.layout.shard_key.clone(),
             coming_shard_key: self.coming_shard_key.clone(),
             indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
+            global_indexes: self.generations.iter().map(|generation| generation.definition.clone()).collect(),
             options: self.options.clone(),
             ownership: Ownership { starts: self.layout.owners(), moves: self.moves.past.clone() },
             placed_at: self.placed_at,
@@ -106,10 +110,17 @@ impl CollectionEntry {
         Self { version: held.version + 1, stage: Stage::Dropping, ..blank }.install()
     }
 
-    /// Whether the group owns a range, is being sent one, or keeps receipts.
+    /// The groups that own a range, or keep receipts or entries of a global index. In order.
+    pub fn holders(&self) -> Vec<GroupId> {
+        let mut holders = [self.layout.receipt_holders(), self.keepers()].concat();
+        holders.sort_unstable();
+        holders.dedup();
+        holders
+    }
+
+    /// Whether the group is one of its `holders`, or is being sent a range.
     pub fn involves(&self, group: GroupId) -> bool {
-        self.layout.receipt_holders().contains(&group)
-            || self.moves.current.as_ref().is_some_and(|current| current.recipient == group)
+        self.holders().contains(&group) || self.moves.current.as_ref().is_some_and(|current| current.recipient == group)
     }
 
     pub(crate) fn revised(&self) -> Self {
@@ -130,7 +141,7 @@ impl CollectionEntry {
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         let options = shared(&RawDocumentBuf::new());
         let (indexes, moves) = (Vec::new(), Moves::default());
-        let next = Self { coming_shard_key: None, ..self.revised() };
+        let next = Self { coming_shard_key: None, generations: Vec::new(), ..self.revised() };
         Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..next }
     }
 
@@ -215,6 +226,7 @@ impl CollectionEntry {
             "layout": self.layout.to_document(),
             "moves": self.moves.to_document(),
             "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
+            "generations": array_of(self.generations.iter().map(Generation::to_document)),
             "lastIndex": i64::from(self.last_index.0),
             "options": owned(&self.options),
             "stage": stage,
@@ -265,6 +277,7 @@ impl CollectionEntry {
             coming_shard_key: document.get_document("comingShardKey").ok().map(shared),
             moves: Moves::from_document(document.get_document("moves")?)?,
             indexes: list(document, "indexes", IndexEntry::from_value)?,
+            generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
             options: shared(document.get_document("options")?),
             stage,

@@ -7,9 +7,9 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Result, compare, field, trusted};
 use waybill_protocol::{Document, IndexId};
 
-use crate::CollectionEntry;
 use crate::collection::same_pattern;
 use crate::fields::{number, owned, shared};
+use crate::{CollectionEntry, Withdrawal};
 
 const INDEXES_MAX: usize = 64;
 
@@ -19,6 +19,7 @@ pub struct IndexEntry {
     pub spec: Document,
     /// Some group may not have built it yet, or may fail to.
     pub building: bool,
+    pub withdrawal: Option<Withdrawal>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,7 +32,9 @@ pub enum IndexChoice {
 
 impl IndexEntry {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        rawdoc! { "id": i64::from(self.id.0), "spec": owned(&self.spec), "building": self.building }
+        let mut document = rawdoc! { "id": i64::from(self.id.0), "spec": owned(&self.spec), "building": self.building };
+        self.withdrawal.iter().for_each(|it| document.append(cstr!("withdrawal"), it.to_document()));
+        document
     }
 
     pub(crate) fn from_value(value: RawBsonRef) -> Option<Self> {
@@ -40,6 +43,7 @@ impl IndexEntry {
             id: IndexId(number(document, "id").ok()?),
             spec: shared(document.get_document("spec").ok()?),
             building: document.get_bool("building").ok()?,
+            withdrawal: document.get_document("withdrawal").ok().and_then(Withdrawal::from_document),
         })
     }
 }
@@ -70,7 +74,7 @@ impl CollectionEntry {
             check_room(&present)?;
             let id = IndexId(next.last_index.0 + 1);
             next.last_index = id;
-            next.indexes.push(IndexEntry { id, spec: shared(&spec.to_document()), building: true });
+            next.indexes.push(IndexEntry { id, spec: shared(&spec.to_document()), building: true, withdrawal: None });
             present.push((id, spec.clone()));
             ids.push(id);
         }
@@ -94,9 +98,11 @@ impl CollectionEntry {
         next
     }
 
+    /// Their generations must be retiring, and their keepers must know it.
     pub fn without_indexes(&self, ids: &[IndexId]) -> Self {
         let mut next = self.redefined();
         next.indexes.retain(|index| !ids.contains(&index.id));
+        next.generations.retain(|generation| !ids.contains(&generation.definition.index));
         next
     }
 
@@ -164,7 +170,12 @@ impl CollectionEntry {
         let spec = IndexSpec::parse(&spec)?;
         find_equivalent(&spec, &specs)?;
         check_room(&specs)?;
-        Ok(Some(IndexEntry { id: IndexId(self.last_index.0 + 1), spec: shared(&spec.to_document()), building: false }))
+        Ok(Some(IndexEntry {
+            id: IndexId(self.last_index.0 + 1),
+            spec: shared(&spec.to_document()),
+            building: false,
+            withdrawal: None,
+        }))
     }
 
     /// The index on `_id` first.

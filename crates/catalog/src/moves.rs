@@ -110,6 +110,7 @@ impl CollectionEntry {
     /// Gives `heir` the place of a group that has closed. That group had no documents, or it would not have closed.
     pub fn without_group(&self, closed: GroupId, heir: GroupId, retries_after: Timestamp) -> Self {
         let mut next = Self { retries_after: self.retries_after.max(retries_after), ..self.redefined() };
+        next.replace_keeper(closed, heir);
         let Layout { ranges, receipt_groups, .. } = &mut next.layout;
         let places = ranges.iter_mut().map(|range| &mut range.group).chain(receipt_groups);
         places.filter(|group| **group == closed).for_each(|group| *group = heir);

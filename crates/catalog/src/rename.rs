@@ -48,7 +48,7 @@ impl CollectionEntry {
     pub fn arrive(&self, departure: &Departure, target: &CollectionEntry) -> Self {
         let replaced =
             (target.stage != Stage::Dropped).then(|| Replaced { id: target.id, version: target.version + 1 });
-        let holders = target.layout.receipt_holders();
+        let holders = target.holders();
         Self {
             namespace: departure.to.clone(),
             revision: departure.replaces_revision + 1,

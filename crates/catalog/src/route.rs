@@ -2,12 +2,13 @@
 
 use bson::RawDocument;
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, KeyPattern, KeyRange, Result};
-use waybill_protocol::{CollectionRef, GroupId, SessionId, SightingKey, Timestamp};
+use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, trusted};
+use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
 
-use crate::CollectionEntry;
+use crate::fields::malformed;
 use crate::layout::place_of;
 use crate::lookup::{LookupFields, keeper};
+use crate::{CollectionEntry, Generation, Phase};
 
 pub type Groups = SmallVec<[GroupId; 6]>;
 
@@ -18,6 +19,15 @@ pub struct Route {
     starts: Vec<Vec<u8>>,
     groups: Vec<GroupId>,
     lookup_fields: LookupFields,
+    global_indexes: Vec<GlobalRoute>,
+}
+
+/// One generation of a global index, with its index parsed.
+#[derive(Debug)]
+pub struct GlobalRoute {
+    pub definition: GlobalIndex,
+    pub phase: Phase,
+    pub spec: IndexSpec,
 }
 
 impl Route {
@@ -25,7 +35,12 @@ impl Route {
         let shard_key = entry.layout.pattern()?;
         let starts = shard_key.as_ref().map(|key| entry.layout.starts(key)).transpose()?.unwrap_or_default();
         let lookup_fields = shard_key.as_ref().map(|key| LookupFields::new(&entry, key)).unwrap_or_default();
-        Ok(Self { lookup_fields, groups: entry.layout.groups(), entry, shard_key, starts })
+        let parsed = |Generation { definition, phase }: &Generation| {
+            let spec = entry.spec_of(definition.index).ok_or_else(|| malformed("generations"))?;
+            Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::parse(trusted(&spec))? })
+        };
+        let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
+        Ok(Self { lookup_fields, global_indexes, groups: entry.layout.groups(), entry, shard_key, starts })
     }
 
     pub fn entry(&self) -> &CollectionEntry {
@@ -46,6 +61,16 @@ impl Route {
 
     pub fn lookup_fields(&self) -> &LookupFields {
         &self.lookup_fields
+    }
+
+    pub fn global_indexes(&self) -> &[GlobalRoute] {
+        &self.global_indexes
+    }
+
+    /// All that a new document needs. There are none for an index that cannot hold it, which its group will say.
+    pub fn postings(&self, document: &RawDocument) -> impl Iterator<Item = Posting> {
+        let postings = move |it: &GlobalRoute| it.definition.postings(&it.spec, self.shard_key()?, document).ok();
+        self.global_indexes.iter().filter_map(postings).flatten()
     }
 
     /// The group that remembers this key's sighting.
@@ -70,6 +95,11 @@ impl Route {
     /// For a key as `KeyPattern::shard_key` encodes it.
     pub fn owner_of_key(&self, key: &[u8]) -> GroupId {
         self.entry.layout.ranges[place_of(&self.starts, key)].group
+    }
+
+    pub fn owner_of_key_at(&self, key: &[u8], time: Timestamp) -> GroupId {
+        let moved = self.entry.moves.past.iter().find(|moved| moved.time > time && moved.keys.contains(key));
+        moved.map_or_else(|| self.owner_of_key(key), |moved| moved.from)
     }
 
     /// As `targets`, with the groups that may have held a match at an earlier time. Each shows only what it then owned.

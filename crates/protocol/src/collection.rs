@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Document, IndexId, Ownership, Timestamp};
+use crate::{CollectionId, Document, GlobalIndex, IndexId, Ownership, Timestamp};
 
 /// The version of a collection by which a router planned a request. A group serves only the version that it holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Collection {
     pub coming_shard_key: Option<Document>,
     /// All but the index on `_id`.
     pub indexes: Vec<Index>,
+    /// A document may gain a key in one of these only once its entry has been posted.
+    pub global_indexes: Vec<GlobalIndex>,
     /// As `listCollections` shows them. A group enforces the validator.
     #[serde(deserialize_with = "crate::well_formed")]
     pub options: Document,
@@ -86,6 +88,9 @@ pub struct Footprint {
     #[serde(deserialize_with = "crate::checked::amounts")]
     pub uses: Vec<(IndexId, u64)>,
     pub counted_since: Timestamp,
+    /// About how many entries have been posted here to each generation of a global index.
+    #[serde(deserialize_with = "crate::checked::amounts")]
+    pub postings: Vec<(IndexId, u64)>,
     pub tally: Tally,
 }
 

@@ -18,6 +18,8 @@ pub struct Seal {
     pub groups: Vec<GroupId>,
     /// The commit is later than this.
     pub snapshot: Timestamp,
+    /// And later than this, by when the keepers of global indexes had stored its entries.
+    pub posted_at: Timestamp,
     pub receipt: Option<Receipt>,
     /// If the transaction shared a document: its reads in this group. The group refuses unless those documents are as
     /// they were at `snapshot`, and keeps them so until the decision.

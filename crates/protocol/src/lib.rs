@@ -8,6 +8,7 @@ mod clock;
 mod codec;
 mod collection;
 mod commit;
+mod global;
 mod ids;
 mod message;
 mod ownership;
@@ -27,6 +28,9 @@ pub use codec::{
 };
 pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement, Tally};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
+pub use global::{
+    Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Lookup, Post, Posting, PostingDigest,
+};
 pub use ids::{
     Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, RequestId, RouterId, SessionId, Term,
     TransactionId,

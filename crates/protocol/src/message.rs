@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, Footprint, GroupId, InDoubt, IndexId, Install, Lead, LiveSession,
-    MemberId, Page, Participation, Placement, Read, RequestId, Roster, RouterId, Seal, SessionCursor, SessionPage,
-    Sighting, SightingKey, Stall, StatementResult, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write,
-    Written,
+    Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
+    Install, Lead, LiveSession, Lookup, MemberId, Page, Participation, Placement, Post, Read, RequestId, Roster,
+    RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Term, Timestamp,
+    TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +76,12 @@ pub enum Request {
     WallClock,
     /// Answered with `Footprint`.
     Measure(CollectionId),
+    /// Answered with `Done`, once the entries are majority-committed.
+    Post(Post),
+    /// Answered with `Entries`.
+    LookUp(Lookup),
+    /// Answered with `IndexTraffic`. The counts start again, so some may be lost.
+    TakeIndexTraffic,
 }
 
 impl Request {
@@ -83,6 +89,8 @@ impl Request {
         match self {
             Request::Read(read) => Some(read.collection),
             Request::Write(write) => Some(write.collection),
+            Request::Post(post) => Some(post.collection),
+            Request::LookUp(lookup) => Some(lookup.collection),
             _ => None,
         }
     }
@@ -148,6 +156,9 @@ pub enum Reply {
     Done,
     WallClock(Timestamp),
     Footprint(Footprint),
+    /// Absent if the keeper has been told of an irregular document.
+    Entries(Option<Entries>),
+    IndexTraffic(Vec<(CollectionId, IndexId, IndexTraffic)>),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

@@ -11,7 +11,8 @@ pub struct Query {
     pub filter: Document,
     #[serde(deserialize_with = "crate::well_formed")]
     pub sort: Option<Document>,
-    /// `{hint: <index name or key pattern>, min?, max?}`.
+    /// `{hint: <index name or key pattern>, min?, max?}`. A router may add `from` and `until`, which are encoded keys of
+    /// that index, to leave out the matches beyond them.
     #[serde(deserialize_with = "crate::well_formed")]
     pub hint: Option<Document>,
 }

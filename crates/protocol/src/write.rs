@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
-use crate::{Attempt, CollectionRef, Document, Pin, Query, Term, Timestamp, TransactionId};
+use crate::{Attempt, CollectionRef, Document, Pin, Posting, PostingDigest, Query, Term, Timestamp, TransactionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
@@ -16,6 +16,9 @@ pub struct Write {
     pub ordered: bool,
     /// `bypassDocumentValidation`.
     pub unvalidated: bool,
+    /// Sorted. The entries of global indexes that the router has posted for these statements or, in a transaction, will
+    /// have posted before it commits.
+    pub posted: Vec<PostingDigest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +117,9 @@ pub struct Written {
     /// The statement shares its document, and takes effect on whatever that holds at the commit time. So the
     /// transaction may commit only if all its reads, earlier and later, are in some group's `Seal::pins`.
     pub shared: bool,
+    /// Entries of global indexes that `Write::posted` lacked. A transaction's statements have run, and it must post these
+    /// before it commits. Otherwise the first statement that needed one has not run, nor has any after it.
+    pub unposted: Vec<Posting>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,6 +85,7 @@ impl Primary {
             statements,
             ordered: true,
             unvalidated: false,
+            posted: Vec::new(),
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
         self.ask(Request::Seal(Seal {
@@ -92,6 +93,7 @@ impl Primary {
             groups: vec![GROUP],
             snapshot,
             receipt: None,
+            posted_at: Timestamp::ZERO,
             contended: false,
             pins: Vec::new(),
         }));

@@ -17,6 +17,8 @@ use crate::{CollectionInfo, Operation, Result};
 #[derive(Clone, Debug, Default)]
 pub struct GroupPlan {
     pub group: String,
+    /// The global index that pointed to this group, if one did.
+    pub global_index: Option<String>,
     /// The tree of stages, as `explain` shows it.
     pub stages: RawDocumentBuf,
     pub keys_examined: u64,
@@ -61,9 +63,7 @@ impl Operation {
     ) -> Result<Vec<GroupPlan>> {
         perform!(self, async {
             while let Some(route) = self.route(namespace, false).await? {
-                let targets = route.targets(trusted(&query.filter))?;
-                let plans = targets.iter().map(|&group| self.explain_in(&route, group, &query, limit, to_the_end));
-                if let Some(plans) = Fault::unless_moved(try_join_all(plans).await)? {
+                if let Some(plans) = Fault::unless_moved(self.explain_by(&route, &query, limit, to_the_end).await)? {
                     return Ok(plans);
                 }
             }
@@ -90,6 +90,30 @@ impl Operation {
             }
             Ok(None)
         })
+    }
+
+    async fn explain_by(
+        &mut self,
+        route: &Arc<Route>,
+        query: &Query,
+        limit: Option<u64>,
+        to_the_end: bool,
+    ) -> Result<Vec<GroupPlan>, Fault> {
+        let mut narrowed = None;
+        if !route.global_indexes().is_empty() {
+            // As a snapshot, so that a sighting does not hide the index.
+            let plan = ScanPlan { query: query.clone(), yields: Yield::Documents, limit, first_page: 1 };
+            let scan = Scan::open(&mut self.worker.operation(Scope::Snapshot(None)), route.clone(), plan).await?;
+            narrowed = Some(scan).filter(|scan| scan.narrowed_by.is_some());
+        }
+        let (groups, query) = match &narrowed {
+            Some(scan) => scan.parts(),
+            None => (route.targets(trusted(&query.filter))?, query),
+        };
+        let plans =
+            try_join_all(groups.iter().map(|&group| self.explain_in(route, group, query, limit, to_the_end))).await?;
+        let global_index = narrowed.and_then(|scan| scan.narrowed_by);
+        Ok(plans.into_iter().map(|plan| GroupPlan { global_index: global_index.clone(), ..plan }).collect())
     }
 
     async fn explain_in(

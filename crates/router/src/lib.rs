@@ -11,6 +11,7 @@ mod bulletin;
 mod ddl;
 mod error;
 mod expiry;
+mod global;
 mod inspect;
 mod memory;
 mod operation;

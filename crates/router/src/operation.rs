@@ -7,6 +7,7 @@ use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
 use crate::error::{Cause, is_outage, is_transient};
+use crate::global::Poster;
 use crate::memory::{Borrower, Loan};
 use crate::runtime::TimeLimit;
 use crate::transaction::Transaction;
@@ -41,6 +42,7 @@ pub struct Operation {
     pub(crate) borrower: OnceCell<Borrower>,
     /// For the documents that it has gathered for its reply.
     pub(crate) batch_loan: Loan,
+    pub(crate) poster: Poster,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -141,6 +143,7 @@ impl Worker {
             tenant: None,
             borrower: OnceCell::new(),
             batch_loan: Loan::default(),
+            poster: Poster::default(),
         }
     }
 }

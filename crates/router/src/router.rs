@@ -11,6 +11,7 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
+use crate::global::Steward;
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, Pins};
 use crate::routing::{Directory, Rosters, Routes};
@@ -40,6 +41,8 @@ pub struct Config {
     pub session_idle_limit: Duration,
     /// With fewer groups than this, asking them all for one document is as cheap as asking where it is.
     pub sightings_from_groups: usize,
+    /// A collection that is spread over this many groups has global indexes without asking for them.
+    pub global_indexes_from_groups: usize,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
@@ -63,6 +66,11 @@ pub struct Stats {
     pub snapshots_advanced: u64,
     /// Transactions that a primary reported in doubt, and this router settled.
     pub doubts_settled: u64,
+    /// Entries of global indexes.
+    pub entries_posted: u64,
+    /// Reads that a global index kept from asking every group, and those that tried one in vain.
+    pub reads_narrowed: u64,
+    pub reads_not_narrowed: u64,
 }
 
 pub(crate) struct Process {
@@ -86,6 +94,9 @@ pub(crate) struct Process {
     pub(crate) aborted: Counter,
     pub(crate) advanced: Counter,
     pub(crate) settled: Counter,
+    pub(crate) postings: Counter,
+    pub(crate) narrowed: Counter,
+    pub(crate) not_narrowed: Counter,
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
@@ -110,6 +121,7 @@ impl Config {
             cursors_max: 50_000,
             cursor_idle_limit: Duration::from_secs(10 * 60),
             sightings_from_groups: 8,
+            global_indexes_from_groups: 16,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,
@@ -144,6 +156,9 @@ impl Router {
             aborted: Counter::default(),
             advanced: Counter::default(),
             settled: Counter::default(),
+            postings: Counter::default(),
+            narrowed: Counter::default(),
+            not_narrowed: Counter::default(),
             housekeeping_due: Mutex::default(),
             expiry_due: Mutex::default(),
             stopped_expiry: Default::default(),
@@ -159,6 +174,7 @@ impl Router {
         let worker = Worker::new(self.clone(), random, now);
         if let (0, Some(period)) = (self.0.workers.increment(), self.0.config.balancer_period) {
             worker.spawn(worker.clone().run_balancer(period));
+            worker.spawn(Steward::run(worker.clone(), period));
         }
         worker
     }
@@ -188,6 +204,9 @@ impl Router {
             transactions_aborted: self.0.aborted.get(),
             snapshots_advanced: self.0.advanced.get(),
             doubts_settled: self.0.settled.get(),
+            entries_posted: self.0.postings.get(),
+            reads_narrowed: self.0.narrowed.get(),
+            reads_not_narrowed: self.0.not_narrowed.get(),
         }
     }
 }
@@ -200,7 +219,11 @@ impl Process {
 
 impl Counter {
     pub(crate) fn increment(&self) -> u64 {
-        self.0.fetch_add(1, Relaxed)
+        self.add(1)
+    }
+
+    pub(crate) fn add(&self, count: u64) -> u64 {
+        self.0.fetch_add(count, Relaxed)
     }
 
     fn get(&self) -> u64 {

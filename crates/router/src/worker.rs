@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, Instant, NodeMessage, Now, RouterMessage, Timestamp, TransactionId,
+    Attempt, CollectionId, GroupId, IndexId, Instant, NodeMessage, Now, RouterMessage, Timestamp, TransactionId,
 };
 
 use crate::error::Cause;
@@ -59,6 +59,8 @@ pub(crate) enum Chore {
     RecordRoster(GroupId),
     Settle(Attempt),
     BuildIndexes(CollectionId),
+    ReviewGlobalIndexes(CollectionId),
+    FillGlobalIndex(CollectionId, IndexId),
     StartExpiry,
     Expire(CollectionId),
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
-use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, IndexId, Timestamp};
+use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, GlobalIndex, IndexId, Timestamp};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use crate::dropped::Dropped;
@@ -97,6 +97,10 @@ impl CollectionState {
 
     pub(crate) fn index(&self, id: IndexId) -> Option<&Index> {
         self.indexes.iter().find(|index| index.id == id)
+    }
+
+    pub(crate) fn global_index(&self, generation: IndexId) -> Option<&GlobalIndex> {
+        self.definition.global_indexes.iter().find(|global| global.generation == generation)
     }
 
     pub(crate) fn maintained_indexes(&self) -> impl Iterator<Item = &Index> {
@@ -191,6 +195,7 @@ impl Collections {
             shard_key: None,
             coming_shard_key: None,
             indexes: Vec::new(),
+            global_indexes: Vec::new(),
             options: bson::RawDocumentBuf::new().into_bytes().into(),
             ownership: Default::default(),
             placed_at: Timestamp::ZERO,

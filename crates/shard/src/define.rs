@@ -7,6 +7,7 @@ use waybill_storage::{Mutation, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, IndexState};
 use crate::documents::DocumentScan;
+use crate::global::keeper;
 use crate::halt::Result;
 use crate::keys::{collection_prefix, index_prefix, prefix_end};
 use crate::shard::Shard;
@@ -46,10 +47,13 @@ impl Shard {
         self.timeline.observe(definition.placed_at);
         if definition.dropped {
             definition.indexes.clear();
+            definition.global_indexes.clear();
         }
         let held = self.collections.known(id).cloned();
         let held_index = |index| held.as_ref().and_then(|held| held.index(index));
-        let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none());
+        let held_global = |generation| held.as_ref().and_then(|held| held.global_index(generation));
+        let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none())
+            || definition.global_indexes.iter().any(|global| held_global(global.generation).is_none());
         let build = match held {
             Some(_) => Build::Running {
                 since: self.tick(),
@@ -85,6 +89,11 @@ impl Shard {
         for index in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
             let start = index_prefix(id, index.id);
             self.overlay.log(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
+        }
+        for global in held.iter().flat_map(|held| &held.definition.global_indexes) {
+            if state.global_index(global.generation).is_none() {
+                keeper::remove(&mut self.overlay, id, global.generation);
+            }
         }
         self.collections.save(&mut self.overlay, state);
         self.overlay.count_operation();

@@ -6,6 +6,7 @@ use waybill_document::IndexSpec;
 use waybill_protocol::{CollectionId, Document, Footprint, IndexId, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
+use crate::global::keeper;
 use crate::keys::{collection_prefix, index_prefix, prefix_end};
 use crate::search::{Leg, Search, Searched};
 use crate::shard::Shard;
@@ -45,6 +46,10 @@ impl Shard {
         let mut footprint = Footprint { uses, counted_since: self.index_uses.since, ..Footprint::default() };
         for index in &collection.indexes {
             footprint.indexes.push((index.id, self.weigh(store, Table::Indexes, &index_prefix(id, index.id))?));
+        }
+        for global in &collection.definition.global_indexes {
+            let kept = keeper::kept(self.overlay.view(store), id, global.generation)?;
+            footprint.postings.push((global.generation, kept.postings));
         }
         footprint.tally = self.tally(&collection);
         footprint.documents = self.weigh(store, Table::Documents, &collection_prefix(id))?;

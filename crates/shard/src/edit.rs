@@ -138,6 +138,9 @@ impl Shard {
             return;
         }
         let collection = self.collections.live(key.collection());
+        if let Some(collection) = collection.filter(|_| before.body.is_some()) {
+            self.traffic.note_update(collection, &entries);
+        }
         let (kind, value, deltas) = match row {
             VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
             VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),

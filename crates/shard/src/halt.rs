@@ -54,3 +54,7 @@ impl From<StoreError> for Halt {
         Halt::Store(error)
     }
 }
+
+pub(crate) fn disk_full() -> Halt {
+    fail(Code::OutOfDiskSpace, "This group's disks are nearly full; it takes no writes until space is freed")
+}

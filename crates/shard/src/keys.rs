@@ -4,11 +4,13 @@
 //! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
 //! Indexes    collection, index, key, _id, _id length  live, or dead since a time
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
+//!            collection, generation, key, shard key, its length     an entry of a global index
 //! Records    b, block                                 which of 128 collections have been dropped
 //!            c, collection                            its definition, and the state of its indexes
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
 //!            h                                        the horizon
+//!            k, collection, generation                what a keeper knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
 //!            o, collection                            the documents held here but not owned; see `moves`
@@ -196,6 +198,10 @@ pub(crate) fn dropped(block: u32) -> Vec<u8> {
 
 pub(crate) fn lingering(id: CollectionId) -> Vec<u8> {
     [b"e".as_slice(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn kept(collection: CollectionId, generation: IndexId) -> Vec<u8> {
+    [b"k".as_slice(), &index_prefix(collection, generation)].concat()
 }
 
 pub(crate) fn custody(id: CollectionId) -> Vec<u8> {

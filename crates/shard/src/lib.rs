@@ -25,6 +25,7 @@ mod entries;
 mod escrow;
 mod filters;
 mod format_samples;
+mod global;
 mod halt;
 mod hot;
 mod increment;

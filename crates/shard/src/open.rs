@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, Instant, LinkId, Participation, Rule, SessionId, Stall, StatementResult, Timestamp,
-    TransactionId, Written,
+    Attempt, CollectionId, Failure, Instant, LinkId, Participation, Posting, Rule, SessionId, Stall, StatementResult,
+    Timestamp, TransactionId, Written,
 };
 use waybill_storage::Store;
 
@@ -41,6 +41,8 @@ pub(crate) struct Open {
     /// The results so far of a request that had to wait part-way. They are kept here and not with the request, since
     /// a copy of it may arrive on another link.
     pub(crate) partial: Vec<StatementResult>,
+    /// The entries of global indexes that those statements need.
+    pub(crate) unposted: Vec<Posting>,
     /// The later snapshot that those statements have moved to.
     pub(crate) advanced_to: Option<Timestamp>,
     /// For a repeat of the last request.
@@ -210,6 +212,7 @@ impl Shard {
             read_locks: ReadLocks::default(),
             sequence,
             partial: Vec::new(),
+            unposted: Vec::new(),
             advanced_to: None,
             last_reply: None,
             seen: EntryNumber::NONE,

@@ -60,6 +60,7 @@ impl Shard {
         if bookmark.is_none() && !matches!(read.yields, Yield::Stored) {
             self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
             self.index_uses.note(&search);
+            self.traffic.note_search(&search);
         }
         self.page(store, read, &search, bookmark, time)
     }

@@ -146,6 +146,10 @@ impl Search {
             let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
             plan.confine(spec.pattern(), min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
         }
+        let bound = |name| Some(field(trusted(query.hint.as_ref()?), name)?.as_binary()?.bytes.to_vec());
+        if let Some((start, end)) = bound("from").zip(bound("until")) {
+            plan.clip(&KeyRange { start, end });
+        }
         let considered = usable.iter().map(|&(index, multikey)| (index.id, multikey)).collect();
         let twinned = &collection.custody.twinned;
         let point = plan.point.as_ref().filter(|id| !twinned.may_contain(id));

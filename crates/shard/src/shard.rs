@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use waybill_document::Code;
 use waybill_protocol::{
     CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request, RequestId,
     RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
@@ -17,7 +18,8 @@ use crate::documents::Documents;
 use crate::drain::Drain;
 use crate::escrow::Escrow;
 use crate::filters::ParsedFilters;
-use crate::halt::{Halt, Result};
+use crate::global::{Traffic, keeper};
+use crate::halt::{Halt, Result, disk_full, fail};
 use crate::index_build::{BUILD_PAUSE, Takeovers};
 use crate::live_sessions::Retirement;
 use crate::locks::{Locks, rank};
@@ -72,6 +74,7 @@ pub struct Shard {
     pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
     pub(crate) takeovers: Takeovers,
     pub(crate) index_uses: IndexUses,
+    pub(crate) traffic: Traffic,
     pub(crate) moves: Moves,
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
@@ -162,6 +165,7 @@ impl Shard {
             turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
             index_uses: IndexUses::new(now.wall),
+            traffic: Traffic::default(),
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
@@ -393,6 +397,36 @@ impl Shard {
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
             Request::Measure(id) => (Reply::Footprint(self.measure(store, *id)?), Gate::default()),
+            Request::Post(post) => {
+                let collection = self.collections.routed(&self.overlay, post.collection)?;
+                self.check_not_closed()?;
+                if self.disk_full {
+                    return Err(disk_full());
+                }
+                keeper::post(&mut self.overlay, store, &collection, &post.postings)?;
+                let irregular = post.postings.iter().filter(|posting| posting.entry.is_none());
+                for global in irregular.filter_map(|posting| collection.global_index(posting.generation)) {
+                    self.traffic.note_irregular(&collection, global);
+                }
+                self.effort += post.postings.len();
+                (Reply::Done, self.gate_on_all())
+            }
+            Request::LookUp(lookup) => {
+                let collection = self.collections.routed(&self.overlay, lookup.collection)?;
+                self.check_not_closed()?;
+                let global = collection.global_index(lookup.generation);
+                let global = global.ok_or_else(|| fail(Code::IndexNotFound, "there is no such global index"))?;
+                let (time, is_fresh) = match lookup.time {
+                    ReadTime::At(time) => (time, false),
+                    ReadTime::Fresh { floor } => (floor.max(self.now.wall).max(self.timeline.clock()), true),
+                };
+                self.timeline.read_at(&mut self.overlay, self.now, time);
+                let entries = keeper::look_up(self.overlay.view(store), lookup, time)?;
+                self.traffic.note_lookup(&collection, global, entries.is_none());
+                let gate = self.gate_on_seen();
+                (Reply::Entries(entries), self.confirmed_if(is_fresh, gate))
+            }
+            Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
             Request::Transfer(transfer) => self.transfer(store, transfer)?,

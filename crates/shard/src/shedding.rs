@@ -21,6 +21,7 @@ impl Shard {
                 WriteScope::Alone { .. } => (true, true),
                 WriteScope::Transaction { participation, .. } => (participation.sequence == 0, true),
             },
+            Request::Post(_) => (false, true),
             _ => return None,
         };
         if self.waiting.len() + self.outbox.held() >= REQUESTS_MAX

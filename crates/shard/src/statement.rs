@@ -15,7 +15,7 @@ use crate::collections::CollectionState;
 use crate::documents::Version;
 use crate::edit::Edit;
 use crate::effort::ROWS_PER_STATEMENT;
-use crate::halt::{Halt, Result, fail};
+use crate::halt::{Halt, Result, disk_full, fail};
 use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
 use crate::open::Writes;
@@ -104,10 +104,7 @@ impl Shard {
     /// Each call into the query engine has a budget of its own, so their sum is checked between them.
     fn execute_metered(&mut self, context: Context<'_>, change: &Change, meter: &WorkMeter) -> Result<Executed> {
         if self.disk_full && !matches!(change, Change::Lock(_)) {
-            return Err(fail(
-                Code::OutOfDiskSpace,
-                "This group's disks are nearly full; it takes no writes until space is freed",
-            ));
+            return Err(disk_full());
         }
         if context.collection.has_moved_under(change, context.snapshot) {
             return Err(fail(

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Change, Failure, Participation, Pin, Rule, Stall, StatementResult, Timestamp, TransactionId, Write,
-    Written,
+    Attempt, Change, Failure, Participation, Pin, Posting, Rule, Stall, Statement, StatementResult, Timestamp,
+    TransactionId, Write, Written,
 };
 use waybill_storage::Store;
 
 use crate::commit::too_old;
+use crate::global::unposted;
 use crate::halt::{Halt, Result, fail};
 use crate::locks::{LockKey, Mode};
 use crate::open::{Open, aborted};
@@ -58,7 +59,8 @@ impl Shard {
             session.commit(store, &mut self.overlay, id.number, receipts, self.timeline.clock())?;
         }
         self.sessions.put_back(session);
-        ran.map(|()| Written {
+        ran.map(|unposted| Written {
+            unposted,
             results: std::mem::take(&mut progress.results),
             term: self.term,
             advanced_to: None,
@@ -66,6 +68,7 @@ impl Shard {
         })
     }
 
+    /// Returns the entries of global indexes that it stopped for, if it did.
     fn run_alone(
         &mut self,
         store: &dyn Store,
@@ -74,7 +77,7 @@ impl Shard {
         session: &Session,
         receipts: &mut Receipts,
         progress: &mut Progress,
-    ) -> Result<()> {
+    ) -> Result<Vec<Posting>> {
         // Another copy of this write is being carried out as a transaction, and will leave a receipt if it commits.
         if let Some(lock) = self.sealed.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
@@ -125,6 +128,13 @@ impl Shard {
                 // Explaining a refusal parses the validator again, clause by clause.
                 self.effort += collection.definition.options.len() / PARSED_BYTES_PER_ROW;
             }
+            let mut needed = unposted(&collection, edit.as_ref(), &write.posted)?;
+            if !needed.is_empty() {
+                let later = &write.statements[progress.results.len() + 1..];
+                needed.extend(self.foresee_postings(context, later, write));
+                progress.last_statement_logged = false;
+                return Ok(needed);
+            }
             let result = receipt_bytes.admit(result);
             if let StatementResult::Done { .. } = result {
                 let time = self.tick();
@@ -150,7 +160,20 @@ impl Shard {
                 break;
             }
         }
-        Ok(())
+        Ok(Vec::new())
+    }
+
+    /// What the next statements would need as things stand, so that a batch does not stop at each one.
+    fn foresee_postings(&mut self, context: Context<'_>, statements: &[Statement], write: &Write) -> Vec<Posting> {
+        let (mut postings, effort_max) = (Vec::new(), self.effort + self.config.rows_per_turn as usize);
+        for statement in statements {
+            let Some(Ok(executed)) = (self.effort < effort_max).then(|| self.execute(context, &statement.change))
+            else {
+                break;
+            };
+            postings.extend(unposted(context.collection, executed.edit.as_ref(), &write.posted).unwrap_or_default());
+        }
+        postings
     }
 
     pub(crate) fn write_in_transaction(
@@ -205,7 +228,8 @@ impl Shard {
                 open.stall.0 = Stall::Running;
                 let advanced_to = open.advanced_to.take();
                 let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
-                let written = Written { results, term: self.term, advanced_to, shared };
+                let unposted = std::mem::take(&mut open.unposted);
+                let written = Written { results, term: self.term, advanced_to, shared, unposted };
                 open.sequence += 1;
                 open.last_reply = Some(written.clone());
                 if let Some(StatementResult::Failed(_)) = written.results.last() {
@@ -257,6 +281,7 @@ impl Shard {
             self.counters.statements += 1;
 
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+            open.unposted.extend(unposted(context.collection, edit.as_ref(), &write.posted)?);
             if let Some(key) = edit.as_ref().map(|edit| &edit.key).or(unchanged.as_ref()) {
                 if for_a_read && self.locks.holders(&LockKey::Document(key.clone())).is_empty() {
                     open.read_locks.note_taken(key.clone(), self.now.instant, open.advanced_to.is_some());

@@ -2,10 +2,10 @@
 
 use bson::{RawDocument, RawDocumentBuf};
 
-use super::{KeyRange, bounds};
+use super::{KeyRange, bounds, for_each_tuple};
 use crate::{
     Error, Filter, Result, key, path,
-    value::{Value, ValueBuf},
+    value::{Kind, Value, ValueBuf},
     work,
 };
 
@@ -106,6 +106,28 @@ impl KeyPattern {
         let ranges = work::bounded(|| Ok(bounds::Scan::new(&self.fields, &filter.root, false).ranges));
         ranges.unwrap_or_else(|_| vec![KeyRange::full()])
     }
+
+    /// The first field's part of each of the document's keys, leaving out nulls.
+    pub fn leading_values_of(&self, document: &RawDocument) -> Result<Vec<Vec<u8>>> {
+        let mut values = Vec::new();
+        work::bounded(|| {
+            for_each_tuple(&self.fields, document.into(), &mut |tuple| {
+                if !matches!(tuple[0].or_null().kind, Kind::Null | Kind::Undefined) {
+                    values.push(self.fields[0].part(tuple[0]));
+                }
+            })
+        })?;
+        Ok(values)
+    }
+
+    /// Every document that matches has one of these among its `leading_values_of`, even if it holds arrays. Absent
+    /// unless the filter lists the first field's values, and null is not one of them.
+    pub fn leading_values_in(&self, filter: &Filter) -> Option<Vec<Vec<u8>>> {
+        let scan = work::bounded(|| Ok(bounds::Scan::new(&self.fields[..1], &filter.root, true))).ok()?;
+        let values: Vec<_> = scan.ranges.into_iter().map(|range| range.start).collect();
+        let has_null = [Value::NULL, Value::UNDEFINED].iter().any(|&null| values.contains(&self.fields[0].part(null)));
+        (scan.listed == 1 && !has_null).then_some(values)
+    }
 }
 
 /// By meaning, so that `{a: 1}` equals `{a: 1.0}`.
@@ -152,6 +174,12 @@ impl Field {
         let start = key.len();
         key::append(value.or_null(), key);
         self.arrange(key, start);
+    }
+
+    fn part(&self, value: Value) -> Vec<u8> {
+        let mut part = Vec::new();
+        self.append(value, &mut part);
+        part
     }
 
     /// Turns the value encoded from `start` on into this field's part of a key.

@@ -30,6 +30,8 @@ pub struct Plan {
     pub point: Option<Vec<u8>>,
     /// Whether the filter lists the values of every field scanned, as `$in` does.
     pub listed: bool,
+    /// Whether it lists those of the first field, at least.
+    pub leads_with_values: bool,
     /// Whether it is likely to read less than the whole collection.
     pub narrowed: bool,
     /// Plans by other fields, one of which may read far less. Each is what `plan` would give if its index were the only one.
@@ -46,6 +48,7 @@ impl Plan {
             ordered: true,
             point: Some(id),
             listed: true,
+            leads_with_values: true,
             narrowed: true,
             rivals: Vec::new(),
         }
@@ -63,6 +66,11 @@ impl Plan {
         ensure!(range.start < range.end, 51175, "The value provided for min() does not come before that for max()");
         (self.ranges, self.point, self.listed, self.narrowed) = (vec![range], None, false, true);
         Ok(())
+    }
+
+    /// Leaves out the keys beyond `keys`, and so the matches that have only those.
+    pub fn clip(&mut self, keys: &KeyRange) {
+        self.ranges = self.ranges.iter().filter_map(|range| range.intersection(keys)).collect();
     }
 }
 
@@ -139,6 +147,7 @@ fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candi
             ordered,
             point: None,
             listed: listed == fields.len(),
+            leads_with_values: listed > 0,
             narrowed,
             rivals: Vec::new(),
         },

@@ -26,6 +26,12 @@ impl KeyRange {
         self.start.as_slice() <= key && key < self.end.as_slice()
     }
 
+    /// Absent if it would be empty.
+    pub fn intersection(&self, other: &Self) -> Option<Self> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| Self { start: start.clone(), end: end.clone() })
+    }
+
     /// The range that holds the same keys once they are inverted. Read as fractions in base 256, inverting takes x to
     /// 1 - x.
     pub(super) fn inverted(&self) -> Self {

@@ -21,6 +21,8 @@ pub struct IndexSpec {
     unique: bool,
     sparse: bool,
     hidden: bool,
+    /// Whether it has been pinned as a global index, or as a local one.
+    global: Option<bool>,
     /// It changes nothing, since every index is built in the background, but tools compare what they asked for.
     background: Option<bool>,
     expire_after_seconds: Option<i32>,
@@ -46,9 +48,10 @@ impl IndexSpec {
         ensure!(!key.is_missing(), FailedToParse, "The 'key' field is a required property of an index specification");
         let key = key.document().ok_or_else(|| error!(TypeMismatch, "The field 'key' must be an object"))?;
         let pattern = KeyPattern::parse(key)?;
-        let (unique, sparse, hidden, background, expire_after_seconds, partial) = Default::default();
+        let (unique, sparse, hidden, global, background, expire_after_seconds, partial) = Default::default();
         let name = default_name(key);
-        let mut index = Self { name, pattern, unique, sparse, hidden, background, expire_after_seconds, partial };
+        let mut index =
+            Self { name, pattern, unique, sparse, hidden, global, background, expire_after_seconds, partial };
         for (option, value) in spec.fields() {
             index.set(option, value)?;
         }
@@ -98,6 +101,8 @@ impl IndexSpec {
                 self.hidden =
                     value.boolean().ok_or_else(|| error!(TypeMismatch, "The field 'hidden' must be a boolean"))?
             }
+            "global" if value.str() == Some("auto") => self.global = None,
+            "global" => self.global = Some(flag()?),
             "background" => self.background = Some(flag()?),
             "dropDups" => drop(flag()?),
             "expireAfterSeconds" => {
@@ -171,6 +176,11 @@ impl IndexSpec {
         self.hidden
     }
 
+    /// What the option `global` says, unless the choice is left to the cluster.
+    pub fn pinned_global(&self) -> Option<bool> {
+        self.global
+    }
+
     /// How long after the date that it holds a document expires, if this is a TTL index.
     pub fn lifetime(&self) -> Option<Duration> {
         self.expire_after_seconds.map(|seconds| Duration::from_secs(seconds.unsigned_abs().into()))
@@ -189,6 +199,9 @@ impl IndexSpec {
         let flags = [("unique", self.unique), ("sparse", self.sparse), ("hidden", self.hidden)];
         for (option, _) in flags.into_iter().filter(|(_, set)| *set) {
             spec.field(option, ValueBuf::from(true).view());
+        }
+        if let Some(global) = self.global {
+            spec.field("global", ValueBuf::from(global).view());
         }
         if let Some(background) = self.background {
             spec.field("background", ValueBuf::from(background).view());

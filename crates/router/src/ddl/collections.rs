@@ -9,6 +9,7 @@ use waybill_protocol::{Document, Reply, Request};
 
 use super::check_not_view;
 use crate::error::{Cause, unexpected_reply};
+use crate::global::Builder;
 use crate::{CollectionInfo, Operation, Result, Worker};
 
 const NAMESPACE_BYTES_MAX: usize = 255;
@@ -39,7 +40,9 @@ impl Operation {
             loop {
                 let (next, index_before) = worker.load_existing(namespace).await?.entry().modify(&change)?;
                 if worker.store_entry(&next).await? {
-                    return worker.install_everywhere(&next).await.map(|()| index_before);
+                    worker.install_everywhere(&next).await?;
+                    Builder { worker, namespace }.make_a_start().await;
+                    return Ok(index_before);
                 }
             }
         })
@@ -132,9 +135,7 @@ impl Worker {
                     continue;
                 }
                 Stage::Dropping => {
-                    self.call_each(&entry.layout.receipt_holders(), |_| Request::Install(entry.install()))
-                        .all()
-                        .await?;
+                    self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
                     entry.finish_drop(self.tick())
                 }
                 Stage::Relocating(relocation) => {
@@ -152,7 +153,7 @@ impl Worker {
         }
     }
 
-    pub(super) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+    pub(crate) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         self.call_each(&entry.layout.groups(), |_| Request::Install(entry.install())).all().await
     }
 }

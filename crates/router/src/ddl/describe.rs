@@ -18,6 +18,8 @@ pub struct CollectionInfo {
     pub options: Document,
     /// As `listIndexes` shows them, `_id_` first.
     pub indexes: Vec<Document>,
+    /// For each of those: whether it is global, and if it was withdrawn, why.
+    pub global_states: Vec<String>,
     pub(crate) index_ids: Vec<IndexId>,
     pub(crate) groups: Vec<GroupId>,
     /// One range with empty bounds, if it is not sharded.
@@ -47,6 +49,7 @@ impl CollectionInfo {
             shard_key: entry.layout.shard_key.clone(),
             options: entry.options.clone(),
             indexes: index_ids.iter().filter_map(|&id| entry.spec_of(id)).collect(),
+            global_states: index_ids.iter().map(|&id| entry.global_state(id)).collect(),
             index_ids,
             groups: entry.layout.groups(),
             moves: entry.moves.past.iter().map(|moved| (moved.time, GroupEntry::name_of(moved.from))).collect(),

@@ -5,6 +5,7 @@ use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, Request};
 
 use crate::error::{Cause, is_outage};
+use crate::global::Builder;
 use crate::worker::Chore;
 use crate::{Operation, Result, Worker};
 
@@ -18,7 +19,12 @@ pub struct IndexesCreated {
 impl Operation {
     /// Checks the specifications, creates the collection if need be, and returns when the indexes are built.
     pub async fn create_indexes(&mut self, namespace: &str, specs: Vec<Document>) -> Result<IndexesCreated> {
-        self.change(namespace, async move |worker, namespace| worker.create_indexes(namespace, &specs).await).await
+        self.change(namespace, async move |worker, namespace| {
+            let created = worker.create_indexes(namespace, &specs).await?;
+            Builder { worker, namespace }.make_a_start().await;
+            Ok(created)
+        })
+        .await
     }
 
     /// How many indexes there were before.
@@ -26,8 +32,11 @@ impl Operation {
         self.change(namespace, async move |worker, namespace| {
             loop {
                 let route = worker.load_existing(namespace).await?;
-                let next = route.entry().without_indexes(&route.entry().choose_indexes(&which)?);
-                if worker.store_entry(&next).await? {
+                let chosen = route.entry().choose_indexes(&which)?;
+                let next = route.entry().without_indexes(&chosen);
+                if let Some(retiring) = route.entry().retire_generations_of(&chosen) {
+                    worker.store_entry(&retiring).await?;
+                } else if (Builder { worker, namespace }).remove_retiring(route.entry(), &next).await? {
                     worker.install_everywhere(&next).await?;
                     return Ok(route.entry().indexes.len() + 1);
                 }

@@ -82,7 +82,7 @@ impl Worker {
     }
 
     pub(super) async fn finish_arrival(&self, target: &CollectionEntry, arrival: &Arrival) -> Result<(), Cause> {
-        let holders = target.layout.receipt_holders();
+        let holders = target.holders();
         self.call_each(&holders, |_| Request::Install(target.install())).all().await?;
         self.find_groups(&arrival.holders).await?;
         if let Some(replaced) = &arrival.replaced {

@@ -9,14 +9,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
 use smallvec::{SmallVec, smallvec};
-use waybill_catalog::Route;
+use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Resources, Sort, Sorter, trusted};
-use waybill_protocol::{Document, GroupId, IndexId, Page, Query, Read, ReadTime, SightingKey, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, Page, Query, Read, ReadTime, SightingKey, Timestamp, Yield};
 
 use super::buffer::Buffer;
 use super::pins::Pin;
 use crate::Operation;
 use crate::error::{Cause, Fault};
+use crate::global::{Candidates, Narrowing};
 use crate::memory::Loan;
 use crate::operation::Scope;
 use crate::transaction::Limit;
@@ -34,6 +35,8 @@ pub(crate) struct Scan {
     sorted: Option<Box<Sorter>>,
     time: Timestamp,
     pub(super) streams: SmallVec<[Stream; 1]>,
+    /// The global index that chose those groups, if one did.
+    pub(crate) narrowed_by: Option<String>,
     _pin: Option<Pin>,
 }
 
@@ -60,7 +63,6 @@ pub(super) struct Stream {
     limit: Option<u64>,
     ordered: bool,
     pub(super) matched: u64,
-    pub(super) index: Option<IndexId>,
 }
 
 pub(super) enum Next {
@@ -93,7 +95,7 @@ impl Scan {
         let targets = route.targets_at(trusted(&plan.query.filter), time)?;
         match operation.lookup_key(&route, &plan, targets.len()) {
             Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await,
-            None => Self::open_in(operation, route, plan, &targets).await,
+            None => Self::open_among(operation, route, plan, &targets).await,
         }
     }
 
@@ -111,11 +113,88 @@ impl Scan {
                 return Ok(scan);
             }
         }
-        let scan = Self::open_in(operation, route, plan, targets).await?;
+        let scan = Self::open_among(operation, route, plan, targets).await?;
         if let Some(stream) = scan.streams.iter().find(|stream| stream.matched > 0) {
             operation.worker.report_sighting(&scan.route, key, stream.group);
         }
         Ok(scan)
+    }
+
+    /// Asks only those of the `targets` that a global index points to, if there is one that can.
+    async fn open_among(
+        operation: &mut Operation,
+        route: Arc<Route>,
+        plan: ScanPlan,
+        targets: &[GroupId],
+    ) -> Result<Self, Fault> {
+        if targets.len() > 1
+            && let Some(narrowing) = Narrowing::plan(&route, &plan.query, plan.limit, first_time(operation), targets)
+        {
+            for entries in narrowing.tries() {
+                let time = first_time(operation);
+                let Some(candidates) = Box::pin(narrowing.look_up(operation, &route, time, entries)).await? else {
+                    break;
+                };
+                let narrowed = Self::open_narrowed(operation, &route, &plan, &narrowing, candidates, time);
+                if let Some((scan, pages)) = Box::pin(narrowed).await? {
+                    operation.worker.process().narrowed.increment();
+                    // A match may yet appear in any group.
+                    let limit = plan.limit.filter(|_| scan.plan.query.hint != plan.query.hint);
+                    let limit = limit.map(|documents| Limit { documents, index: pages[0].page.index });
+                    if let Some(transaction) = operation.transaction_mut() {
+                        targets
+                            .iter()
+                            .for_each(|&group| transaction.note_read(&route, group, &plan.query, limit, None));
+                    }
+                    return scan.begin(operation, pages).await;
+                }
+            }
+            operation.worker.process().not_narrowed.increment();
+        }
+        Self::open_in(operation, route, plan, targets).await
+    }
+
+    /// `None` if the candidates turn out not to be enough.
+    async fn open_narrowed(
+        operation: &Operation,
+        route: &Arc<Route>,
+        plan: &ScanPlan,
+        narrowing: &Narrowing,
+        candidates: Candidates,
+        time: ReadTime,
+    ) -> Result<Option<(Self, Pages)>, Fault> {
+        let (mut plan, mut wanted) = (plan.clone(), 0);
+        if let Some((keys, limit)) = candidates.keys.as_ref().zip(plan.limit) {
+            plan.query.hint = Some(narrowing.hint_for(keys));
+            (plan.first_page, wanted) = (limit as u32, limit);
+        }
+        let mut scan = Self::new(route.clone(), plan, &candidates.groups)?;
+        scan.narrowed_by = Some(narrowing.index_name.clone());
+        let pages = async {
+            let mut pages = scan.first_pages(operation, time).await?;
+            if scan.time > candidates.time {
+                let Some(missed) = narrowing.catch_up(operation, route, &candidates, scan.time).await? else {
+                    return Ok(None);
+                };
+                for group in missed {
+                    let place = scan.streams.partition_point(|stream| stream.group < group);
+                    scan.streams.insert(place, Stream::new(group, scan.plan.limit));
+                    pages.insert(place, scan.read(operation, place, ReadTime::At(scan.time)).await?);
+                }
+            }
+            Ok(Some(pages).filter(|pages| pages.iter().map(|it| it.page.matched).sum::<u64>() >= wanted))
+        };
+        match pages.await {
+            // The hint may be to blame, if the index has just been hidden or dropped.
+            Err(Fault::Failed(cause)) if cause.code == Code::BadValue => Ok(None),
+            pages => Ok(pages?.map(|pages| (scan, pages))),
+        }
+    }
+
+    fn new(route: Arc<Route>, plan: ScanPlan, groups: &[GroupId]) -> Result<Self, Cause> {
+        let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
+        let streams = groups.iter().map(|&group| Stream::new(group, plan.limit)).collect();
+        Ok(Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, narrowed_by: None, _pin: None })
     }
 
     async fn open_in(
@@ -124,10 +203,8 @@ impl Scan {
         plan: ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
-        let sort = plan.query.sort.as_ref().map(|sort| Sort::parse(trusted(sort))).transpose()?;
-        let streams = targets.iter().map(|&group| Stream::new(group, plan.limit)).collect();
-        let mut scan = Self { route, plan, sort, sorted: None, time: Timestamp::ZERO, streams, _pin: None };
-        let mut pages = scan.first_pages(operation).await?;
+        let mut scan = Self::new(route, plan, targets)?;
+        let mut pages = scan.first_pages(operation, first_time(operation)).await?;
         if matches!(&pages[..], [only] if only.page.contended)
             && operation.transaction().is_some_and(|it| it.may_advance())
         {
@@ -137,22 +214,30 @@ impl Scan {
             [only] => only.page.pin.take(),
             _ => None,
         };
-        scan.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
-
-        operation.read_time = scan.time;
         if let Some(transaction) = operation.transaction_mut() {
-            for stream in &scan.streams {
-                let limit = scan.plan.limit.map(|documents| Limit { documents, index: stream.index });
+            for (stream, fetched) in scan.streams.iter().zip(&pages) {
+                let limit = scan.plan.limit.map(|documents| Limit { documents, index: fetched.page.index });
                 transaction.note_read(&scan.route, stream.group, &scan.plan.query, limit, pin.clone());
             }
         }
-        if scan.streams.iter().any(|stream| stream.resume.is_some()) {
-            scan._pin = Some(operation.worker.process().pins.pin(scan.time));
+        scan.begin(operation, pages).await
+    }
+
+    async fn begin(mut self, operation: &mut Operation, pages: Pages) -> Result<Self, Fault> {
+        self.streams.iter_mut().zip(pages).for_each(|(stream, page)| stream.take(page));
+        operation.read_time = self.time;
+        if self.streams.iter().any(|stream| stream.resume.is_some()) {
+            self._pin = Some(operation.worker.process().pins.pin(self.time));
         }
-        if scan.streams.iter().any(|stream| !stream.ordered) {
-            Box::pin(scan.sort_unordered(operation)).await?;
+        if self.streams.iter().any(|stream| !stream.ordered) {
+            Box::pin(self.sort_unordered(operation)).await?;
         }
-        Ok(scan)
+        Ok(self)
+    }
+
+    /// The groups that it reads in, and the query that they run.
+    pub(crate) fn parts(&self) -> (Groups, &Query) {
+        (self.streams.iter().map(|stream| stream.group).collect(), &self.plan.query)
     }
 
     pub(crate) async fn next(&mut self, operation: &Operation) -> Result<Option<(GroupId, Document)>, Cause> {
@@ -244,12 +329,7 @@ impl Scan {
         Ok(())
     }
 
-    async fn first_pages(&mut self, operation: &Operation) -> Result<Pages, Fault> {
-        let time = match &operation.scope {
-            Scope::Transaction(transaction) => ReadTime::At(transaction.snapshot),
-            Scope::Snapshot(Some(at)) => ReadTime::At(*at),
-            _ => ReadTime::Fresh { floor: operation.worker.floor() },
-        };
+    async fn first_pages(&mut self, operation: &Operation, time: ReadTime) -> Result<Pages, Fault> {
         let mut pages: Pages = match self.streams.len() {
             1 => smallvec![self.read(operation, 0, time).await?],
             count => self.read_each(operation, &Vec::from_iter(0..count), time).await?.into(),
@@ -345,21 +425,18 @@ impl Scan {
     }
 }
 
+fn first_time(operation: &Operation) -> ReadTime {
+    match &operation.scope {
+        Scope::Transaction(transaction) => ReadTime::At(transaction.snapshot),
+        Scope::Snapshot(Some(at)) => ReadTime::At(*at),
+        _ => ReadTime::Fresh { floor: operation.worker.floor() },
+    }
+}
+
 impl Stream {
     fn new(group: GroupId, limit: Option<u64>) -> Self {
         let (documents, loan, page_bytes) = Default::default();
-        Self {
-            group,
-            documents,
-            loan,
-            page_bytes,
-            head: None,
-            resume: None,
-            limit,
-            ordered: true,
-            matched: 0,
-            index: None,
-        }
+        Self { group, documents, loan, page_bytes, head: None, resume: None, limit, ordered: true, matched: 0 }
     }
 
     fn needs_page(&self) -> bool {
@@ -376,6 +453,5 @@ impl Stream {
         self.documents = page.documents.into();
         self.ordered = page.ordered;
         self.matched = self.matched.saturating_add(page.matched);
-        self.index = page.index;
     }
 }

@@ -77,7 +77,7 @@ impl Worker {
 impl Balancer {
     async fn round(&self) -> Result<(), Cause> {
         let worker = &self.worker;
-        if worker.usage(GroupId::CATALOG).await?.first_router != Some(worker.process().id) {
+        if !worker.is_first_router().await? {
             return Ok(());
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
@@ -99,7 +99,7 @@ impl Balancer {
         }
         for entry in &census.entries {
             let (subject, owned) = (Subject::Collection(entry.id), || entry.clone());
-            let holders = entry.layout.receipt_holders();
+            let holders = entry.holders();
             // No range moves during a build, so one whose router has died must not be left unfinished.
             worker.resume_index_builds(entry);
             if entry.stage != Stage::Ready {

@@ -69,6 +69,11 @@ impl Worker {
         }
     }
 
+    /// Whether this is the router that the catalog's primary names for the cluster's background work.
+    pub(crate) async fn is_first_router(&self) -> Result<bool, Cause> {
+        Ok(self.usage(GroupId::CATALOG).await?.first_router == Some(self.process().id))
+    }
+
     pub(crate) async fn holding(&self, group: GroupId, collection: CollectionId) -> Result<Option<Holding>, Cause> {
         Ok(self.usage(group).await?.collections.into_iter().find(|holding| holding.collection.id == collection))
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{Failure, GroupId, Page, Read, ReadTime, Reply, Request, Timestamp, Write, Written};
+use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Write, Written};
 
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -13,30 +13,46 @@ use crate::runtime::Answer;
 impl Operation {
     pub(crate) async fn ask_read(&self, route: &Arc<Route>, group: GroupId, read: Read) -> Result<Page, Fault> {
         match self.ask(route, group, Request::Read(read)).await? {
-            Reply::Page(page) => Ok(page),
+            (_, Reply::Page(page)) => Ok(page),
             _ => Err(unexpected_reply().into()),
         }
     }
 
-    pub(crate) async fn ask_write(&self, route: &Arc<Route>, group: GroupId, write: Write) -> Result<Written, Fault> {
+    /// The request comes back too, in case some of its statements must be sent again.
+    pub(crate) async fn ask_write(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        write: Write,
+    ) -> Result<(Write, Written), Fault> {
         match self.ask(route, group, Request::Write(write)).await? {
-            Reply::Written(written) => Ok(written),
+            (Request::Write(write), Reply::Written(written)) => Ok((write, written)),
             _ => Err(unexpected_reply().into()),
         }
     }
 
-    async fn ask(&self, route: &Arc<Route>, group: GroupId, request: Request) -> Result<Reply, Fault> {
+    pub(crate) async fn ask(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        request: Request,
+    ) -> Result<(Request, Reply), Fault> {
         match self.call(group, request).await {
-            Answer { result: Ok(reply), .. } => Ok(reply),
+            Answer { request, result: Ok(reply) } => Ok((request, reply)),
             answer => Box::pin(self.ask_again(route.clone(), group, answer)).await,
         }
     }
 
-    async fn ask_again(&self, mut route: Arc<Route>, group: GroupId, mut answer: Answer) -> Result<Reply, Fault> {
+    async fn ask_again(
+        &self,
+        mut route: Arc<Route>,
+        group: GroupId,
+        mut answer: Answer,
+    ) -> Result<(Request, Reply), Fault> {
         loop {
             let Answer { mut request, result } = answer;
             match result {
-                Ok(reply) => return Ok(reply),
+                Ok(reply) => return Ok((request, reply)),
                 Err(Failure::Error(cause)) => return Err(cause.into()),
                 Err(Failure::Overloaded | Failure::Congested) => return Err(unexpected_reply().into()),
                 Err(Failure::UnknownCollection) => {
@@ -47,18 +63,11 @@ impl Operation {
                         let message = "the group that held the documents of that time has been removed";
                         return Err(Cause::new(Code::SnapshotUnavailable, message).into());
                     }
-                    // A scan's groups have all answered at its time, so any later move is later than that too.
-                    let goes_on = matches!(&request, Request::Read(read) if read.resume.is_some());
-                    let fits = |later: &Arc<Route>| {
-                        later.places_like(&route)
-                            || goes_on
-                                && later.entry().id == route.entry().id
-                                && later.entry().placed_at <= read_time(&request)
-                    };
                     let later = self.worker.route_after(&route).await?;
-                    route = later.filter(|later| fits(later) && !self.needs_same_definition).ok_or(Fault::Moved)?;
-                    if let Request::Read(Read { collection, .. }) | Request::Write(Write { collection, .. }) =
-                        &mut request
+                    route = later.filter(|later| self.may_follow(&request, &route, later)).ok_or(Fault::Moved)?;
+                    if let Request::Read(Read { collection, .. })
+                    | Request::Write(Write { collection, .. })
+                    | Request::Post(Post { collection, .. }) = &mut request
                     {
                         *collection = route.reference();
                     }
@@ -68,14 +77,23 @@ impl Operation {
         }
     }
 
+    /// Whether a request that was planned by one route is right for a later one.
+    fn may_follow(&self, request: &Request, route: &Route, later: &Route) -> bool {
+        let is_same_collection = later.entry().id == route.entry().id;
+        match request {
+            Request::Post(_) => is_same_collection,
+            // Its generation may be retiring.
+            Request::LookUp(_) => false,
+            _ if self.needs_same_definition => false,
+            // A scan's groups have all answered at its time, so any later move is later than that too.
+            Request::Read(Read { resume: Some(_), time: ReadTime::At(time), .. }) => {
+                later.places_like(route) || is_same_collection && later.entry().placed_at <= *time
+            }
+            _ => later.places_like(route),
+        }
+    }
+
     fn call(&self, group: GroupId, request: Request) -> impl Future<Output = Answer> {
         self.worker.call(group, request, self.transaction().and_then(|transaction| transaction.watch(group)))
-    }
-}
-
-fn read_time(request: &Request) -> Timestamp {
-    match request {
-        Request::Read(Read { time: ReadTime::At(time), .. }) => *time,
-        _ => Timestamp::ZERO,
     }
 }

@@ -26,7 +26,9 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::Poll { id, .. } => return poll(*id),
         Request::Seal(seal) => return poll(seal.participation.id),
         Request::Read(_) | Request::Install(_) if still_running => return StandIn::Itself,
-        Request::Read(_) | Request::Write(_) | Request::Recall { .. } => Err(Failure::StaleRouting),
+        Request::Read(_) | Request::Write(_) | Request::Recall { .. } | Request::Post(_) | Request::LookUp(_) => {
+            Err(Failure::StaleRouting)
+        }
         Request::Decide { .. } | Request::Release { .. } | Request::AwaitIndex { .. } | Request::AdoptSessions(_) => {
             Ok(Reply::Done)
         }

@@ -19,6 +19,8 @@ pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
     pub(super) attempt: Attempt,
     pub(crate) snapshot: Timestamp,
+    /// By then the keepers of global indexes had all its entries.
+    pub(crate) posted_at: Timestamp,
     pub(super) age: Timestamp,
     pub(super) expires: Instant,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
@@ -70,6 +72,7 @@ impl Transaction {
             id,
             attempt: worker.process().new_attempt(),
             snapshot,
+            posted_at: Timestamp::ZERO,
             age,
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             participants: SmallVec::new(),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Route, Standing};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::op::Path;
@@ -20,6 +20,7 @@ use crate::transaction::Transaction;
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
 const MISSES_AT_ONCE: usize = 256;
+const POSTED_AHEAD: usize = 256;
 
 struct Batch {
     writes: Vec<WriteOp>,
@@ -28,6 +29,8 @@ struct Batch {
     strict: bool,
     /// The first write that has never been sent.
     next: usize,
+    /// The inserts before this have had their entries in global indexes posted.
+    posted_until: usize,
     /// Earlier writes that have not run after all, and whether each must be searched for.
     again: BTreeMap<usize, bool>,
     outcomes: Vec<WriteOutcome>,
@@ -74,6 +77,7 @@ impl Operation {
             first_number,
             strict: ordered || self.transaction().is_some(),
             next: 0,
+            posted_until: 0,
             again: BTreeMap::new(),
             stopped: false,
             route_checked: false,
@@ -157,6 +161,10 @@ impl Operation {
     /// Sends as many of the next writes as can go together, or runs the next one alone.
     async fn step(&mut self, batch: &mut Batch, route: &Arc<Route>, id: Option<TransactionId>) -> Result<(), Cause> {
         let one_group = batch.strict && self.transaction().is_none();
+        let is_unposted = batch.writes.len() > 1 && batch.next >= batch.posted_until;
+        if one_group && is_unposted && !route.global_indexes().is_empty() {
+            Box::pin(self.post_ahead(batch, route)).await?;
+        }
         let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
         while let Some((index, search)) = batch.peek().filter(|_| !round.is_full()) {
             if pacer.is_due() {
@@ -216,6 +224,17 @@ impl Operation {
             }
         }
         Ok(())
+    }
+
+    /// An ordered batch goes to one group at a time, and would otherwise wait for a keeper before each.
+    async fn post_ahead(&self, batch: &mut Batch, route: &Arc<Route>) -> Result<(), Cause> {
+        batch.posted_until = batch.writes.len().min(batch.next + POSTED_AHEAD);
+        let documents = batch.writes[batch.next..batch.posted_until].iter().filter_map(|write| match write {
+            WriteOp::Insert(document) if field(trusted(document), "_id").is_some() => Some(trusted(document)),
+            _ => None,
+        });
+        let postings = documents.flat_map(|document| route.postings(document)).collect();
+        Fault::unless_moved(self.poster.post(self, route, postings).await).map(drop)
     }
 
     fn absorb(&mut self, batch: &mut Batch, route: &Arc<Route>, run: RunResult) -> Result<(), Cause> {

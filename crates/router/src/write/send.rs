@@ -2,20 +2,24 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{
-    Change, GroupId, Query, SessionId, Statement, StatementResult, Target, TransactionId, Write, WriteScope, Written,
+    Change, GroupId, Posting, Query, SessionId, Statement, StatementResult, Target, TransactionId, Write, WriteScope,
+    Written,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
+use crate::global::inserted;
 use crate::operation::Scope;
 use crate::{Operation, Worker};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
 const ROUND_BYTES_MAX: usize = 4 << 20;
+/// An update that needs a different entry each time, as with `$currentDate`, is run in a transaction instead.
+const REFUSALS_MAX: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Round {
@@ -66,6 +70,12 @@ impl Round {
     }
 }
 
+impl RunResult {
+    fn unsent(group: GroupId, statements: &[Statement]) -> Self {
+        Self { group, numbers: statements.iter().map(|statement| statement.number).collect(), results: None }
+    }
+}
+
 impl Worker {
     pub(super) fn lend_id(&self) -> LentId {
         let spare = self.0.spare_ids.borrow_mut().pop();
@@ -100,24 +110,54 @@ impl Operation {
 
         let changes = || round.runs.iter().flat_map(|(_, run)| run).map(|statement| &statement.change);
         let only_locks = changes().all(|change| matches!(change, Change::Lock(_)));
+        let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run)).collect();
+        let mut postings = needed.concat();
+        if self.transaction().is_none() && !postings.is_empty() {
+            let posted = Box::pin(self.poster.post(self, route, std::mem::take(&mut postings))).await;
+            if Fault::unless_moved(posted)?.is_none() {
+                return Ok(round.runs.into_iter().map(|(group, run)| RunResult::unsent(group, &run)).collect());
+            }
+        }
         // A lock protects the document that a statement found, but not its coming first.
         let (this, movable) = (&*self, round.statements == 1 || !changes().any(is_sorted));
         let several = round.runs.len() > 1;
-        let mut requests = round.runs.into_iter().map(|(group, statements)| async move {
+        let mut requests = round.runs.into_iter().zip(needed).map(|((group, statements), needed)| async move {
             let scope = match (this.transaction(), id) {
                 (Some(transaction), _) => transaction.write_scope(group, movable, several),
                 (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
-            let write =
-                Write { collection: route.reference(), scope, statements, ordered, unvalidated: this.unvalidated };
-            Ok::<_, Cause>((group, numbers, Fault::unless_moved(this.ask_write(route, group, write).await)?))
+            let (collection, unvalidated) = (route.reference(), this.unvalidated);
+            let mut write = Write { collection, scope, statements, ordered, unvalidated, posted: Vec::new() };
+            note_posted(&mut write, &needed);
+            let written = match this.ask_write(route, group, write).await {
+                Ok((write, written)) if this.transaction().is_none() && !written.unposted.is_empty() => {
+                    Box::pin(this.post_and_go_on(route, group, write, written)).await
+                }
+                answer => answer.map(|(_, written)| written),
+            };
+            Ok::<_, Cause>((group, numbers, Fault::unless_moved(written)?))
         });
-        let answers: SmallVec<[_; 1]> = match requests.len() {
+        let mut has_posted = !postings.is_empty();
+        let mut answers: SmallVec<[_; 1]> = match requests.len() {
+            // Nothing can see a transaction's documents yet, so they need not wait for their entries.
+            _ if has_posted => {
+                let posting = this.post_in_transaction(route, postings);
+                Box::pin(try_join(try_join_all(&mut requests), posting)).await?.0.into()
+            }
             1 => smallvec![requests.next().expect("there is one").await?],
             _ => try_join_all(&mut requests).await?.into(),
         };
         drop(requests);
+        let unposted = answers.iter_mut().filter_map(|(_, _, written)| written.as_mut());
+        let unposted: Vec<_> = unposted.flat_map(|written| std::mem::take(&mut written.unposted)).collect();
+        if !unposted.is_empty() {
+            has_posted = true;
+            Box::pin(self.post_in_transaction(route, unposted)).await?;
+        }
+        if let (true, Scope::Transaction(transaction)) = (has_posted, &mut self.scope) {
+            transaction.posted_at = self.worker.floor();
+        }
 
         let written = || answers.iter().filter_map(|(group, _, written)| Some((*group, written.as_ref()?)));
         if let Some(transaction) = self.transaction_mut() {
@@ -151,6 +191,43 @@ impl Operation {
         Ok(runs)
     }
 
+    /// For a write outside a transaction, which has stopped at a statement whose entries had not been posted.
+    async fn post_and_go_on(
+        &self,
+        route: &Arc<Route>,
+        group: GroupId,
+        mut write: Write,
+        mut written: Written,
+    ) -> Result<Written, Fault> {
+        let (mut results, mut refusals) = (Vec::new(), 0);
+        loop {
+            refusals = if written.results.is_empty() { refusals + 1 } else { 1 };
+            write.statements.drain(..written.results.len().min(write.statements.len()));
+            results.append(&mut written.results);
+            let postings = std::mem::take(&mut written.unposted);
+            match write.statements.first().map(|statement| &statement.change) {
+                _ if postings.is_empty() => break,
+                None => return Err(unexpected_reply().into()),
+                Some(Change::Update { .. }) if refusals >= REFUSALS_MAX => {
+                    results.push(StatementResult::SearchTooLong);
+                    break;
+                }
+                Some(_) => note_posted(&mut write, &postings),
+            }
+            self.poster.post(self, route, postings).await?;
+            if let WriteScope::Alone { floor, .. } = &mut write.scope {
+                *floor = self.worker.floor();
+            }
+            (write, written) = self.ask_write(route, group, write).await?;
+        }
+        Ok(Written { results, ..written })
+    }
+
+    async fn post_in_transaction(&self, route: &Arc<Route>, postings: Vec<Posting>) -> Result<(), Cause> {
+        let gone = || Cause::new(Code::SnapshotUnavailable, "a collection that it wrote to was dropped or renamed");
+        Fault::unless_moved(self.poster.post(self, route, postings).await)?.ok_or_else(gone)
+    }
+
     /// Queues for a document that the transaction will probably write, before the client has seen any version of it.
     /// The caller must see to `Transaction::advance_due`.
     pub(crate) async fn lock_before_reading(
@@ -179,6 +256,11 @@ impl Operation {
         let run = self.send_round(route, round, None, true).await?.pop();
         Ok(run.and_then(|run| run.results).ok_or(Fault::Moved)?.pop().ok_or_else(unexpected_reply)?)
     }
+}
+
+fn note_posted(write: &mut Write, postings: &[Posting]) {
+    write.posted.extend(postings.iter().map(|posting| posting.digest(write.collection.id)));
+    write.posted.sort_unstable();
 }
 
 fn is_sorted(change: &Change) -> bool {

@@ -53,6 +53,9 @@ impl Admin {
                 page.counter("transactions_aborted", "Transactions aborted", stats.transactions_aborted);
                 page.counter("snapshots_advanced", "Conflicts spared by moving a snapshot", stats.snapshots_advanced);
                 page.counter("doubts_settled", "Transactions settled at a primary's request", stats.doubts_settled);
+                page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);
+                page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
+                page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
                 if let Some(Reach { groups, groups_without_primary: lost }) = reach(&self.console.worker) {
                     page.gauge("groups", "Groups that this router knows, with the catalog's", groups as u64);
                     page.gauge("groups_without_primary", "Those in which no primary answers it", lost as u64);

@@ -74,8 +74,14 @@ fn a_batch_of_large_updates_is_spread_over_small_entries_and_waits_for_replicati
     };
     let scope = WriteScope::Alone { id: primary.fresh_id(), floor: Timestamp::ZERO };
     let (collection, statements) = (primary.collection.reference(), (0..100).map(lengthen).collect());
-    let write =
-        primary.send(Request::Write(Write { collection, scope, statements, ordered: true, unvalidated: false }));
+    let write = primary.send(Request::Write(Write {
+        collection,
+        scope,
+        statements,
+        ordered: true,
+        unvalidated: false,
+        posted: Vec::new(),
+    }));
     assert!(primary.shard.status().overlay_bytes < 10 * MIB);
     for _ in 0..100 {
         primary.shard.handle_timeout(&primary.store, primary.now).unwrap();

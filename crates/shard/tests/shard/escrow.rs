@@ -153,7 +153,15 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
     primary.write_in(&mut writer, delete(rawdoc! { "_id": 2 }));
     prepare(&mut primary, &writer);
     let Transaction { participation, snapshot, .. } = reader;
-    let seal = Seal { participation, groups: TWO_GROUPS.to_vec(), snapshot, receipt: None, contended: true, pins };
+    let seal = Seal {
+        participation,
+        groups: TWO_GROUPS.to_vec(),
+        snapshot,
+        posted_at: Timestamp::ZERO,
+        receipt: None,
+        contended: true,
+        pins,
+    };
     assert!(matches!(vote(primary.call(Request::Seal(seal))), Vote::Refused { .. }));
 }
 

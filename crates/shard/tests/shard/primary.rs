@@ -66,6 +66,7 @@ impl Primary {
             indexes: Vec::new(),
             ownership: Default::default(),
             coming_shard_key: None,
+            global_indexes: Vec::new(),
             placed_at: Timestamp::ZERO,
             dropped: false,
         };
@@ -174,6 +175,7 @@ impl Primary {
             statements,
             ordered: true,
             unvalidated: false,
+            posted: Vec::new(),
         })
     }
 
@@ -229,6 +231,7 @@ impl Primary {
             groups: groups.to_vec(),
             snapshot,
             receipt: None,
+            posted_at: Timestamp::ZERO,
             pins: Vec::new(),
         })))
     }

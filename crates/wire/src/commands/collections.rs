@@ -57,7 +57,11 @@ pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Re
     let Some((before, changes)) = before.zip(changes) else { return Ok(()) };
     let mut report = RawDocumentBuf::new();
     for (name, new) in trusted(&changes).iter().flatten() {
-        let old = field(trusted(&before), name.as_str()).or(new.as_bool().map(|_| RawBsonRef::Boolean(false)));
+        let unset = match name.as_str() {
+            "global" => Some(RawBsonRef::String("auto")),
+            _ => new.as_bool().map(|_| RawBsonRef::Boolean(false)),
+        };
+        let old = field(trusted(&before), name.as_str()).or(unset);
         for (age, value) in [("old", old), ("new", Some(new))] {
             if let (Ok(name), Some(value)) = (CString::try_from(format!("{name}_{age}")), value) {
                 report.append(name, value);
@@ -94,10 +98,10 @@ fn read_index_change(mut fields: Arguments) -> Result<(IndexChoice, Document), E
     {
         return Err(Error::new(Code::InvalidOptions, "expireAfterSeconds cannot be less than 0"));
     }
-    let changes = take_all(&mut fields, &["expireAfterSeconds", "hidden"])?;
+    let changes = take_all(&mut fields, &["expireAfterSeconds", "hidden", "global"])?;
     fields.finish()?;
     if trusted(&changes).is_empty() {
-        return Err(Error::new(Code::InvalidOptions, "no expireAfterSeconds or hidden field"));
+        return Err(Error::new(Code::InvalidOptions, "no expireAfterSeconds, hidden or global field"));
     }
     Ok((choice, changes))
 }

@@ -67,12 +67,16 @@ async fn describe(call: &mut Call<'_>, operation: &mut Operation, with_statistic
     let shards = plans.iter().map(|plan| {
         rawdoc! { "shardName": plan.group.as_str(), "winningPlan": stages(plan), "rejectedPlans": [] }
     });
+    let mut winning_plan = rawdoc! { "stage": stage, "shards": shards.collect::<RawArrayBuf>() };
+    if let Some(name) = plans.first().and_then(|plan| plan.global_index.as_deref()) {
+        winning_plan.append(bson::cstr!("globalIndex"), name);
+    }
     call.reply.fields(&rawdoc! {
         "explainVersion": "1",
         "queryPlanner": {
             "namespace": namespace,
             "parsedQuery": trusted(&filter).to_owned(),
-            "winningPlan": { "stage": stage, "shards": shards.collect::<RawArrayBuf>() },
+            "winningPlan": winning_plan,
             "rejectedPlans": [],
         },
     });

@@ -86,13 +86,15 @@ pub(super) async fn index_stats_stage(
     let mut documents = Vec::new();
     for size in operation.measure(&collection).await? {
         let since = bson::DateTime::from_millis(size.counted_since.to_unix().as_millis() as i64);
-        for ((spec, (name, _)), uses) in collection.indexes.iter().zip(size.indexes).zip(size.uses) {
+        let indexes = collection.indexes.iter().zip(&collection.global_states);
+        for (((spec, global), (name, _)), uses) in indexes.zip(size.indexes).zip(size.uses) {
             documents.push(rawdoc! {
                 "name": name,
                 "key": trusted(spec).get_document("key").map_err(Error::from)?.to_owned(),
                 "accesses": { "ops": uses as i64, "since": since },
                 "shard": size.group.as_str(),
                 "spec": trusted(spec).to_owned(),
+                "global": global.as_str(),
             });
         }
     }

@@ -1,0 +1,211 @@
+//! Which of a collection's indexes are global, and the life of each generation of one.
+//!
+//! A generation is *filling* while writers post to it and the documents that predate it are read, then *ready*, and at
+//! last *retiring*. An index has two at once while one replaces the other.
+//!
+//! Invariant: writers post to a generation for as long as any reader can use it. Every owner is told of it before it is
+//! filled, and every keeper is told that it is retiring, and so turns away routers with an older route, before it is removed.
+
+use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{IndexSpec, KeyPattern, Result, trusted};
+use waybill_protocol::{GlobalIndex, GroupId, IndexId, Timestamp};
+
+use crate::fields::{group_id, list, number};
+use crate::{CollectionEntry, IndexEntry};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Generation {
+    pub definition: GlobalIndex,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Filling,
+    /// It serves reads at this time or later.
+    Ready(Timestamp),
+    Retiring,
+}
+
+/// Why an index that could be global is not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Withdrawal {
+    /// In seconds since 1970.
+    pub at: u32,
+    pub reason: String,
+}
+
+/// What `review_generations` goes by, beside the entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Circumstances<'a> {
+    /// The groups that are not being removed.
+    pub staying: &'a [GroupId],
+    /// An index that is not pinned is global if its collection is spread over this many.
+    pub groups_min: usize,
+    /// Generations of which most entries are stale.
+    pub worn: &'a [IndexId],
+}
+
+impl CollectionEntry {
+    /// The next entry, if a generation should begin or retire.
+    pub fn review_generations(&self, circumstances: Circumstances<'_>) -> Result<Option<Self>> {
+        let Some(shard_key) = self.layout.pattern()? else { return Ok(None) };
+        let mut keepers = self.layout.groups();
+        keepers.retain(|group| circumstances.staying.contains(group));
+        let suits = |generation: &Generation| {
+            let GlobalIndex { generation, keepers: present, .. } = &generation.definition;
+            present.iter().all(|keeper| keepers.contains(keeper))
+                && keepers.len() < 2 * present.len()
+                && !circumstances.worn.contains(generation)
+        };
+        let mut next = self.redefined();
+        for index in self.indexes.iter().filter(|index| !index.building) {
+            // Half as many groups will do to stay global, so that removing one and adding one changes nothing.
+            let groups_min = circumstances.groups_min >> u32::from(self.generations_of(index.id).next().is_some());
+            let is_wanted = keepers.len() >= 2 && index.should_be_global(&shard_key, keepers.len() >= groups_min)?;
+            // One that is ready serves until its successor is.
+            next.retire(|it| {
+                it.definition.index == index.id && !(is_wanted && (suits(it) || it.phase != Phase::Filling))
+            });
+            if is_wanted && !next.generations_of(index.id).any(suits) {
+                next.last_index.0 += 1;
+                let definition = GlobalIndex { generation: next.last_index, index: index.id, keepers: keepers.clone() };
+                next.generations.push(Generation { definition, phase: Phase::Filling });
+            }
+        }
+        Ok((next.generations != self.generations).then_some(next))
+    }
+
+    /// `time` is that of the snapshot which it was filled from. `None` unless it is still filling.
+    pub fn publish_generation(&self, filled: &GlobalIndex, time: Timestamp) -> Option<Self> {
+        let place = self.generations.iter().position(|it| it.definition == *filled && it.phase == Phase::Filling)?;
+        let mut next = self.redefined();
+        next.retire(|other| other.definition.index == filled.index);
+        next.generations[place].phase = Phase::Ready(time);
+        Some(next)
+    }
+
+    /// Comes before dropping the indexes. `None` if all their generations are retiring already.
+    pub fn retire_generations_of(&self, indexes: &[IndexId]) -> Option<Self> {
+        let mut next = self.redefined();
+        next.retire(|generation| indexes.contains(&generation.definition.index));
+        (next.generations != self.generations).then_some(next)
+    }
+
+    /// Only once `retiring_keepers` have all installed this entry.
+    pub fn without_retiring_generations(&self) -> Self {
+        let mut next = self.redefined();
+        next.generations.retain(|generation| generation.phase != Phase::Retiring);
+        next
+    }
+
+    /// `None` lets the index be global again. Groups hear of it only with the next `review_generations`.
+    pub fn with_withdrawal(&self, index: IndexId, withdrawal: Option<Withdrawal>) -> Self {
+        let mut next = self.revised();
+        if let Some(index) = next.indexes.iter_mut().find(|it| it.id == index) {
+            index.withdrawal = withdrawal;
+        }
+        next
+    }
+
+    /// Not those that are retiring.
+    pub fn generations_of(&self, index: IndexId) -> impl Iterator<Item = &Generation> {
+        self.generations.iter().filter(move |it| it.definition.index == index && it.phase != Phase::Retiring)
+    }
+
+    /// For people. An index that is being rebuilt is still ready.
+    pub fn global_state(&self, index: IndexId) -> String {
+        let withdrawal = self.indexes.iter().find(|it| it.id == index).and_then(|it| it.withdrawal.as_ref());
+        match (self.generations_of(index).next(), withdrawal) {
+            (Some(oldest), _) => oldest.phase.name().to_owned(),
+            (None, Some(withdrawal)) => format!("withdrawn: {}", withdrawal.reason),
+            (None, None) => "no".to_owned(),
+        }
+    }
+
+    pub fn retiring_keepers(&self) -> Vec<GroupId> {
+        keepers_of(self.generations.iter().filter(|generation| generation.phase == Phase::Retiring))
+    }
+
+    pub fn keepers(&self) -> Vec<GroupId> {
+        keepers_of(self.generations.iter())
+    }
+
+    /// For a keeper that has closed. Its entries are lost, so its generations can serve no more.
+    pub(crate) fn replace_keeper(&mut self, closed: GroupId, heir: GroupId) {
+        self.retire(|generation| generation.definition.keepers.contains(&closed));
+        let keepers = self.generations.iter_mut().flat_map(|generation| &mut generation.definition.keepers);
+        keepers.filter(|keeper| **keeper == closed).for_each(|keeper| *keeper = heir);
+    }
+
+    fn retire(&mut self, is_chosen: impl Fn(&Generation) -> bool) {
+        self.generations.iter_mut().filter(|it| is_chosen(it)).for_each(|it| it.phase = Phase::Retiring);
+    }
+}
+
+impl IndexEntry {
+    fn should_be_global(&self, shard_key: &KeyPattern, is_widely_spread: bool) -> Result<bool> {
+        let spec = IndexSpec::parse(trusted(&self.spec))?;
+        // A query that lists the values of the shard key's first field goes to few groups as it is.
+        let can_help = spec.pattern().paths().next() != shard_key.paths().next();
+        // Expiry soon leaves most entries stale.
+        let by_default = is_widely_spread && self.withdrawal.is_none() && spec.lifetime().is_none();
+        Ok(can_help && spec.pinned_global().unwrap_or(by_default))
+    }
+}
+
+fn keepers_of<'a>(generations: impl Iterator<Item = &'a Generation>) -> Vec<GroupId> {
+    let mut keepers: Vec<_> = generations.flat_map(|it| it.definition.keepers.iter().copied()).collect();
+    keepers.sort_unstable();
+    keepers.dedup();
+    keepers
+}
+
+impl Generation {
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        let GlobalIndex { generation, index, keepers } = &self.definition;
+        let keepers: RawArrayBuf = keepers.iter().map(|keeper| i64::from(keeper.0)).collect();
+        let mut document = rawdoc! { "id": i64::from(generation.0), "index": i64::from(index.0), "keepers": keepers };
+        document.append(cstr!("phase"), self.phase.name());
+        if let Phase::Ready(time) = self.phase {
+            document.append(cstr!("from"), bson::Timestamp { time: time.seconds(), increment: time.increment() });
+        }
+        document
+    }
+
+    pub(crate) fn from_value(value: RawBsonRef) -> Option<Self> {
+        let document = value.as_document()?;
+        let phase = match (document.get_str("phase").ok()?, document.get_timestamp("from")) {
+            ("filling", _) => Phase::Filling,
+            ("ready", Ok(time)) => Phase::Ready(Timestamp::new(time.time, time.increment)),
+            ("retiring", _) => Phase::Retiring,
+            _ => return None,
+        };
+        let definition = GlobalIndex {
+            generation: IndexId(number(document, "id").ok()?),
+            index: IndexId(number(document, "index").ok()?),
+            keepers: list(document, "keepers", group_id).ok().filter(|keepers| keepers.len() >= 2)?,
+        };
+        Some(Self { definition, phase })
+    }
+}
+
+impl Phase {
+    fn name(self) -> &'static str {
+        match self {
+            Phase::Filling => "filling",
+            Phase::Ready(_) => "ready",
+            Phase::Retiring => "retiring",
+        }
+    }
+}
+
+impl Withdrawal {
+    pub(crate) fn to_document(&self) -> RawDocumentBuf {
+        rawdoc! { "at": i64::from(self.at), "reason": self.reason.as_str() }
+    }
+
+    pub(crate) fn from_document(document: &bson::RawDocument) -> Option<Self> {
+        Some(Self { at: number(document, "at").ok()?, reason: document.get_str("reason").ok()?.to_owned() })
+    }
+}

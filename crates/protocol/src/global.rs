@@ -1,0 +1,129 @@
+//! Global secondary indexes, which tell a router which groups a query need not ask.
+//!
+//! An entry says that a document with some shard key *may* have some index key. Entries are spread over the groups by
+//! the hash of the index's first field, and a group that stores them is their *keeper*. Each value has two keepers: a
+//! writer *posts* to either, so that one election stops no insert, and a reader asks both.
+//!
+//! Invariant: if a document has a key at some time, a lookup at that time finds its entry. The entry is
+//! majority-committed before the document is, and the document commits at a later time than any lookup that missed it.
+//!
+//! Entries are never changed or removed. They go stale, which costs only time, until the whole index is replaced by a new
+//! *generation*. That is also how it changes keepers.
+
+use bson::RawDocument;
+use bytes::Bytes;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
+use waybill_document::{IndexSpec, KeyPattern, KeyRange, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{CollectionId, CollectionRef, GroupId, IndexId, ReadTime, Timestamp, encode};
+
+/// For an entry's two keys together.
+pub const GLOBAL_ENTRY_BYTES_MAX: usize = 2048;
+
+/// One generation of the global form of an index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GlobalIndex {
+    /// Drawn from the same numbers as the collection's indexes, and never used again.
+    pub generation: IndexId,
+    pub index: IndexId,
+    #[serde(deserialize_with = "two_or_more")]
+    pub keepers: Vec<GroupId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GlobalEntry {
+    pub key: Bytes,
+    /// Encoded. It names no group, so moving a range changes no entry.
+    pub shard_key: Bytes,
+}
+
+/// What must be stored before a document may be.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Posting {
+    pub keepers: [GroupId; 2],
+    pub generation: IndexId,
+    /// Absent for an *irregular* document: one with an array on an indexed path, or with keys that are too long. The
+    /// keeper then stops answering for the generation.
+    pub entry: Option<GlobalEntry>,
+}
+
+/// Names a posting within one write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PostingDigest(pub u64);
+
+/// A blind write, with no lock and no receipt. The clock on its reply is the time that the documents must commit above.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Post {
+    pub collection: CollectionRef,
+    pub postings: Vec<Posting>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    pub collection: CollectionRef,
+    pub generation: IndexId,
+    /// Ascending and disjoint.
+    pub ranges: Vec<KeyRange>,
+    pub reverse: bool,
+    pub entries_max: u32,
+    pub time: ReadTime,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entries {
+    pub entries: Vec<GlobalEntry>,
+    /// The key of the first entry that was left out, if any was.
+    pub next: Option<Bytes>,
+    /// Documents whose entries were missed commit later than this.
+    pub time: Timestamp,
+}
+
+/// What one group has seen of one index since it was last asked. It decides whether the index is worth keeping global.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct IndexTraffic {
+    /// The requests that reads by listed values took, or would have taken without a global index.
+    pub reads: u32,
+    /// Keys that updates gave to documents.
+    pub changes: u32,
+    pub is_irregular: bool,
+}
+
+impl GlobalIndex {
+    /// For a value as `KeyPattern::leading_values_of` gives it.
+    pub fn keepers_of(&self, value: &[u8]) -> [GroupId; 2] {
+        let place = (xxh3_64(value) % self.keepers.len() as u64) as usize;
+        [self.keepers[place], self.keepers[(place + 1) % self.keepers.len()]]
+    }
+
+    /// Sorted. There are none for a document that the index leaves out, or whose first indexed field is null or missing:
+    /// those would all go to one keeper, and no lookup asks for them.
+    pub fn postings(&self, spec: &IndexSpec, shard_key: &KeyPattern, document: &RawDocument) -> Result<Vec<Posting>> {
+        let mut keys = spec.keys(document)?;
+        let Some(key) = keys.keys.pop() else { return Ok(Vec::new()) };
+        let shard_key = shard_key.shard_key(document)?;
+        let is_regular = !keys.multikey && key.len() + shard_key.len() <= GLOBAL_ENTRY_BYTES_MAX;
+        let entry = is_regular.then(|| GlobalEntry { key: key.into(), shard_key: shard_key.into() });
+        let posting = |value: Vec<u8>| Posting {
+            keepers: self.keepers_of(&value),
+            generation: self.generation,
+            entry: entry.clone(),
+        };
+        let mut postings: Vec<_> = spec.pattern().leading_values_of(document)?.into_iter().map(posting).collect();
+        postings.sort_unstable();
+        postings.dedup();
+        Ok(postings)
+    }
+}
+
+impl Posting {
+    pub fn digest(&self, collection: CollectionId) -> PostingDigest {
+        PostingDigest(xxh3_64_with_seed(&encode(self), collection.0.into()))
+    }
+}
+
+fn two_or_more<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<GroupId>, D::Error> {
+    let keepers = Vec::deserialize(input)?;
+    if keepers.len() >= 2 { Ok(keepers) } else { Err(D::Error::custom("a global index with too few keepers")) }
+}

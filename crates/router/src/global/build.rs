@@ -1,0 +1,148 @@
+//! Beginning, filling and removing generations. Any router may take any step, and take it again.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bson::RawDocumentBuf;
+use bson::raw::CStr;
+use waybill_catalog::{Circumstances, CollectionEntry, GlobalRoute, Phase, Route};
+use waybill_document::{Code, KeyPattern, trusted};
+use waybill_protocol::{GlobalIndex, GroupId, IndexId, Query, Request, Timestamp, Yield};
+
+use crate::Worker;
+use crate::error::{Cause, Fault};
+use crate::operation::Scope;
+use crate::read::{Scan, ScanPlan, shared};
+
+const POSTINGS_AT_ONCE: usize = 2048;
+/// How long a command spends on a collection's global indexes, before it leaves them to the steward.
+const COMMAND_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Brings one collection's generations to what they should be.
+pub(crate) struct Builder<'a> {
+    pub(crate) worker: &'a Worker,
+    pub(crate) namespace: &'a str,
+}
+
+impl Builder<'_> {
+    /// For a command that has changed an index. The index serves queries meanwhile, so nothing here fails the command.
+    pub(crate) async fn make_a_start(&self) {
+        let work = pin!(async {
+            for filling in self.review(&[]).await? {
+                self.fill(&filling).await?;
+            }
+            Ok::<_, Cause>(())
+        });
+        self.worker.until(self.worker.now().instant + COMMAND_TIME_MAX, work).await;
+    }
+
+    /// Takes every step but filling, and returns the generations that need that.
+    pub(super) async fn review(&self, worn: &[IndexId]) -> Result<Vec<GlobalIndex>, Cause> {
+        let worker = self.worker;
+        let (staying, groups_min) = (worker.active_groups().await?, worker.process().config.global_indexes_from_groups);
+        while let Some(route) = worker.load_ready(self.namespace).await? {
+            let entry = route.entry();
+            if let Some(next) = entry.review_generations(Circumstances { staying: &staying, groups_min, worn })? {
+                worker.store_entry(&next).await?;
+            } else if entry.retiring_keepers().is_empty() {
+                let filling = entry.generations.iter().filter(|generation| generation.phase == Phase::Filling);
+                return Ok(filling.map(|generation| generation.definition.clone()).collect());
+            } else {
+                self.remove_retiring(entry, &entry.without_retiring_generations()).await?;
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Stores `next`, which lacks some of the generations that are retiring in `entry`. Whether it was stored.
+    pub(crate) async fn remove_retiring(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
+        let (worker, keepers) = (self.worker, entry.retiring_keepers());
+        worker.call_each(&keepers, |_| Request::Install(entry.install())).all().await?;
+        let is_stored = worker.store_entry(next).await?;
+        if is_stored {
+            self.announce(next, &entry.holders());
+        }
+        Ok(is_stored)
+    }
+
+    /// Posts the entries of the documents that predate a generation, and makes it ready.
+    pub(super) async fn fill(&self, generation: &GlobalIndex) -> Result<(), Cause> {
+        let worker = self.worker;
+        let (collection, time) = loop {
+            let Some(route) = worker.load_ready(self.namespace).await? else { return Ok(()) };
+            let filling =
+                route.global_indexes().iter().find(|it| it.definition == *generation && it.phase == Phase::Filling);
+            let Some(filling) = filling else { return Ok(()) };
+            worker.install_everywhere(route.entry()).await?;
+            if let Some(time) = Fault::unless_moved(self.post_all(&route, filling).await)? {
+                break (route.entry().id, time);
+            }
+        };
+        while let Some(route) = worker.load_ready(self.namespace).await?.filter(|it| it.entry().id == collection)
+            && let Some(next) = route.entry().publish_generation(generation, time)
+        {
+            if worker.store_entry(&next).await? {
+                tracing::info!(
+                    namespace = self.namespace,
+                    generation = generation.generation.0,
+                    "a global index is ready"
+                );
+                self.announce(&next, &next.holders());
+            }
+        }
+        self.review(&[]).await.map(drop)
+    }
+
+    /// Returns the time that it read at. Every group demands postings by now, and a fresh read waits for what was
+    /// prepared before, so any key gained later than that time has been posted by its writer.
+    async fn post_all(&self, route: &Arc<Route>, global: &GlobalRoute) -> Result<Timestamp, Fault> {
+        let shard_key = route.shard_key().ok_or(Fault::Moved)?;
+        let everything = Query { filter: shared(RawDocumentBuf::new()), sort: None, hint: None };
+        let mut operation = self.worker.operation(Scope::Plain);
+        let plan = ScanPlan::whole(everything, needed_fields(global, shard_key)?);
+        let mut scan = Scan::open(&mut operation, route.clone(), plan).await?;
+        loop {
+            let mut postings = Vec::new();
+            while postings.len() < POSTINGS_AT_ONCE
+                && let Some((_, document)) = scan.next(&operation).await?
+            {
+                postings.extend(global.definition.postings(&global.spec, shard_key, trusted(&document))?);
+            }
+            if postings.is_empty() {
+                return Ok(operation.read_time);
+            }
+            operation.poster.post(&operation, route, postings).await?;
+            let route = self.worker.load_ready(self.namespace).await?;
+            let is_filling = |route: Arc<Route>| {
+                route
+                    .entry()
+                    .generations
+                    .iter()
+                    .any(|it| it.definition == global.definition && it.phase == Phase::Filling)
+            };
+            if !route.is_some_and(is_filling) {
+                return Err(Cause::new(Code::IndexBuildAborted, "the global index is no longer being filled").into());
+            }
+        }
+    }
+
+    /// Routers learn of a change when a group turns their route away.
+    fn announce(&self, entry: &CollectionEntry, groups: &[GroupId]) {
+        self.worker.call_each(groups, |_| Request::Install(entry.install())).detach();
+    }
+}
+
+fn needed_fields(global: &GlobalRoute, shard_key: &KeyPattern) -> Result<Yield, Cause> {
+    if global.spec.partial_filter().is_some() {
+        return Ok(Yield::Documents);
+    }
+    let paths = global.spec.pattern().paths().chain(shard_key.paths());
+    let roots: BTreeSet<_> = paths.filter_map(|path| path.split('.').next()).collect();
+    let mut projection = RawDocumentBuf::new();
+    for root in roots {
+        projection.append(<&CStr>::try_from(root)?, 1);
+    }
+    Ok(Yield::Projected(shared(projection)))
+}

@@ -1,0 +1,87 @@
+//! Posting entries to their keepers.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{Either, select, try_join_all};
+use rustc_hash::FxHashSet;
+use waybill_catalog::Route;
+use waybill_document::trusted;
+use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Request, Statement};
+
+use crate::Operation;
+use crate::error::Fault;
+
+/// After this long without an answer from the first keeper, the second is tried too.
+const KEEPER_PATIENCE: Duration = Duration::from_millis(30);
+const POSTINGS_PER_REQUEST_MAX: usize = 256;
+const REMEMBERED_MAX: usize = 1 << 16;
+
+/// Posts for one command, and remembers what it has posted. An entry is never removed, so once is enough.
+#[derive(Default)]
+pub(crate) struct Poster(RefCell<FxHashSet<PostingDigest>>);
+
+/// What the documents that these statements insert will need. Only a group knows what an update needs.
+pub(crate) fn inserted(route: &Route, statements: &[Statement]) -> Vec<Posting> {
+    let documents = statements.iter().filter_map(|statement| match &statement.change {
+        Change::Insert(document) | Change::InsertTwin(document) => Some(document),
+        _ => None,
+    });
+    documents.flat_map(|document| route.postings(trusted(document))).collect()
+}
+
+impl Poster {
+    /// Once this returns, the router's clock is at the time that their documents must commit above.
+    pub(crate) async fn post(
+        &self,
+        operation: &Operation,
+        route: &Arc<Route>,
+        mut postings: Vec<Posting>,
+    ) -> Result<(), Fault> {
+        let id = route.entry().id;
+        postings.retain(|posting| !self.0.borrow().contains(&posting.digest(id)));
+        postings.sort_unstable();
+        postings.dedup();
+        // A keeper ignores a generation that it does not know, so it must be brought to a version that has them all.
+        let mut route = route.clone();
+        while postings.iter().any(|posting| posting.generation > route.entry().last_index) {
+            let later = operation.worker.route_after(&route).await?;
+            route = later.filter(|later| later.entry().id == id).ok_or(Fault::Moved)?;
+        }
+        let batches =
+            postings.chunk_by(|a, b| a.keepers == b.keepers).flat_map(|it| it.chunks(POSTINGS_PER_REQUEST_MAX));
+        try_join_all(batches.map(|batch| post_to_either(operation, &route, batch))).await?;
+
+        operation.worker.process().postings.add(postings.len() as u64);
+        let mut posted = self.0.borrow_mut();
+        if posted.len() > REMEMBERED_MAX {
+            posted.clear();
+        }
+        posted.extend(postings.iter().map(|posting| posting.digest(id)));
+        Ok(())
+    }
+}
+
+async fn post_to_either(operation: &Operation, route: &Arc<Route>, postings: &[Posting]) -> Result<(), Fault> {
+    let (worker, [mut first, mut second]) = (&operation.worker, postings[0].keepers);
+    let now = worker.now().instant;
+    if worker.0.links.borrow().is_silent(now, first) {
+        (first, second) = (second, first);
+    }
+    let post_to = async |keeper: GroupId| {
+        let post = Post { collection: route.reference(), postings: postings.to_vec() };
+        operation.ask(route, keeper, Request::Post(post)).await.map(drop)
+    };
+    let mut first = pin!(post_to(first));
+    match worker.until(now + KEEPER_PATIENCE, first.as_mut()).await {
+        Some(Err(Fault::Failed(_))) => Box::pin(post_to(second)).await,
+        Some(result) => result,
+        None => match select(first, Box::pin(post_to(second))).await {
+            Either::Left((Err(Fault::Failed(_)), second)) => second.await,
+            Either::Right((Err(Fault::Failed(_)), first)) => first.await,
+            Either::Left((result, _)) | Either::Right((result, _)) => result,
+        },
+    }
+}

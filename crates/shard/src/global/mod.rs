@@ -1,0 +1,9 @@
+//! A group's part in global indexes: demanding that entries be posted before their documents are written, keeping its
+//! share of the entries, and counting the traffic that decides which indexes are global.
+
+mod demand;
+pub(crate) mod keeper;
+mod traffic;
+
+pub(crate) use demand::unposted;
+pub(crate) use traffic::Traffic;
