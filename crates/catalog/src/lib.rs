@@ -12,6 +12,7 @@ mod global;
 mod group;
 mod indexes;
 mod layout;
+mod lists;
 mod lookup;
 mod moves;
 mod options;

@@ -29,6 +29,9 @@ pub struct Read {
     /// How many more documents the whole scan could need from this group: the query's skip plus its limit, less what
     /// earlier ordered pages gave. On reaching it, an ordered scan is complete.
     pub limit: Option<u64>,
+    /// Takes the place of `limit`, if the scan proves to be ordered. A scan that is not must examine every match anyway,
+    /// and should not have to do so twice.
+    pub trimmed_limit: Option<u32>,
     /// A page ends at this many documents, or sooner when it is large or has examined many.
     pub page_documents_max: u32,
     /// From the previous page, whose time must then be given as `ReadTime::At`.
@@ -50,6 +53,8 @@ pub enum Yield {
     Documents,
     /// The document under this `find` projection. With a sort, it must keep the fields that the router merges by.
     Projected(#[serde(deserialize_with = "crate::well_formed")] Document),
+    /// As `Projected`, but a page leaves out a row that it has already.
+    Distinct(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// `{_id}`, and in a sharded collection the encoded shard key as `key`.
     Ids,
     /// Nothing but `Page::matched`.

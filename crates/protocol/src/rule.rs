@@ -24,6 +24,8 @@ pub enum Rule {
     HideOverlay,
     /// A fresh read is answered only by a primary that has confirmed that it still leads.
     ConfirmLeadership,
+    /// A group whose trimmed page may have left out part of the answer is asked again.
+    RefillTrimmedPages,
     /// A group that lost a transaction's earlier statements refuses the rest.
     CountStatements,
     /// A repeated write is answered from its receipt.
@@ -74,6 +76,7 @@ impl Rule {
         Rule::WaitForPrepared,
         Rule::HideOverlay,
         Rule::ConfirmLeadership,
+        Rule::RefillTrimmedPages,
         Rule::CountStatements,
         Rule::ReplayReceipts,
         Rule::ValidateAdvance,

@@ -131,6 +131,7 @@ impl Operation {
             transaction: None,
             yields: Yield::Plan,
             limit,
+            trimmed_limit: None,
             page_documents_max: if to_the_end { u32::MAX } else { 1 },
             resume: None,
         };

@@ -43,6 +43,8 @@ pub struct Config {
     pub sightings_from_groups: usize,
     /// A collection that is spread over this many groups has global indexes without asking for them.
     pub global_indexes_from_groups: usize,
+    /// How far beyond its mean share of a limit each group is first asked for, in standard deviations.
+    pub trim_margin: f64,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
@@ -122,6 +124,7 @@ impl Config {
             cursor_idle_limit: Duration::from_secs(10 * 60),
             sightings_from_groups: 8,
             global_indexes_from_groups: 16,
+            trim_margin: 3.5,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,

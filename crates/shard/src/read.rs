@@ -1,5 +1,6 @@
 //! Serving one page of a read.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
@@ -104,16 +105,17 @@ impl Shard {
             index: search.index(),
             examined: 0,
         };
-        let limit = read.limit.unwrap_or(u64::MAX);
+        let limit = read.trimmed_limit.filter(|_| ordered).map(u64::from).or(read.limit).unwrap_or(u64::MAX);
         // Out of order, a page is cut down to the limit afterwards, so it may as well take in all that it can.
         let top = search.sort.as_ref().filter(|_| !ordered && read.limit.is_some());
         let wanted = if top.is_some() { u64::MAX } else { limit.min(read.page_documents_max.max(1).into()) };
         let (mut found, mut bytes, mut last_match) = (Vec::new(), 0, None);
         let (mut bytes_matched, mut sort_keys) = (0, Vec::new());
         let projection = match &read.yields {
-            Yield::Projected(projection) => Some(Projection::parse(trusted(projection))?),
+            Yield::Projected(projection) | Yield::Distinct(projection) => Some(Projection::parse(trusted(projection))?),
             _ => None,
         };
+        let mut distinct = matches!(read.yields, Yield::Distinct(_)).then(BTreeSet::new);
         let mut partial = match &read.yields {
             Yield::Partial(stages) => {
                 self.effort += rows_in(stages.len());
@@ -148,7 +150,9 @@ impl Shard {
                 // Here its cost counts towards the turn.
                 sort_keys.extend(top.map(|sort| sort.key(trusted(&body))).transpose()?);
                 bytes += body.len();
-                found.push(body);
+                if distinct.as_mut().is_none_or(|rows| rows.insert(body.clone())) {
+                    found.push(body);
+                }
             }
             Ok(if page.matched >= wanted || bytes >= PAGE_BYTES {
                 ControlFlow::Break(())
@@ -160,7 +164,8 @@ impl Shard {
         self.check_unshared(&searched)?;
         found.extend(partial.map(Partial::finish).transpose()?.into_iter().flatten().map(Document::from));
         // When any one match will do, the answer stands for as long as that document does.
-        let any_one = last_match.as_ref().filter(|_| limit == 1 && search.sort.is_none() && bookmark.is_none());
+        let any_one =
+            last_match.as_ref().filter(|_| read.limit == Some(1) && search.sort.is_none() && bookmark.is_none());
         if let (ReadTime::At(_), Some(key)) = (read.time, search.point().or(any_one)) {
             (page.pin, page.contended) = (Some(Pin(key.bytes().clone())), self.read_then_written.contains(key));
         }

@@ -44,6 +44,7 @@ paths! {
     Stranded,
     ReceiptRecalled,
     PageResumed,
+    PageTrimmed,
     SearchTooLong,
     StaleRouting,
     SnapshotTooOld,

@@ -123,6 +123,14 @@ impl Filter {
         Self { ids: Some(key.id..=key.id), site: with_site.then(|| key.site()), ..Self::all(key.collection) }
     }
 
+    /// To those whose `_id`, or else whose tag, is also in this range.
+    pub(crate) fn narrowed(mut self, field: &str, to: RangeInclusive<i32>) -> Self {
+        let range = if field == "_id" { &mut self.ids } else { &mut self.tags };
+        let old = range.take().unwrap_or(to.clone());
+        *range = Some(*old.start().max(to.start())..=*old.end().min(to.end()));
+        self
+    }
+
     /// The only document that this could match, if it names one.
     pub(crate) fn key(&self) -> Option<Key> {
         let ids = self.ids.as_ref().filter(|ids| ids.start() == ids.end())?;

@@ -49,6 +49,7 @@ impl Shape {
         vary(dice, &mut shape.router.cursor_idle_limit, &[seconds(1)]);
         vary(dice, &mut shape.router.session_idle_limit, &[seconds(2)]);
         shape.router.sightings_from_groups = 3;
+        shape.router.trim_margin = 0.0;
         shape
     }
 }

@@ -10,7 +10,7 @@ use super::{
     stages::{self, Spec},
 };
 use crate::{
-    Result, path,
+    Result, path, projection,
     value::{Value, ValueBuf, Writer},
 };
 
@@ -109,11 +109,6 @@ impl Source {
         if reads.find(|reads| *reads != Reads::AtLeast)? != Reads::Only {
             return None;
         }
-        let mut projection = Writer::new();
-        for name in names {
-            path::check_name(name).ok()?;
-            projection.field(name, ValueBuf::from(1).view());
-        }
-        Some(projection.finish())
+        projection::including(names)
     }
 }

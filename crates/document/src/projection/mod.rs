@@ -5,11 +5,13 @@
 
 mod parse;
 
+use std::collections::BTreeSet;
+
 use bson::{RawDocument, RawDocumentBuf};
 
 pub(crate) use self::parse::Dialect;
 use crate::{
-    Filter, Result,
+    Filter, Result, Sort,
     expression::{Expression, Scope, check_size},
     filter::Positional,
     path,
@@ -84,6 +86,23 @@ impl Projection {
         let computed = computed.finish_tight();
         check_computed_depth((&computed).into())?;
         Ok(computed)
+    }
+
+    /// Whether it can run before the sort: it leaves the sorted fields as they are, and cannot fail on a document that
+    /// the sort and a limit would have dropped.
+    pub fn may_precede(&self, sort: &Sort) -> bool {
+        let is_kept = |path| match self.root.rule(path::split(path).0.as_bytes()) {
+            Some(rule) => matches!(rule, Rule::Include),
+            None => self.keeps_others,
+        };
+        !self.root.computes && !self.is_positional() && sort.paths().all(is_kept)
+    }
+
+    /// A projection that keeps all that this one and the sort read, unless that may be anything.
+    pub fn inputs_with(&self, sort: &Sort) -> Option<RawDocumentBuf> {
+        let mut names: BTreeSet<_> = sort.paths().map(|path| path::split(path).0).chain(["_id"]).collect();
+        let is_known = self.paths(&mut |path| names.extend([path::split(path).0]));
+        (is_known && !self.keeps_others && !self.is_positional()).then(|| including(names))?
     }
 
     pub(crate) fn keeps_others(&self) -> bool {
@@ -202,6 +221,16 @@ impl Rule {
         }
         check_size(out.len())
     }
+}
+
+/// A projection that keeps these fields, if each is a name that one can hold.
+pub(crate) fn including(names: BTreeSet<&str>) -> Option<RawDocumentBuf> {
+    let mut projection = Writer::new();
+    for name in names {
+        path::check_name(name).ok()?;
+        projection.field(name, ValueBuf::from(1).view());
+    }
+    Some(projection.finish())
 }
 
 fn slice(value: Value, skip: i64, limit: usize) -> ValueBuf {

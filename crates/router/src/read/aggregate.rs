@@ -156,6 +156,7 @@ impl Operation {
                     transaction: None,
                     yields: Yield::Count,
                     limit: Some(1),
+                    trimmed_limit: None,
                     page_documents_max: 1,
                     resume: None,
                 };

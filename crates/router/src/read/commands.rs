@@ -89,12 +89,19 @@ impl Operation {
         first_batch: u32,
     ) -> Result<Found, Cause> {
         let Find { query, projection, skip, limit } = find;
-        let (yields, projection) = match projection {
-            Some(projection) if query.sort.is_some() => {
-                let parsed = (Projection::parse(trusted(&projection))?, Filter::parse(trusted(&query.filter))?);
-                (Yield::Documents, Some(Box::new(parsed)))
+        let (yields, projection) = match (projection, &query.sort) {
+            (Some(projection), Some(sort)) => {
+                let (parsed, filter) =
+                    (Projection::parse(trusted(&projection))?, Filter::parse(trusted(&query.filter))?);
+                let sort = Sort::parse(trusted(sort))?;
+                if parsed.may_precede(&sort) {
+                    (Yield::Projected(projection), None)
+                } else {
+                    let inputs = parsed.inputs_with(&sort).map(shared);
+                    (inputs.map_or(Yield::Documents, Yield::Projected), Some(Box::new((parsed, filter))))
+                }
             }
-            projection => {
+            (projection, _) => {
                 (projection.map(Yield::Projected).or(partial.map(Yield::Partial)).unwrap_or(Yield::Documents), None)
             }
         };
@@ -114,7 +121,7 @@ impl Operation {
         // No group will look at the query, and a bad one is an error all the same.
         Filter::parse(trusted(&plan.query.filter))?;
         plan.query.sort.map(|sort| Sort::parse(trusted(&sort))).transpose()?;
-        if let Yield::Projected(projection) = &plan.yields {
+        if let Yield::Projected(projection) | Yield::Distinct(projection) = &plan.yields {
             Projection::parse(trusted(projection))?;
         }
         self.read_time = match &self.scope {
@@ -135,7 +142,7 @@ fn only_field(name: &str) -> Result<Yield, Cause> {
     if name != "_id" {
         projection.append(cstr!("_id"), 0);
     }
-    Ok(Yield::Projected(shared(projection)))
+    Ok(Yield::Distinct(shared(projection)))
 }
 
 #[derive(Default)]

@@ -27,6 +27,7 @@ mod pins;
 mod results;
 mod scan;
 mod snapshot;
+mod trim;
 mod views;
 
 pub(crate) use aggregate::Aggregation;

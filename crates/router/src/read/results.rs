@@ -31,7 +31,7 @@ pub(super) struct Found {
     pub(super) scan: Option<Scan>,
     pub(super) skip: u64,
     pub(super) limit: Option<u64>,
-    /// Here rather than in the groups when there is a sort, which may need the fields that it removes.
+    /// Here rather than in the groups if it cannot run before the sort.
     pub(super) projection: Option<Box<(Projection, Filter)>>,
     /// For a pipeline's scan, of which one command may have many.
     pub(super) pages: Option<Reservation>,

@@ -11,10 +11,11 @@ use futures::future::{join, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Resources, Sort, Sorter, trusted};
-use waybill_protocol::{Document, GroupId, Page, Query, Read, ReadTime, SightingKey, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, Page, Query, Read, ReadTime, Rule, SightingKey, Timestamp, Yield};
 
 use super::buffer::Buffer;
 use super::pins::Pin;
+use super::{shared, trim};
 use crate::Operation;
 use crate::error::{Cause, Fault};
 use crate::global::{Candidates, Narrowing};
@@ -43,7 +44,7 @@ pub(crate) struct Scan {
 #[derive(Clone)]
 pub(crate) struct ScanPlan {
     pub(crate) query: Query,
-    /// With a sort, this must be whole documents.
+    /// With a sort, this must keep the sorted fields.
     pub(crate) yields: Yield,
     /// The most that any one group need give. The scan as a whole may give more.
     pub(crate) limit: Option<u64>,
@@ -61,6 +62,10 @@ pub(super) struct Stream {
     head: Option<Vec<u8>>,
     resume: Option<Bytes>,
     limit: Option<u64>,
+    /// As in `Read`, for the first page.
+    trimmed_limit: Option<u32>,
+    /// In place of the query's: one that matches the same documents in this group.
+    filter: Option<Document>,
     ordered: bool,
     pub(super) matched: u64,
 }
@@ -142,9 +147,7 @@ impl Scan {
                     let limit = plan.limit.filter(|_| scan.plan.query.hint != plan.query.hint);
                     let limit = limit.map(|documents| Limit { documents, index: pages[0].page.index });
                     if let Some(transaction) = operation.transaction_mut() {
-                        targets
-                            .iter()
-                            .for_each(|&group| transaction.note_read(&route, group, &plan.query, limit, None));
+                        transaction.note_read(&route, &plan.query, targets.iter().map(|&group| (group, limit)), None);
                     }
                     return scan.begin(operation, pages).await;
                 }
@@ -204,7 +207,11 @@ impl Scan {
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
         let mut scan = Self::new(route, plan, targets)?;
-        let mut pages = scan.first_pages(operation, first_time(operation)).await?;
+        let time = first_time(operation);
+        if targets.len() > 1 {
+            scan.share_out(time, operation.worker.process().config.trim_margin);
+        }
+        let mut pages = scan.first_pages(operation, time).await?;
         if matches!(&pages[..], [only] if only.page.contended)
             && operation.transaction().is_some_and(|it| it.may_advance())
         {
@@ -215,12 +222,23 @@ impl Scan {
             _ => None,
         };
         if let Some(transaction) = operation.transaction_mut() {
-            for (stream, fetched) in scan.streams.iter().zip(&pages) {
-                let limit = scan.plan.limit.map(|documents| Limit { documents, index: fetched.page.index });
-                transaction.note_read(&scan.route, stream.group, &scan.plan.query, limit, pin.clone());
-            }
+            let parts = scan.streams.iter().zip(&pages).map(|(stream, Fetched { page, .. })| {
+                let limit = if stream.was_trimmed(page) { Some(page.matched) } else { scan.plan.limit };
+                (stream.group, limit.map(|documents| Limit { documents, index: page.index }))
+            });
+            transaction.note_read(&scan.route, &scan.plan.query, parts, pin);
         }
         scan.begin(operation, pages).await
+    }
+
+    /// Asks each group for no more than its share of a limit, and of a list of shard keys.
+    fn share_out(&mut self, time: ReadTime, trim_margin: f64) {
+        let trimmed_limit = trim::trimmed_limit(&self.plan, self.streams.len(), trim_margin);
+        let time = if let ReadTime::At(time) = time { time } else { Timestamp::MAX };
+        let mut filters = self.route.split_list(trusted(&self.plan.query.filter), time).unwrap_or_default();
+        for stream in &mut self.streams {
+            (stream.trimmed_limit, stream.filter) = (trimmed_limit, filters.remove(&stream.group).map(shared));
+        }
     }
 
     async fn begin(mut self, operation: &mut Operation, pages: Pages) -> Result<Self, Fault> {
@@ -264,12 +282,11 @@ impl Scan {
     /// What its pages and its query take up.
     pub(super) fn bytes(&self) -> usize {
         let shape = match &self.plan.yields {
-            Yield::Projected(shape) | Yield::Partial(shape) => shape.len(),
+            Yield::Projected(shape) | Yield::Distinct(shape) | Yield::Partial(shape) => shape.len(),
             _ => 0,
         };
-        self.plan.query.filter.len()
-            + shape
-            + self.streams.iter().map(|stream| stream.documents.memory_bytes()).sum::<usize>()
+        let own = |stream: &Stream| stream.documents.memory_bytes() + stream.filter.as_ref().map_or(0, Document::len);
+        self.plan.query.filter.len() + shape + self.streams.iter().map(own).sum::<usize>()
     }
 
     pub(super) fn spill(&mut self, resources: &Resources) {
@@ -329,21 +346,54 @@ impl Scan {
         Ok(())
     }
 
-    async fn first_pages(&mut self, operation: &Operation, time: ReadTime) -> Result<Pages, Fault> {
+    async fn first_pages(&mut self, operation: &Operation, mut time: ReadTime) -> Result<Pages, Fault> {
         let mut pages: Pages = match self.streams.len() {
             1 => smallvec![self.read(operation, 0, time).await?],
             count => self.read_each(operation, &Vec::from_iter(0..count), time).await?.into(),
         };
-        self.time = match time {
-            ReadTime::At(time) => time,
-            ReadTime::Fresh { floor } => pages.iter().map(|it| it.page.unchanged_since).fold(floor, Timestamp::max),
-        };
-        let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].page.time < self.time).collect();
-        if !early.is_empty() {
-            let again = self.read_each(operation, &early, ReadTime::At(self.time)).await?;
-            early.into_iter().zip(again).for_each(|(place, page)| pages[place] = page);
+        loop {
+            self.time = match time {
+                ReadTime::At(time) => time,
+                ReadTime::Fresh { floor } => pages.iter().map(|it| it.page.unchanged_since).fold(floor, Timestamp::max),
+            };
+            let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].page.time < self.time).collect();
+            self.read_again(operation, &mut pages, &early, ReadTime::At(self.time)).await?;
+            let short = self.trimmed_too_far(&pages)?;
+            if short.is_empty() {
+                return Ok(pages);
+            }
+            short.iter().for_each(|&place| self.streams[place].trimmed_limit = None);
+            // The rows that were left out may have changed since the scan's time, so a fresh read must settle anew.
+            if let ReadTime::Fresh { floor } = &mut time {
+                *floor = self.time;
+            }
+            self.read_again(operation, &mut pages, &short, time).await?;
         }
-        Ok(pages)
+    }
+
+    async fn read_again(
+        &self,
+        operation: &Operation,
+        pages: &mut Pages,
+        places: &[usize],
+        time: ReadTime,
+    ) -> Result<(), Fault> {
+        if !places.is_empty() {
+            let again = self.read_each(operation, places, time).await?;
+            places.iter().zip(again).for_each(|(&place, page)| pages[place] = page);
+        }
+        Ok(())
+    }
+
+    /// The places of the pages that may have left out part of the answer.
+    fn trimmed_too_far(&self, pages: &Pages) -> Result<Vec<usize>, Cause> {
+        let is_trimmed = |&place: &usize| self.streams[place].was_trimmed(&pages[place].page);
+        if !(0..pages.len()).any(|place| is_trimmed(&place)) || !Rule::RefillTrimmedPages.holds() {
+            return Ok(Vec::new());
+        }
+        let rows: Vec<_> = pages.iter().map(|fetched| &fetched.page).collect();
+        let used_up = trim::used_up(&rows, self.sort.as_ref(), self.plan.limit.unwrap_or(u64::MAX))?;
+        Ok(used_up.into_iter().filter(is_trimmed).collect())
     }
 
     async fn fetch_for(&mut self, operation: &Operation, places: &[usize]) -> Result<(), Cause> {
@@ -382,7 +432,7 @@ impl Scan {
     fn ask(&self, operation: &Operation, place: usize, time: ReadTime) -> impl Future<Output = Result<Page, Fault>> {
         let stream = &self.streams[place];
         let page_documents_max = match (&self.plan.yields, &stream.resume) {
-            (Yield::Count | Yield::Partial(_), _) => u32::MAX,
+            (Yield::Count | Yield::Partial(_) | Yield::Distinct(_), _) => u32::MAX,
             (_, None) => self.plan.first_page.max(1),
             // Each page sends, parses and plans the filter again, which must not outweigh its documents.
             (_, Some(_)) => {
@@ -392,11 +442,15 @@ impl Scan {
         };
         let read = Read {
             collection: self.route.reference(),
-            query: self.plan.query.clone(),
+            query: Query {
+                filter: stream.filter.as_ref().unwrap_or(&self.plan.query.filter).clone(),
+                ..self.plan.query.clone()
+            },
             time,
             transaction: operation.transaction().and_then(|transaction| transaction.writes_at(stream.group)),
             yields: self.plan.yields.clone(),
             limit: stream.limit,
+            trimmed_limit: stream.trimmed_limit,
             page_documents_max,
             resume: stream.resume.clone(),
         };
@@ -436,16 +490,32 @@ fn first_time(operation: &Operation) -> ReadTime {
 impl Stream {
     fn new(group: GroupId, limit: Option<u64>) -> Self {
         let (documents, loan, page_bytes) = Default::default();
-        Self { group, documents, loan, page_bytes, head: None, resume: None, limit, ordered: true, matched: 0 }
+        Self {
+            group,
+            documents,
+            loan,
+            page_bytes,
+            head: None,
+            resume: None,
+            limit,
+            trimmed_limit: None,
+            filter: None,
+            ordered: true,
+            matched: 0,
+        }
     }
 
     fn needs_page(&self) -> bool {
         self.documents.is_empty() && self.resume.is_some()
     }
 
+    fn was_trimmed(&self, page: &Page) -> bool {
+        page.ordered && self.trimmed_limit.is_some_and(|rows| page.matched >= rows.into())
+    }
+
     /// Only when the last page has been used up.
     fn take(&mut self, Fetched { page, bytes, loan }: Fetched) {
-        (self.loan, self.page_bytes) = (loan, bytes);
+        (self.loan, self.page_bytes, self.trimmed_limit) = (loan, bytes, None);
         if page.ordered {
             self.limit = self.limit.map(|limit| limit.saturating_sub(page.matched));
         }

@@ -188,6 +188,7 @@ fn whole(collection: waybill_protocol::CollectionRef, time: ReadTime) -> Read {
         transaction: None,
         yields: Yield::Documents,
         limit: None,
+        trimmed_limit: None,
         page_documents_max: u32::MAX,
         resume: None,
     }

@@ -10,7 +10,7 @@ use futures::future::{try_join, try_join_all};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Read, ReadTime, Request, Rule, Timestamp, Yield};
 
-use super::state::Reading;
+use super::state::{Limit, Reading};
 use crate::Operation;
 use crate::error::{Cause, Fault, is_transient};
 use crate::runtime::Answer;
@@ -34,7 +34,9 @@ impl Operation {
             let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
             self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
         });
-        let reads = readings.iter().map(|reading| self.check(reading, transaction.snapshot, to));
+        let reads = readings.iter().flat_map(|reading| {
+            reading.parts.iter().map(move |&part| self.check(reading, part, transaction.snapshot, to))
+        });
         try_join(try_join_all(locks), try_join_all(reads)).await.map(drop)
     }
 
@@ -43,8 +45,14 @@ impl Operation {
         self.transaction_mut().into_iter().for_each(|transaction| transaction.snapshot = to);
     }
 
-    async fn check(&self, reading: &Reading, since: Timestamp, to: Timestamp) -> Result<(), Cause> {
-        let (mut limit, mut resume) = (reading.limit.map(|limit| limit.documents), None);
+    async fn check(
+        &self,
+        reading: &Reading,
+        (group, first_limit): (GroupId, Option<Limit>),
+        since: Timestamp,
+        to: Timestamp,
+    ) -> Result<(), Cause> {
+        let (mut limit, mut resume) = (first_limit.map(|limit| limit.documents), None);
         for _ in 0..PAGES_MAX {
             let read = Read {
                 collection: reading.route.reference(),
@@ -54,16 +62,17 @@ impl Operation {
                 transaction: None,
                 yields: Yield::Count,
                 limit,
+                trimmed_limit: None,
                 page_documents_max: u32::MAX,
                 resume,
             };
-            let page = match self.ask_read(&reading.route, reading.group, read).await {
+            let page = match self.ask_read(&reading.route, group, read).await {
                 Ok(page) => page,
                 Err(Fault::Failed(cause)) if is_transient(cause.code) => return Err(cause),
                 // It worked before, so something has changed: a hinted index may be gone.
                 Err(_) => return Err(conflict()),
             };
-            if page.unchanged_since > since || reading.limit.is_some_and(|limit| limit.index != page.index) {
+            if page.unchanged_since > since || first_limit.is_some_and(|limit| limit.index != page.index) {
                 return Err(conflict());
             }
             if page.ordered {

@@ -12,7 +12,8 @@ use waybill_protocol::{
 use crate::runtime::Watch;
 use crate::{CursorId, RecoveryToken, Worker};
 
-/// Past this, checking the reads again would cost more than running the transaction again.
+/// Past this, checking the reads again would cost more than running the transaction again. A read counts once,
+/// however many groups it asked, since running it again would ask them all too.
 const READINGS_MAX: usize = 64;
 
 pub(crate) struct Transaction {
@@ -53,10 +54,11 @@ pub(super) struct Participant {
 
 pub(super) struct Reading {
     pub(super) route: Arc<Route>,
-    pub(super) group: GroupId,
     pub(super) query: Query,
+    /// Each group that was asked.
+    pub(super) parts: SmallVec<[(GroupId, Option<Limit>); 1]>,
+    /// Only if there was one.
     pin: Option<Pin>,
-    pub(super) limit: Option<Limit>,
 }
 
 /// Which documents come within a limit depends on the index that they were read by.
@@ -150,7 +152,7 @@ impl Transaction {
     }
 
     pub(super) fn pins(&self) -> impl Iterator<Item = (GroupId, &Pin)> {
-        self.readings.iter().flatten().filter_map(|reading| Some((reading.group, reading.pin.as_ref()?)))
+        self.readings.iter().flatten().filter_map(|reading| Some((reading.parts[0].0, reading.pin.as_ref()?)))
     }
 
     pub(crate) fn note_written(&mut self, group: GroupId, written: &Written) {
@@ -164,16 +166,16 @@ impl Transaction {
     pub(crate) fn note_read(
         &mut self,
         route: &Arc<Route>,
-        group: GroupId,
         query: &Query,
-        limit: Option<Limit>,
+        parts: impl IntoIterator<Item = (GroupId, Option<Limit>)>,
         pin: Option<Pin>,
     ) {
         // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
-        let limit = limit.filter(|_| self.writes_at(group).is_none());
+        let checkable = |(group, limit): (_, Option<_>)| (group, limit.filter(|_| self.writes_at(group).is_none()));
+        let parts = parts.into_iter().map(checkable).collect();
         match &mut self.readings {
             Some(readings) if readings.len() < READINGS_MAX => {
-                readings.push(Reading { route: route.clone(), group, query: query.clone(), limit, pin });
+                readings.push(Reading { route: route.clone(), query: query.clone(), parts, pin });
             }
             readings => *readings = None,
         }

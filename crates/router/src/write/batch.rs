@@ -255,7 +255,7 @@ impl Operation {
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), batch.writes[index].query())
                 && result.as_ref().is_ok_and(|applied| applied.matched == 0 || query.sort.is_some())
             {
-                transaction.note_read(route, run.group, query, None, None);
+                transaction.note_read(route, query, [(run.group, None)], None);
             }
             batch.record(index, result)?;
         }

@@ -11,4 +11,5 @@ mod outages;
 mod reads;
 mod receipts;
 mod transactions;
+mod wide;
 mod writes;

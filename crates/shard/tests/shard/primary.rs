@@ -244,6 +244,7 @@ impl Primary {
             transaction: transaction.map(|transaction| transaction.participation),
             yields: Yield::Documents,
             limit: None,
+            trimmed_limit: None,
             page_documents_max: 3,
             resume: None,
         }

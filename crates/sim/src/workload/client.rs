@@ -60,6 +60,7 @@ impl Client {
             Kind::ItemWrite => self.item_write().await,
             Kind::PointRead => self.point_read().await,
             Kind::Scan => self.scan().await,
+            Kind::FavouritePage => self.favourite_page().await,
             Kind::SnapshotSession => self.snapshot_session().await,
         }
     }

@@ -61,6 +61,7 @@ pub(crate) enum Kind {
     ItemWrite,
     PointRead,
     Scan,
+    FavouritePage,
     SnapshotSession,
 }
 
@@ -106,7 +107,14 @@ impl Workload {
         if crowded {
             kinds.extend([GuardedTransfer; 20]);
         }
-        kinds.extend(dice.swarm(&[ReadOnlyTransaction, PointRead, Scan, SnapshotSession]));
+        kinds.extend(dice.swarm(&[
+            ReadOnlyTransaction,
+            PointRead,
+            Scan,
+            FavouritePage,
+            FavouritePage,
+            SnapshotSession,
+        ]));
         use Sharding::*;
         let rearranges = dice.chance(0.3);
         let has_spare_group = rearranges && groups > 2 && dice.chance(0.5);

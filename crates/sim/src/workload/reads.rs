@@ -20,6 +20,13 @@ pub(super) enum View<'a> {
     Snapshot(&'a mut Option<Bson>),
 }
 
+struct Form {
+    batch_size: i32,
+    sort: Option<(&'static str, i32)>,
+    skip: i32,
+    limit: Option<i32>,
+}
+
 impl Client {
     pub(super) async fn point_read(&mut self) -> Result<(), Violation> {
         let key = self.account();
@@ -32,6 +39,31 @@ impl Client {
         let filter = self.any_filter();
         let index = self.begin(Operation { fresh: true, ..Operation::default() });
         self.find(index, View::Fresh, filter).await.map(drop)
+    }
+
+    /// Every client has the same few favourites, so that groups are asked for one page again and again.
+    pub(super) async fn favourite_page(&mut self) -> Result<(), Violation> {
+        let (collection, tags, direction, skip, limit) = self.driver.dice.pick(&[
+            (Collection::Accounts, 0..=TAGS, 1, 0, 4),
+            (Collection::Accounts, 0..=TAGS, -1, 0, 3),
+            (Collection::Accounts, 0..=2, -1, 2, 4),
+            (Collection::Items, 0..=TAGS, 1, 0, 4),
+            (Collection::Items, 1..=TAGS, -1, 1, 5),
+        ]);
+        let (mut time, is_fresh) = (None, self.driver.dice.chance(0.7));
+        let frontier = (!is_fresh).then(|| std::mem::take(&mut self.frontier));
+        let index = self.begin(Operation { fresh: is_fresh, ..Operation::default() });
+        for _ in 0..if is_fresh { 1 } else { 2 } {
+            let filter = Filter { tags: Some(tags.clone()), ..Filter::all(collection) };
+            let form = Form { batch_size: 100, sort: Some(("tag", direction)), skip, limit: Some(limit) };
+            let view = if is_fresh { View::Fresh } else { View::Snapshot(&mut time) };
+            if self.find_as(index, view, filter, form).await?.is_none() {
+                break;
+            }
+            self.dawdle().await;
+        }
+        frontier.into_iter().for_each(|frontier| self.frontier = frontier);
+        Ok(())
     }
 
     /// Drivers send no `afterClusterTime` in a snapshot session, so it has no place in the session's order.
@@ -71,17 +103,28 @@ impl Client {
     pub(super) async fn find(
         &mut self,
         index: usize,
-        mut view: View<'_>,
-        mut filter: Filter,
+        view: View<'_>,
+        filter: Filter,
     ) -> Result<Option<Vec<Document>>, Violation> {
-        let collection = filter.collection;
         let dice = &mut self.driver.dice;
         let batch_size = dice.pick(&[1, 2, 5, 100, 100, 100]);
         let sort = dice.pick(&[None, None, Some(("_id", 1)), Some(("_id", -1)), Some(("tag", 1)), Some(("tag", -1))]);
         let limit = dice.chance(0.25).then(|| dice.within(1..5));
+        self.find_as(index, view, filter, Form { batch_size, sort, skip: 0, limit }).await
+    }
+
+    async fn find_as(
+        &mut self,
+        index: usize,
+        mut view: View<'_>,
+        filter: Filter,
+        Form { batch_size, sort, skip, limit }: Form,
+    ) -> Result<Option<Vec<Document>>, Violation> {
+        let (collection, dice) = (filter.collection, &mut self.driver.dice);
         let mut command = doc! {"find": collection.name(), "filter": filter.document(), "batchSize": batch_size};
         command.extend(sort.map(|(field, direction)| ("sort".to_owned(), doc! {field: direction}.into())));
         command.extend(limit.map(|limit: i32| ("limit".to_owned(), limit.into())));
+        command.extend((skip > 0).then(|| ("skip".to_owned(), skip.into())));
         if filter.tags.is_some() && dice.chance(0.5) {
             command.insert("hint", doc! {"tag": 1});
         }
@@ -128,17 +171,23 @@ impl Client {
             let sorted = documents.is_sorted_by_key(|document| document.get_i32(field).unwrap_or_default() * direction);
             ensure!(sorted, Promise::SaneReply, "not sorted by {field} {direction}: {documents:?}");
         }
-        let mut cut_short = false;
-        if let (Some(limit), Some((last, _))) = (limit, rows.last_key_value()) {
-            ensure!(rows.len() <= limit as usize, Promise::SaneReply, "more than {limit}: {documents:?}");
-            if rows.len() == limit as usize && sort == Some(("_id", 1)) {
-                filter.ids = Some(filter.ids.map_or(0, |ids| *ids.start())..=last.id);
-            } else if rows.len() == limit as usize {
-                cut_short = true;
-            }
+        let count = documents.len() as i32;
+        ensure!(limit.is_none_or(|limit| count <= limit), Promise::SaneReply, "more than {limit:?}: {documents:?}");
+        let (cut_before, cut_after) = (skip > 0, limit == Some(count));
+        let middle = sort.filter(|_| complete && (cut_before || cut_after)).and_then(|(field, direction)| {
+            let value = |document: Option<&Document>| document?.get_i32(field).ok();
+            // Rows that tie with either end may lie beyond it.
+            let inward = if field == "_id" { 0 } else { direction };
+            let from = if cut_before { value(documents.first())? + inward } else { -direction * i32::MAX };
+            let to = if cut_after { value(documents.last())? - inward } else { direction * i32::MAX };
+            Some(filter.clone().narrowed(field, if direction > 0 { from..=to } else { to..=from }))
+        });
+        if let Some(filter) = middle {
+            let rows = rows.iter().filter_map(|(&key, &row)| Some((key, filter.select(key, Some(row))?))).collect();
+            self.observe(index, Step::Read { filter, rows, complete: true });
         }
         if batches > 0 {
-            self.observe(index, Step::Read { filter, rows, complete: complete && !cut_short });
+            self.observe(index, Step::Read { filter, rows, complete: complete && !cut_before && !cut_after });
         }
         Ok(complete.then_some(documents))
     }
@@ -153,7 +202,7 @@ impl Client {
 }
 
 fn as_aggregate(mut find: Document) -> Document {
-    let stages = [("filter", "$match"), ("sort", "$sort"), ("limit", "$limit")];
+    let stages = [("filter", "$match"), ("sort", "$sort"), ("skip", "$skip"), ("limit", "$limit")];
     let pipeline: Vec<_> =
         stages.iter().filter_map(|&(field, stage)| Some(doc! {stage: find.remove(field)?})).collect();
     let cursor = doc! {"batchSize": find.remove("batchSize")};

@@ -65,7 +65,8 @@ impl World {
     pub(super) fn watch_router_message(&mut self, router: Process, node: Process, message: &RouterMessage) {
         let (stage, path) = match message {
             RouterMessage::Request { request: Request::Read(read), .. } => {
-                (Some(Stage::Read), read.resume.as_ref().map(|_| Path::PageResumed))
+                let trimmed = read.trimmed_limit.map(|_| Path::PageTrimmed);
+                (Some(Stage::Read), read.resume.as_ref().map(|_| Path::PageResumed).or(trimmed))
             }
             RouterMessage::Request { request: Request::Write(_), .. } => (Some(Stage::Write), None),
             RouterMessage::Request { request: Request::Seal(_), .. } => (Some(Stage::Seal), None),
