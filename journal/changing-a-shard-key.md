@@ -38,4 +38,5 @@ the test that we then wrote saw 58.
 
 A document keeps nothing but its `_id` when it travels, so if two matches share one, the follower could update one of
 them twice. It checks for that, now and at the time of the scan, and fails rather than guess. A delete need not care.
-One case is left: if one of the two takes the very shard key that the other has just left, no statement misses.
+That left one case: if one of the two took the very shard key that the other had just left, no statement missed.
+[A later check](second-hunt.md) closed it.

@@ -1,5 +1,7 @@
 """Twins: documents with one `_id` and different shard keys, which moves and restores may put in one group."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from bson import MaxKey, MinKey
 from harness import Cluster, eventually, fails, locate, shard
@@ -110,3 +112,24 @@ def test_they_stop_neither_a_restore_nor_the_removal_of_a_group(tmp_path):
         waybill("restore", "--uri", source.uri, "--from", tmp_path / "backup")
         assert sorted(names(pallets.find())) == every(count)
         assert pallets.count_documents({"_id": count - 1}) == 3
+
+
+@pytest.mark.parametrize("usurper", ["its twin", "a new document"])
+def test_update_many_never_takes_one_for_another(client, db, usurper):
+    pallets = spread(db, 1)
+    pallets.delete_many({"site": {"$gte": 1 if usurper == "a new document" else 2}})
+    pallets.insert_one({"_id": 1, "site": 2, "serial": 1, "n": 0})
+    held = 0 if usurper == "a new document" else 1
+    others = pallets.count_documents({}) - 1
+    with client.start_session() as session, ThreadPoolExecutor() as pool:
+        with session.start_transaction():
+            pallets.update_one({"_id": 0, "site": held}, {"$set": {"site": 3, "serial": 7}}, session=session)
+            update = pool.submit(pallets.update_many, {}, {"$inc": {"n": 1}})
+            eventually(lambda: pallets.count_documents({"n": 1}) == others, "only the held document is left")
+            if usurper == "its twin":
+                pallets.update_one({"_id": 0, "site": 0}, {"$set": {"site": held}}, session=session)
+            else:
+                pallets.insert_one({"_id": 0, "site": held, "serial": 0, "n": 0}, session=session)
+        with fails(175, mentioning="cannot tell which"):
+            update.result()
+    assert pallets.count_documents({"n": 2}) == 0

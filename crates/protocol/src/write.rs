@@ -1,7 +1,8 @@
 //! Writes. A statement changes at most one document; routers turn `updateMany` into a read and a statement for each.
 
+use bson::cstr;
 use serde::{Deserialize, Serialize};
-use waybill_document::Error;
+use waybill_document::{Error, trusted};
 
 use crate::{Attempt, CollectionRef, Document, Pin, Posting, PostingDigest, Query, Term, Timestamp, TransactionId};
 
@@ -92,9 +93,36 @@ pub enum Change {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
     pub query: Query,
-    /// Consider only this document, which an earlier read found: `{_id}`, and perhaps the `key` of `Yield::Ids`.
+    /// Consider only this document, which an earlier read found: `{_id}`, and perhaps the `key` of `Yield::Ids`
+    /// and a `Tenure`.
     #[serde(deserialize_with = "crate::well_formed")]
     pub only: Option<Document>,
+}
+
+/// Tells the document that a read found from another that has since taken its `_id` and shard key.
+#[derive(Clone, Copy, Debug)]
+pub enum Tenure {
+    /// It has not been written since this time.
+    UnchangedSince(Timestamp),
+    /// It has been in its group since this time, without a break.
+    PresentSince(Timestamp),
+}
+
+impl Tenure {
+    pub fn of(only: &Document) -> Option<Self> {
+        let time = |name| trusted(only).get_i64(name).ok().map(|time| Timestamp(time.cast_unsigned()));
+        time("unchangedSince").map(Self::UnchangedSince).or_else(|| time("presentSince").map(Self::PresentSince))
+    }
+
+    pub fn add_to(self, only: &Document) -> Document {
+        let (name, time) = match self {
+            Self::UnchangedSince(time) => (cstr!("unchangedSince"), time),
+            Self::PresentSince(time) => (cstr!("presentSince"), time),
+        };
+        let mut only = trusted(only).to_owned();
+        only.append(name, time.0.cast_signed());
+        only.into_bytes().into()
+    }
 }
 
 /// Which state of the document `findAndModify` returns.

@@ -83,6 +83,19 @@ pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result
     if rows.advance()? { assemble(&mut rows, key) } else { Ok(Version::default()) }
 }
 
+pub(crate) fn was_deleted_since(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<bool, StoreError> {
+    let [start, end] = [Timestamp::MAX, time].map(|time| version_key(key.bytes(), time, VersionKind::Whole));
+    let mut rows =
+        view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
+    while rows.advance()? {
+        if split(&rows)?.1 == VersionKind::Deleted {
+            view.note_seen(rows.reveal_after());
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn split(rows: &ViewRows<'_>) -> Result<(Timestamp, VersionKind), StoreError> {
     split_version(rows.key()).map(|(_, time, kind)| (time, kind)).ok_or_else(|| damaged("a version's key"))
 }

@@ -4,6 +4,10 @@
 //! Invariant: a document that matches throughout is written exactly once, whatever fails over and wherever it goes.
 //! A statement follows a range that moves, and meets its own receipt there. A document that changes its shard key is
 //! sought again by its `_id`, but only after its statement has matched nothing, which that statement's receipt makes final.
+//!
+//! Another document may take the `_id` and shard key that it left. So at first a statement matches only a document that
+//! has not been written since the read. One that has is sought too. If nothing else has its `_id`, its second statement
+//! asks only that it has stayed in its group, since a busy document might never be found unchanged.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,7 +15,7 @@ use std::sync::Arc;
 use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{Code, field, key, trusted};
-use waybill_protocol::{Document, GroupId, Query, Rule, Statement, StatementResult, Timestamp, Yield};
+use waybill_protocol::{Document, GroupId, Query, Rule, Statement, StatementResult, Tenure, Timestamp, Yield};
 
 use super::op::id_of;
 use super::send::Round;
@@ -32,7 +36,7 @@ struct ManyWrite<'a> {
     route: Arc<Route>,
     scan: Scan,
     scanned_at: Timestamp,
-    /// To be written before the scan goes on. Each is as `Yield::Ids` gives it.
+    /// To be written before the scan goes on. Each is a `Target::only`.
     found: VecDeque<Document>,
     total: Applied,
 }
@@ -79,21 +83,27 @@ impl ManyWrite<'_> {
                 return Ok(self.total);
             }
             let missed = self.write_each(&ids).await?;
-            // To a transaction, a document that has left since its snapshot is a write conflict.
-            let may_travel = self.route.shard_key().is_some_and(|key| key.paths().any(|path| path != "_id"));
-            if may_travel && !in_transaction && !missed.is_empty() && Rule::FollowDocuments.holds() {
+            if !missed.is_empty() && self.follows() {
                 self.follow(&missed).await?;
             }
         }
+    }
+
+    /// To a transaction, a document that has left since its snapshot is a write conflict.
+    fn follows(&self) -> bool {
+        let may_travel = self.route.shard_key().is_some_and(|key| key.paths().any(|path| path != "_id"));
+        may_travel && self.operation.transaction().is_none() && Rule::FollowDocuments.holds()
     }
 
     async fn next_round(&mut self) -> Result<Vec<Document>, Cause> {
         // The filter and the update are sent once for all of a round's statements, so long ones get longer rounds.
         let stretch = self.write.bytes().div_ceil(BYTES_PER_STRETCH).clamp(1, STRETCH_MAX);
         let (mut ids, mut bytes) = (Vec::new(), 0);
+        let tenure = self.follows().then_some(Tenure::UnchangedSince(self.scanned_at));
+        let with_tenure = |(_, id)| tenure.map(|tenure| tenure.add_to(&id)).unwrap_or(id);
         while Round::has_room(ids.len() / stretch, bytes) {
             let next = match self.found.pop_front() {
-                None => self.scan.next(self.operation).await?.map(|(_, id)| id),
+                None => self.scan.next(self.operation).await?.map(with_tenure),
                 found => found,
             };
             let Some(id) = next else { break };
@@ -151,25 +161,29 @@ impl ManyWrite<'_> {
 
     /// Looks for the missed documents in every group at one time, and queues those that still match.
     async fn follow(&mut self, missed: &[Document]) -> Result<(), Cause> {
-        let found = self.find_by_id(missed, None).await?;
+        let (found, found_at) = self.find_by_id(missed, None).await?;
         // An `_id` is all that a document keeps when it travels. If two have it, one may have been updated already.
         if matches!(self.write, WriteOp::Update { .. }) && !found.is_empty() {
-            let scanned = self.find_by_id(&found, Some(self.scanned_at)).await?;
+            let (scanned, _) = self.find_by_id(&found, Some(self.scanned_at)).await?;
             if let Some(shared) = repeated_id(&found).or_else(|| repeated_id(&scanned)) {
                 let id = bson::Document::try_from(trusted(&id_of(shared)?)).unwrap_or_default();
                 let message = format!(
-                    "several documents have {id}, and one of them was changed or deleted during the update, \
+                    "several documents have {id}, and one of them was changed, moved or deleted during the update, \
                      which has stopped part-way since it cannot tell which"
                 );
                 return Err(Cause::new(Code::QueryPlanKilled, message));
             }
         }
-        self.found.extend(found);
+        self.found.extend(found.iter().map(|id| Tenure::PresentSince(found_at).add_to(id)));
         Ok(())
     }
 
-    /// The write's matches that have one of these `_id`s, at some time or else now.
-    async fn find_by_id(&mut self, ids: &[Document], at: Option<Timestamp>) -> Result<Vec<Document>, Cause> {
+    /// The write's matches that have one of these `_id`s, at some time or else now, and that time.
+    async fn find_by_id(
+        &mut self,
+        ids: &[Document],
+        at: Option<Timestamp>,
+    ) -> Result<(Vec<Document>, Timestamp), Cause> {
         let ids: RawArrayBuf = ids.iter().filter_map(|id| field(trusted(id), "_id")).collect();
         let mut filter = trusted(&self.write.query().ok_or_else(unexpected_reply)?.filter).to_owned();
         filter.append(cstr!("_id"), rawdoc! { "$in": ids });
@@ -185,7 +199,7 @@ impl ManyWrite<'_> {
         while let Some((_, id)) = scan.next(&reader).await? {
             found.push(id);
         }
-        Ok(found)
+        Ok((found, reader.read_time))
     }
 
     async fn update_route(&mut self) -> Result<(), Cause> {
