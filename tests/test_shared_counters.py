@@ -219,3 +219,21 @@ def test_a_transaction_that_only_read_a_contended_document_leaves_no_record(clie
     count(sharded, contended, reader)
     reader.commit_transaction()
     assert status(client, transaction_id(reader)) == "aborted"
+
+
+def share_all(db, begin, count, filter, change):
+    """Returns a transaction that shares every document, since another is in its way."""
+    sharer, rival = begin(), begin()
+    for _ in range(3):
+        db.counters.update_many({}, {"$inc": {"n": 1}})
+    for session in [rival, sharer]:
+        writes = [UpdateOne({"_id": key, **filter}, change) for key in range(count)]
+        assert db.counters.bulk_write(writes, session=session).modified_count == count
+    rival.abort_transaction()
+    return sharer
+
+
+def test_shared_documents_count_towards_a_transactions_size(db, begin):
+    db.counters.insert_many({"_id": key, "n": 0, "pad": "x" * 1_000_000} for key in range(40))
+    with fails(257):
+        share_all(db, begin, 40, {}, {"$inc": {"n": 1}})

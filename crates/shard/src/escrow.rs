@@ -32,6 +32,8 @@ use crate::waiting::Wait;
 
 /// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
 const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
+/// A filter is searched for each field of each pool, which no budget counts.
+const SEARCHED_FILTER_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Escrow {
@@ -69,7 +71,7 @@ impl Pool {
     /// Whether the increments might change which documents this filter matches. It errs towards yes.
     pub(crate) fn may_sway(&self, filter: &[u8]) -> bool {
         let mentions = |word: &str| filter.windows(word.len().max(1)).any(|window| window == word.as_bytes());
-        self.roles.changing().chain(["$expr", "$jsonSchema"]).any(mentions)
+        filter.len() > SEARCHED_FILTER_BYTES_MAX || self.roles.changing().chain(["$expr", "$jsonSchema"]).any(mentions)
     }
 
     pub(crate) fn body(&self) -> &Document {
@@ -196,8 +198,10 @@ impl Shard {
         if !pool.shares.is_empty() {
             self.hotspots.note(&key, |heat| &mut heat.shares);
         }
+        // The prepare record holds the statement, and the decision may write the whole document.
+        let statement_bytes = increment.filter.len() + increment.update.len();
+        let bytes = ROW_OVERHEAD_BYTES + key.bytes().len() + statement_bytes + body.len();
         (pool.roles, pool.body) = (roles, body);
-        let bytes = ROW_OVERHEAD_BYTES + key.bytes().len() + increment.filter.len() + increment.update.len();
         pool.shares.push(Share { attempt, increment, terms, prepared_at: None, commits_at: None });
         self.locks.acquire(lock.clone(), Mode::Increment, attempt);
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");

@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 
-use bson::{RawBsonRef, RawDocument};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_document::{Error, Filter, Update, UpdateContext, field, trusted};
@@ -91,7 +91,8 @@ impl Increment {
     }
 
     pub(crate) fn apply(&self, body: &[u8]) -> Result<Document, Error> {
-        let (update, filter) = (Update::parse(trusted(&self.update))?, Filter::parse(trusted(&self.filter))?);
+        // Only a positional path would consult the filter, whose cost a decision could neither spread nor refuse.
+        let (update, filter) = (Update::parse(trusted(&self.update))?, Filter::parse(&RawDocumentBuf::new())?);
         let context = UpdateContext {
             now: bson::DateTime::from_millis(self.wall.to_unix().as_millis() as i64),
             timestamp: bson::Timestamp { time: self.wall.seconds(), increment: self.wall.increment() },
