@@ -4,6 +4,7 @@ import threading
 
 import pytest
 from harness import Cluster, eventually, fails
+from pymongo import IndexModel
 
 pytestmark = pytest.mark.waybill_only
 
@@ -86,3 +87,37 @@ def test_a_batch_of_costly_patterns_heeds_its_time_limit(db):
     updates = [{"q": {"a": {"$regex": pattern}}, "u": {"$set": {"b": 1}}}] * 1000
     with fails(50):
         db.command("update", "missing", updates=updates, maxTimeMS=200)
+
+
+def costly_index(number):
+    """Nearly a third of the budget on each document that holds NAMES."""
+    partial = {"$or": [{"a": 100 * number + place} for place in range(45)]}
+    return IndexModel(f"b{number}", partialFilterExpression=partial)
+
+
+def test_many_costly_indexes_at_once_are_refused(db):
+    db.c.insert_one({"a": NAMES})
+    with fails(146):
+        db.c.create_indexes([costly_index(number) for number in range(60)])
+    assert db.c.delete_one({}).deleted_count == 1
+
+
+def test_no_run_of_costly_indexes_makes_a_document_undeletable(db):
+    db.c.insert_one({"a": NAMES})
+    db.c.create_indexes([costly_index(0)])
+    with fails(146):
+        for number in range(1, 10):
+            db.c.create_indexes([costly_index(number)])
+    assert db.c.update_one({}, {"$set": {"b0": 1}}).modified_count == 1
+    assert db.c.delete_one({}).deleted_count == 1
+
+
+def test_unique_keys_that_many_documents_have_given_up(db):
+    db.c.create_index("a", unique=True)
+    with fails(146, mentioning="unique keys"):
+        for key in range(8):
+            db.c.insert_one({"_id": key, "a": list(range(50_000))})
+            db.c.delete_one({"_id": key})
+    db.c.insert_one({"a": 1})
+    with fails(11000):
+        db.c.insert_one({"a": 1})

@@ -7,7 +7,7 @@ use bson::RawDocument;
 
 use crate::validate::{check_depth, check_id};
 use crate::value::Value;
-use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result};
+use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result, WORK_MAX};
 
 /// Of an `_id` as `key::encode` writes it. Its length must fit two bytes, with the six that a group may add to a twin's.
 const ID_BYTES_MAX: usize = u16::MAX as usize - 6;
@@ -15,6 +15,8 @@ const ID_BYTES_MAX: usize = u16::MAX as usize - 6;
 const ENTRY_BYTES_MAX: usize = 32 << 20;
 /// Each entry counts for this much beyond its key and its `_id`, so that the limit also bounds their number.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// For listing them. An update lists the keys of two versions within one budget.
+const ENTRY_WORK_MAX: usize = WORK_MAX / 2;
 
 pub fn check_stored(document: &RawDocument, shard_key: Option<&KeyPattern>) -> Result<()> {
     let (value, size) = (Value::from(document), document.as_bytes().len());
@@ -35,15 +37,17 @@ pub fn encode_id(id: bson::RawBsonRef<'_>) -> Result<Vec<u8>> {
     Ok(encoded)
 }
 
-/// The size of one document's entries in all of its collection's indexes, each of which repeats its `_id`.
+/// The size of one document's entries in all of its collection's indexes, each of which repeats its `_id`, and the work of
+/// listing them.
 pub struct EntryBytes {
     id_bytes: usize,
     total: usize,
+    work: usize,
 }
 
 impl EntryBytes {
     pub fn new(encoded_id: &[u8]) -> Self {
-        Self { id_bytes: encoded_id.len(), total: 0 }
+        Self { id_bytes: encoded_id.len(), total: 0, work: 0 }
     }
 
     /// Counts one more index, and fails if that is too much.
@@ -52,6 +56,9 @@ impl EntryBytes {
         let limit = ENTRY_BYTES_MAX >> 20;
         let fits = self.total <= ENTRY_BYTES_MAX;
         ensure!(fits, ExceededMemoryLimit, "the document's index entries would take more than {limit} MiB");
+        self.work += keys.work;
+        let fits = self.work <= ENTRY_WORK_MAX;
+        ensure!(fits, ExceededMemoryLimit, "the collection's indexes would take too much work on this document");
         Ok(())
     }
 

@@ -97,7 +97,8 @@ impl Shard {
         }
         self.collections.save(&mut self.overlay, state);
         self.overlay.count_operation();
-        self.builds.extend(self.collections.unbuilt_indexes().filter(|(collection, _)| *collection == id));
+        let builds = self.collections.unbuilt_indexes().filter(|(collection, _)| *collection == id);
+        builds.for_each(|build| self.builds.insert(build));
         Ok(())
     }
 

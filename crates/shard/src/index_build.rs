@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_document::{Code, EntryBytes, Error, trusted};
+use waybill_document::{Code, EntryBytes, Error, WorkMeter, trusted};
 use waybill_protocol::{CollectionId, Failure, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, Collections, Index};
 use crate::documents::DocumentScan;
 use crate::edit::index_keys;
-use crate::effort::rows_in;
+use crate::effort::{STEP_WORK_MAX, rows_in};
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
 use crate::locks::LockKey;
@@ -62,7 +62,13 @@ impl Shard {
         if self.disk_full || self.overlay.bytes() > self.config.overlay_bytes_max / 16 {
             return Ok(());
         }
-        for (collection, index) in std::mem::take(&mut self.builds) {
+        // There may be thousands of builds. Those that get no step now go first next time.
+        let (meter, effort_before) = (WorkMeter::start(), self.effort);
+        for (collection, index) in self.builds.round() {
+            if meter.read() >= STEP_WORK_MAX || self.effort - effort_before >= self.config.rows_per_turn as usize {
+                break;
+            }
+            self.builds.take((collection, index));
             let Some(collection) = self.collections.live(collection).cloned() else { continue };
             let Some(index) = collection.index(index) else { continue };
             let Build::Running { since, .. } = &index.state.build else { continue };
@@ -174,18 +180,20 @@ impl Shard {
         body: &[u8],
     ) -> Result<()> {
         let keys = index_keys(index, key, body)?;
-        // A document that has more entries than a write may make could never be moved or restored.
+        // A document whose entries are more than a write may make could never be moved, deleted or restored.
+        let meter = WorkMeter::start();
         let mut entry_bytes = EntryBytes::new(key.encoded_id());
         entry_bytes.add(&keys)?;
         for other in collection.maintained_indexes().filter(|other| other.id != index.id) {
             index_keys(other, key, body).iter().try_for_each(|keys| entry_bytes.add(keys))?;
+            meter.check()?;
         }
         self.effort += keys.keys.len() + rows_in(entry_bytes.total());
         let entries: Vec<_> = keys.keys.iter().map(|index_key| EntryKey::new(index.id, index_key, key)).collect();
         for entry in entries.iter().filter(|_| index.spec.is_unique()) {
             // A transaction that is taking this key checked it before this document had an entry.
             self.locks.check_free(LockKey::unique(entry), None)?;
-            if self.other_holder(store, entry, None)?.document.is_some() {
+            if self.other_holder(store, entry, None, Timestamp::MAX)?.document.is_some() {
                 return Err(index.spec.duplicate_key_error(&collection.definition.namespace, trusted(body)).into());
             }
         }

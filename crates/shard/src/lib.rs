@@ -44,6 +44,7 @@ mod race;
 mod read;
 mod read_locks;
 mod receipts;
+mod rota;
 mod routers;
 mod salvage;
 mod sealed;

@@ -1,6 +1,5 @@
 //! The shard's inputs and outputs, and the path of every request.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +26,7 @@ use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
+use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
 use crate::sessions::Sessions;
@@ -71,7 +71,7 @@ pub struct Shard {
     sightings: Sightings,
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
-    pub(crate) builds: BTreeSet<(CollectionId, IndexId)>,
+    pub(crate) builds: Rota<(CollectionId, IndexId)>,
     pub(crate) takeovers: Takeovers,
     pub(crate) index_uses: IndexUses,
     pub(crate) traffic: Traffic,

@@ -12,9 +12,10 @@ use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, T
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
 use crate::collections::CollectionState;
+use crate::dead_runs::LeapingRows;
 use crate::documents::Version;
 use crate::edit::Edit;
-use crate::effort::ROWS_PER_STATEMENT;
+use crate::effort::{KEYS_PER_ROW, ROWS_PER_STATEMENT};
 use crate::halt::{Halt, Result, disk_full, fail};
 use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
@@ -24,6 +25,9 @@ use crate::search::{Search, Source};
 use crate::shard::Shard;
 use crate::twins::{Places, numbered_places};
 use crate::waiting::Wait;
+
+/// How many one statement may pass in checking its unique keys, which it cannot do in turns.
+const DEAD_ENTRIES_MAX: usize = 150_000;
 
 /// Where and when a statement runs.
 #[derive(Clone, Copy)]
@@ -77,8 +81,9 @@ pub(crate) struct Executed {
 /// Who else has a key of a unique index.
 pub(crate) struct KeyHolder {
     pub(crate) document: Option<DocumentKey>,
-    /// When another document last gave the key up.
+    /// When another document last gave the key up, if that was after the snapshot. Otherwise, no later than it.
     released_at: Timestamp,
+    dead_entries_passed: usize,
 }
 
 enum Located {
@@ -325,8 +330,15 @@ impl Shard {
             .filter(|it| it.unique && !it.gained && !still_lost(&it.entry));
         let gained = edit.entries.iter().filter(|change| change.gained).chain(regained);
         let gained: Vec<_> = gained.filter(|change| change.unique).map(|change| change.entry.clone()).collect();
+        let mut dead_entries = 0;
         for entry in gained {
-            let holder = self.other_holder(context.store, &entry, context.attempt)?;
+            if dead_entries > DEAD_ENTRIES_MAX {
+                let message = "this document's unique keys have lately belonged to too many others: try again later";
+                return Err(fail(Code::ExceededMemoryLimit, message));
+            }
+            let holder = self.other_holder(context.store, &entry, context.attempt, context.snapshot)?;
+            dead_entries += holder.dead_entries_passed;
+            self.effort += 1 + holder.dead_entries_passed / KEYS_PER_ROW;
             let view = self.overlay.view(context.store);
             let taken_at = holder.document.as_ref().map(|other| self.documents.latest(view, other)).transpose()?;
             if taken_at.map_or(holder.released_at, |version| version.time) > context.snapshot {
@@ -348,6 +360,7 @@ impl Shard {
         store: &dyn Store,
         entry: &EntryKey,
         attempt: Option<Attempt>,
+        snapshot: Timestamp,
     ) -> Result<KeyHolder> {
         let (start, own) = (entry.shared_prefix(), self.own_writes(attempt));
         let end = prefix_end(&start);
@@ -360,19 +373,28 @@ impl Shard {
         let mut own_entries = own.into_iter().flat_map(|own| own.entries.range::<[u8], _>(bounds));
         let document =
             own_entries.find(|other| *other != entry && own_change(other) == Some(true)).map(EntryKey::document);
-        let mut holder = KeyHolder { document, released_at: Timestamp::ZERO };
+        let mut holder = KeyHolder { document, released_at: Timestamp::ZERO, dead_entries_passed: 0 };
 
         let view = self.overlay.view(store);
-        let mut rows =
-            view.scan(Scan { table: Table::Indexes, start: &start, end: &end, reverse: false, one_document: false });
-        while holder.document.is_none() && rows.advance()? {
-            view.note_seen(rows.reveal_after());
-            let other = EntryKey::from_row(rows.key()).ok_or_else(|| crate::halt::damaged("an index entry's key"))?;
-            match IndexEntry::decode(rows.value()) {
-                IndexEntry::DeadSince(time) => holder.released_at = holder.released_at.max(time),
+        // A key that is taken and given up all day, as a lock's is, has a dead entry for each document that had it.
+        let range = Scan { table: Table::Indexes, start: &start, end: &end, reverse: false, one_document: false };
+        let mut scan = LeapingRows::new(view, range, snapshot);
+        while holder.document.is_none() && scan.advance()? {
+            let row = scan.rows();
+            let (state, reveal_after) = (IndexEntry::decode(row.value()), row.reveal_after());
+            let other = EntryKey::from_row(row.key()).ok_or_else(|| crate::halt::damaged("an index entry's key"))?;
+            view.note_seen(reveal_after);
+            let mut died = None;
+            match state {
+                IndexEntry::DeadSince(time) => {
+                    holder.released_at = holder.released_at.max(time);
+                    holder.dead_entries_passed += 1;
+                    died = Some((time, reveal_after));
+                }
                 IndexEntry::Live if other == *entry || own_change(&other) == Some(false) => {}
                 IndexEntry::Live => holder.document = Some(other.document()),
             }
+            scan.pass(other.bytes(), died);
         }
         Ok(holder)
     }

@@ -35,6 +35,8 @@ pub struct IndexKeys {
     pub keys: SmallVec<[Vec<u8>; 1]>,
     /// Whether an indexed path met an array, even one of a single item. Plans must be told once any has.
     pub multikey: bool,
+    /// What listing them took. It is the same every time.
+    pub work: usize,
 }
 
 /// Bounds one document's keys, which a long string beside a long array would otherwise multiply.
@@ -216,6 +218,7 @@ impl IndexSpec {
     }
 
     pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
+        let meter = work::WorkMeter::start();
         work::bounded(|| {
             if self.partial.is_some() {
                 crate::faults::strike_if_marked(document.into());
@@ -223,7 +226,7 @@ impl IndexSpec {
             if let Some((_, filter)) = &self.partial
                 && !filter.matches(document)?
             {
-                return Ok(IndexKeys::default());
+                return Ok(IndexKeys { work: meter.read(), ..IndexKeys::default() });
             }
             let mut keys = SmallVec::<[Vec<u8>; 1]>::new();
             let mut bytes = 0;
@@ -249,7 +252,7 @@ impl IndexSpec {
             );
             keys.sort_unstable();
             keys.dedup();
-            Ok(IndexKeys { keys, multikey })
+            Ok(IndexKeys { keys, multikey, work: meter.read() })
         })
     }
 

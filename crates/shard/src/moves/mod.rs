@@ -12,7 +12,7 @@ mod sizes;
 mod survey;
 mod sweep;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use waybill_protocol::{CollectionId, Holding, Instant, Reply, Transfer, Transferred, Usage};
@@ -28,6 +28,7 @@ use crate::effort::rows_in;
 use crate::halt::Result;
 use crate::keys::{self, DocumentKey, collection_prefix, prefix_end};
 use crate::outbox::Gate;
+use crate::rota::Rota;
 use crate::shard::Shard;
 
 /// Beside live traffic, whatever request arrives during a step has to wait for it.
@@ -38,7 +39,7 @@ const MICROS_PER_ROW: u128 = 150;
 
 pub(crate) struct Moves {
     outbound: BTreeMap<CollectionId, Outbound>,
-    sweeps: BTreeSet<CollectionId>,
+    sweeps: Rota<CollectionId>,
     sweep_due: Instant,
     primary_since: Instant,
     sizes: Sizes,

@@ -34,7 +34,12 @@ impl Shard {
             self.moves.sweep_due = self.now.instant + BUSY_PAUSE;
             return Ok(());
         }
-        for id in std::mem::take(&mut self.moves.sweeps) {
+        let meter = WorkMeter::start();
+        for id in self.moves.sweeps.round() {
+            if meter.read() >= STEP_WORK_MAX {
+                break;
+            }
+            self.moves.sweeps.take(id);
             let Some(collection) = self.collections.live(id).cloned() else { continue };
             let Some(start) = &collection.custody.sweep else { continue };
             self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
