@@ -26,6 +26,12 @@ pub enum Rule {
     ConfirmLeadership,
     /// A group whose trimmed page may have left out part of the answer is asked again.
     RefillTrimmedPages,
+    /// A page is kept only if it was read at a time above every write so far.
+    KeepOnlyCurrentPages,
+    /// A kept page is dropped when a document that it fetched changes.
+    KeptPagesHeedVersions,
+    /// A kept page is dropped when the part of the index that it passed gains an entry.
+    KeptPagesHeedEntries,
     /// A group that lost a transaction's earlier statements refuses the rest.
     CountStatements,
     /// A repeated write is answered from its receipt.
@@ -77,6 +83,9 @@ impl Rule {
         Rule::HideOverlay,
         Rule::ConfirmLeadership,
         Rule::RefillTrimmedPages,
+        Rule::KeepOnlyCurrentPages,
+        Rule::KeptPagesHeedVersions,
+        Rule::KeptPagesHeedEntries,
         Rule::CountStatements,
         Rule::ReplayReceipts,
         Rule::ValidateAdvance,

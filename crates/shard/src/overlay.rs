@@ -182,6 +182,10 @@ impl Overlay {
         self.seen.set(self.seen.get().max(entry));
     }
 
+    pub(crate) fn seen(&self) -> EntryNumber {
+        self.seen.get()
+    }
+
     pub(crate) fn take_seen(&self) -> EntryNumber {
         self.seen.take()
     }

@@ -5,16 +5,20 @@ use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, Projection, field, trusted};
-use waybill_protocol::{Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
+use waybill_protocol::{
+    Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Rule, Timestamp, Yield, decode, encode,
+};
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
 use crate::describe::plan_page;
 use crate::effort::{ROWS_PER_STATEMENT, rows_in};
 use crate::halt::{Result, fail};
+use crate::kept_pages::{KeptPage, PageKey};
 use crate::open::aborted;
 use crate::search::{Bookmark, Search, Source};
 use crate::shard::{Progress, Shard};
+use crate::trail::Trail;
 use crate::waiting::Wait;
 
 const PAGE_BYTES: usize = 4 << 20;
@@ -31,24 +35,46 @@ impl Shard {
         if let (Some(bookmark), None) = (&bookmark, read.transaction) {
             self.turns.check_rested(self.now.instant, bookmark.rows)?;
         }
-        let (time, mut search) = match (read.time, progress.read_time) {
-            (ReadTime::At(time), _) | (_, Some(time)) => {
-                (time, Search::new(collection, &read.query, time, bookmark.as_ref())?)
-            }
+        let time = match (read.time, progress.read_time) {
+            (ReadTime::At(time), _) | (_, Some(time)) => time,
             (ReadTime::Fresh { floor }, None) => {
                 self.timeline.observe(floor.max(self.now.wall));
-                let time = self.timeline.clock();
-                let search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
-                // A transaction prepared before this read arrived may have been acknowledged already, with a commit
-                // time far above our clock. Its decision raises the clock, so the time is picked only after that.
-                if let Some(lock) =
-                    search.overlapping(&self.sealed, &self.escrow, *progress.arrival_time.get_or_insert(time))
-                {
-                    return Err(Wait::ToRead(lock).into());
-                }
-                (*progress.read_time.insert(time), search)
+                self.timeline.clock()
             }
         };
+        let key = PageKey::of(read);
+        if let Some(kept) = key.as_ref().and_then(|key| self.kept_pages.get(key, &collection, time)) {
+            self.admit(read, &kept.search, time, progress)?;
+            return Ok(self.kept_page(&kept, time));
+        }
+        let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
+        self.admit(read, &search, time, progress)?;
+        if bookmark.is_none() && !matches!(read.yields, Yield::Stored) {
+            self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
+            self.note_use(&search);
+        }
+        let (page, trail) = self.page(store, read, &search, bookmark, time)?;
+        if let Some(key) = key
+            && page.resume.is_none()
+            && trail.is_whole(&search)
+            && (time >= self.timeline.clock() || !Rule::KeepOnlyCurrentPages.holds())
+        {
+            self.kept_pages.offer(key, &page, search, trail, self.overlay.seen());
+        }
+        Ok(page)
+    }
+
+    /// Returns once nothing that the search could find at `time` can change any more.
+    fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<()> {
+        if matches!(read.time, ReadTime::Fresh { .. }) && progress.read_time.is_none() {
+            // A transaction prepared before this read arrived may have been acknowledged already, with a commit time
+            // far above our clock. Its decision raises the clock, so the time is picked for good only after that.
+            let arrival_time = *progress.arrival_time.get_or_insert(time);
+            if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, arrival_time) {
+                return Err(Wait::ToRead(lock).into());
+            }
+            progress.read_time = Some(time);
+        }
         self.read_at(&search.collection, time)?;
         if progress.arrival_time != Some(time)
             && let Some(lock) = search.overlapping(&self.sealed, &self.escrow, time)
@@ -58,12 +84,21 @@ impl Shard {
         if let Some(participation) = read.transaction.filter(|participation| participation.sequence > 0) {
             self.held_for(&participation).map_err(aborted)?;
         }
-        if bookmark.is_none() && !matches!(read.yields, Yield::Stored) {
-            self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
-            self.index_uses.note(&search);
-            self.traffic.note_search(&search);
-        }
-        self.page(store, read, &search, bookmark, time)
+        Ok(())
+    }
+
+    fn note_use(&mut self, search: &Search) {
+        self.index_uses.note(search);
+        self.traffic.note_search(search);
+    }
+
+    fn kept_page(&mut self, kept: &KeptPage, time: Timestamp) -> Page {
+        self.note_use(&kept.search);
+        self.overlay.note_seen(kept.reveal_after);
+        self.turns.note_live(self.now.instant);
+        self.effort += 1 + rows_in(kept.page.documents.iter().map(Document::len).sum());
+        self.counters.kept_pages_served += 1;
+        Page { time, unchanged_since: kept.page.unchanged_since.max(self.timeline.horizon()), ..kept.page.clone() }
     }
 
     /// Checks that the versions at `time` are still here, and promises to write no more of them.
@@ -91,7 +126,7 @@ impl Shard {
         search: &Search,
         bookmark: Option<Bookmark>,
         time: Timestamp,
-    ) -> Result<Page> {
+    ) -> Result<(Page, Trail)> {
         let ordered = search.is_ordered();
         let mut page = Page {
             documents: Vec::new(),
@@ -200,7 +235,7 @@ impl Shard {
         } else if bookmark.is_none() {
             self.turns.note_live(self.now.instant);
         }
-        Ok(page)
+        Ok((page, searched.trail))
     }
 }
 

@@ -26,6 +26,7 @@ use crate::overlay::View;
 use crate::passed::Passed;
 use crate::sealed::SealedTransactions;
 use crate::statement::key_of;
+use crate::trail::Trail;
 
 /// A search that fetches more documents than this is a scan, and the rest are not worth caching.
 const CACHED_PER_SEARCH: u32 = 32;
@@ -113,6 +114,7 @@ pub(crate) struct Searched {
     pub(crate) rows: usize,
     /// A document examined that the transaction is incrementing along with others.
     pub(crate) own_share: Option<DocumentKey>,
+    pub(crate) trail: Trail,
 }
 
 type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<ControlFlow<()>>;
@@ -353,7 +355,7 @@ impl Search {
     }
 }
 
-fn is_within(ranges: &[KeyRange], key: &[u8]) -> bool {
+pub(crate) fn is_within(ranges: &[KeyRange], key: &[u8]) -> bool {
     ranges.get(ranges.partition_point(|range| *range.end <= *key)).is_some_and(|range| range.contains(key))
 }
 
@@ -523,6 +525,7 @@ impl Run<'_, '_, '_> {
     }
 
     fn fetch(&mut self, key: &DocumentKey) -> Result<Version> {
+        self.searched.trail.note_fetch(key);
         let remember = self.searched.documents < CACHED_PER_SEARCH;
         Ok(self.source.documents.at(self.source.view, key, self.source.time, remember)?)
     }
@@ -575,6 +578,7 @@ impl Run<'_, '_, '_> {
 
     fn stop(&mut self, ranges_done: usize, after: Option<Bytes>) {
         let (legs_done, passed) = (self.legs_done, std::mem::take(&mut self.passed));
+        self.searched.trail.note_stop(after.clone());
         self.searched.stopped_at = Some(Stop { legs_done, ranges_done, after, passed });
     }
 

@@ -20,6 +20,7 @@ use crate::filters::ParsedFilters;
 use crate::global::{Traffic, keeper};
 use crate::halt::{Halt, Result, disk_full, fail};
 use crate::index_build::{BUILD_PAUSE, Takeovers};
+use crate::kept_pages::KeptPages;
 use crate::live_sessions::Retirement;
 use crate::locks::{Locks, rank};
 use crate::moves::Moves;
@@ -54,6 +55,7 @@ pub struct Shard {
     pub(crate) collections: Collections,
     pub(crate) documents: Documents,
     pub(crate) filters: ParsedFilters,
+    pub(crate) kept_pages: KeptPages,
     pub(crate) sessions: Sessions,
     pub(crate) retirement: Retirement,
     pub(crate) open: OpenTransactions,
@@ -148,8 +150,9 @@ impl Shard {
             builds: collections.unbuilt_indexes().collect(),
             takeovers: Takeovers::of(&collections, now.instant),
             collections,
-            documents: Documents::new(config.cache_bytes / 16 * 13),
+            documents: Documents::new(config.cache_bytes / 32 * 25),
             filters: ParsedFilters::default(),
+            kept_pages: KeptPages::new(config.cache_bytes / 32),
             sessions: Sessions::new(config.cache_bytes / 8),
             retirement: Retirement::default(),
             open: OpenTransactions::default(),

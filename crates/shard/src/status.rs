@@ -22,6 +22,8 @@ pub struct ShardStatus {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardCounters {
     pub pages: u64,
+    /// Those of them that needed no search.
+    pub kept_pages_served: u64,
     pub statements: u64,
     pub replayed_statements: u64,
     pub transactions_committed: u64,

@@ -57,6 +57,7 @@ paths! {
     Wounded,
     Abandoned,
     Replayed,
+    KeptPageServed,
     Overloaded,
     RangeHandedOver,
     OrphanDeleted,

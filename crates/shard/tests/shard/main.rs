@@ -4,6 +4,7 @@ mod bounds;
 mod drops;
 mod effort;
 mod escrow;
+mod kept_pages;
 mod moves;
 mod primary;
 mod queries;

@@ -14,7 +14,7 @@ use waybill_storage::{Scan, Store, Table};
 
 use crate::primary::*;
 
-type Model = BTreeMap<i32, Document>;
+pub(crate) type Model = BTreeMap<i32, Document>;
 
 const HISTORY: Duration = Duration::from_millis(300);
 
@@ -28,7 +28,7 @@ fn value(rng: &mut SmallRng) -> RawBson {
 }
 
 /// Returns the change, having made it in the model.
-fn change(rng: &mut SmallRng, model: &mut Model) -> Change {
+pub(crate) fn change(rng: &mut SmallRng, model: &mut Model) -> Change {
     let (id, a, b) = (rng.random_range(0..20), value(rng), rng.random_range(0..4));
     let document = bytes(rawdoc! { "_id": id, "a": a.clone(), "text": "x".repeat(300), "b": b });
     match model.insert(id, document.clone()) {
@@ -38,7 +38,7 @@ fn change(rng: &mut SmallRng, model: &mut Model) -> Change {
     }
 }
 
-fn random_query(rng: &mut SmallRng) -> Query {
+pub(crate) fn random_query(rng: &mut SmallRng) -> Query {
     let (low, high) = (rng.random_range(0..4), rng.random_range(2..15));
     let filters = [
         rawdoc! {},

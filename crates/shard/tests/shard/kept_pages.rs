@@ -1,0 +1,115 @@
+//! A page that is served from memory must be the one that a search would have found.
+
+use bson::rawdoc;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::primary::*;
+use crate::queries::{Model, change, random_query};
+
+const FRESH: ReadTime = ReadTime::Fresh { floor: Timestamp::ZERO };
+
+fn served(primary: &Primary) -> u64 {
+    primary.shard.status().counters.kept_pages_served
+}
+
+/// Ten documents whose rank is their `_id`, and a request for the first two, which is kept.
+fn with_kept_page() -> (Primary, Request) {
+    let mut primary = Primary::new(ShardConfig::default());
+    let built = primary.add_index(rawdoc! { "key": { "rank": 1 }, "name": "rank" });
+    primary.call(built).unwrap();
+    (0..10).for_each(|id| drop(primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "rank": id })))));
+    let query = Query { sort: Some(bytes(rawdoc! { "rank": 1 })), ..query(rawdoc! {}) };
+    let read = Request::Read(Read { limit: Some(2), ..primary.read_request(query, FRESH, None) });
+    (0..3).for_each(|_| drop(primary.call(read.clone())));
+    assert_eq!(served(&primary), 1);
+    (primary, read)
+}
+
+fn set_rank(id: i32, rank: i32) -> Change {
+    update(rawdoc! { "_id": id }, rawdoc! { "$set": { "rank": rank } })
+}
+
+fn ids(answer: Answer) -> Vec<i32> {
+    page(answer).documents.iter().map(|it| waybill_document::trusted(it).get_i32("_id").unwrap()).collect()
+}
+
+#[test]
+fn a_kept_page_outlives_only_the_writes_that_lie_beyond_it() {
+    for (id, rank, expected, is_kept) in [(9, 3, [0, 1], true), (9, -1, [9, 0], false), (0, 20, [1, 2], false)] {
+        let (mut primary, read) = with_kept_page();
+        primary.write(set_rank(id, rank));
+        assert_eq!(ids(primary.call(read)), expected);
+        assert_eq!(served(&primary), 1 + u64::from(is_kept));
+    }
+}
+
+#[test]
+fn a_kept_page_is_dropped_when_more_has_changed_than_is_remembered() {
+    let (mut primary, read) = with_kept_page();
+    primary.write(set_rank(9, -1));
+    (0..2500).for_each(|rank| drop(primary.write(set_rank(8, 100 + rank))));
+    assert_eq!(ids(primary.call(read)), [9, 0]);
+}
+
+#[test]
+fn a_kept_page_waits_for_a_prepared_write_and_for_the_lead_to_be_confirmed() {
+    let (mut primary, read) = with_kept_page();
+    let unconfirmed = primary.send(read.clone());
+    assert!(primary.answer(unconfirmed).is_none());
+
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, set_rank(9, -1));
+    let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!("refused") };
+    let read = primary.send(read);
+    primary.pass(50);
+    assert!(primary.answer(read).is_none());
+    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) });
+    assert_eq!(ids(primary.await_answer(read)), [9, 0]);
+}
+
+#[test]
+fn a_kept_page_does_not_show_a_write_that_a_majority_lacks() {
+    let (mut primary, read) = with_kept_page();
+    let write = primary.alone(set_rank(9, -1));
+    primary.send(write);
+    let reads = [(); 2].map(|()| primary.send(read.clone()));
+    assert_eq!(served(&primary), 2);
+    let round = primary.shard.take_confirmation().unwrap();
+    primary.shard.handle_confirmed(round);
+    assert!(reads.iter().all(|&read| primary.answer(read).is_none()));
+}
+
+#[test]
+fn kept_pages_agree_with_searches_through_random_writes_and_at_past_times() {
+    let mut served_in_all = 0;
+    for seed in 0..60 {
+        let (rng, mut primary) = (&mut SmallRng::seed_from_u64(seed), Primary::new(ShardConfig::default()));
+        let mut indexes = vec![rawdoc! { "key": { "a": 1 }, "name": "a" }, rawdoc! { "key": { "b": -1 }, "name": "b" }];
+        let favourites = [(); 4].map(|()| (random_query(rng), rng.random_ratio(3, 4).then(|| rng.random_range(1..5))));
+        let (mut model, mut times) = (Model::new(), vec![FRESH]);
+        for step in 0..400 {
+            if step % 100 == 10
+                && let Some(built) = indexes.pop().map(|spec| primary.add_index(spec))
+            {
+                primary.call(built).unwrap();
+            }
+            if rng.random_ratio(1, 4) {
+                primary.write(change(rng, &mut model));
+            }
+            let (query, limit) = favourites[rng.random_range(0..4)].clone();
+            let time = if rng.random() { FRESH } else { times[times.len() - rng.random_range(1..=times.len().min(9))] };
+            let read = Read { limit, page_documents_max: 100, ..primary.read_request(query, time, None) };
+            let kept = page(primary.call(Request::Read(read.clone())));
+            times.push(ReadTime::At(kept.time));
+            // A request that has never been seen is not answered from memory.
+            let novel = Read { time: ReadTime::At(kept.time), page_documents_max: 101 + step, ..read };
+            let searched = page(primary.call(Request::Read(novel)));
+            assert_eq!(kept.documents, searched.documents, "seed {seed}, step {step}");
+        }
+        served_in_all += served(&primary);
+    }
+    assert!(served_in_all > 1000, "{served_in_all}");
+}
