@@ -20,6 +20,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md)
 - [A fresh read across groups in one round](fresh-reads.md)
 - [Reads without the shard key](reads-without-the-shard-key.md)
+- [Global indexes that only choose groups](global-indexes.md)
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)
 - [Changing a shard key](changing-a-shard-key.md)
