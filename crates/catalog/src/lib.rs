@@ -35,7 +35,7 @@ pub use moves::{Move, Moves};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
 pub use role::{ADMIN_DATABASE, Action, Role};
-pub use route::{GlobalRoute, Groups, Route};
+pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use system::SystemCollection;
 pub use user::{User, UserName};
 

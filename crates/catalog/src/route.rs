@@ -1,8 +1,10 @@
 //! A collection's entry, parsed once, for finding the groups that a document or a filter belongs to.
 
+use std::sync::OnceLock;
+
 use bson::RawDocument;
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, trusted};
+use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, Validator, trusted};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
 
 use crate::fields::malformed;
@@ -19,6 +21,7 @@ pub struct Route {
     starts: Vec<Vec<u8>>,
     groups: Vec<GroupId>,
     lookup_fields: LookupFields,
+    constraints: OnceLock<Option<Constraints>>,
     global_indexes: Vec<GlobalRoute>,
 }
 
@@ -28,6 +31,13 @@ pub struct GlobalRoute {
     pub definition: GlobalIndex,
     pub phase: Phase,
     pub spec: IndexSpec,
+}
+
+/// What a group checks each new version of a document against.
+#[derive(Debug)]
+pub struct Constraints {
+    pub indexes: Vec<IndexSpec>,
+    pub validator: Option<Validator>,
 }
 
 impl Route {
@@ -40,7 +50,15 @@ impl Route {
             Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::parse(trusted(&spec))? })
         };
         let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
-        Ok(Self { lookup_fields, global_indexes, groups: entry.layout.groups(), entry, shard_key, starts })
+        Ok(Self {
+            lookup_fields,
+            global_indexes,
+            groups: entry.layout.groups(),
+            entry,
+            shard_key,
+            starts,
+            constraints: OnceLock::new(),
+        })
     }
 
     pub fn entry(&self) -> &CollectionEntry {
@@ -57,6 +75,16 @@ impl Route {
 
     pub fn groups(&self) -> &[GroupId] {
         &self.groups
+    }
+
+    /// Absent while the collection is being sharded.
+    pub fn constraints(&self) -> Option<&Constraints> {
+        let parse = || {
+            let indexes = self.entry.indexes.iter().map(|index| IndexSpec::parse(trusted(&index.spec)).ok());
+            let validator = Validator::parse(trusted(&self.entry.options)).ok()?;
+            Some(Constraints { indexes: indexes.collect::<Option<_>>()?, validator })
+        };
+        self.constraints.get_or_init(parse).as_ref().filter(|_| self.entry.coming_shard_key.is_none())
     }
 
     pub fn lookup_fields(&self) -> &LookupFields {

@@ -2,14 +2,15 @@
 //!
 //! The models are layered. `group` shows that three members with failing disks keep one growing, majority-committed
 //! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
-//! coordinators. `escrow` assumes that in turn, and checks increments that share a document. `replacement` checks that
-//! a member's place can pass to a new node.
+//! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
+//! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
 mod commit;
 mod escrow;
 mod group;
+mod read_locks;
 mod replacement;
 
 use std::fmt::Debug;
@@ -21,6 +22,7 @@ fn main() {
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(escrow::Escrow { transactions: 4, without: None });
+    report(read_locks::ReadLocks { without: None });
     report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, without: None });
     report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, without: None });
     report(group::Group { term_max: 2, restarts_max: 1, disk_losses_max: 2, without: None });
@@ -45,6 +47,7 @@ trait Checkable:
 impl Checkable for commit::Commit {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
+impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
 
 /// Returns how many states there are, and a property that fails: an invariant with the steps that break it, or else an

@@ -6,7 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CollectionRef, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId};
+use crate::{
+    Attempt, CollectionRef, DeferredWrite, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId,
+};
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub struct Seal {
     pub pins: Vec<Pin>,
     /// It holds a busy document in some group, so others are probably waiting for every one of its votes.
     pub contended: bool,
+    /// These take effect first.
+    pub deferred: Vec<DeferredWrite>,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.

@@ -43,7 +43,10 @@ pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
-pub use write::{Change, Image, Participation, Statement, StatementResult, Target, Tenure, Write, WriteScope, Written};
+pub use write::{
+    Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,
+    Write, WriteScope, Written,
+};
 
 /// The bytes of one BSON document, validated where it entered the cluster.
 pub type Document = bytes::Bytes;

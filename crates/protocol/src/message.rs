@@ -5,7 +5,7 @@ use waybill_document::Error;
 
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
-    Install, Lead, LiveSession, Lookup, MemberId, Page, Participation, Placement, Post, Read, RequestId, Roster,
+    Install, Lead, LiveSession, Lookup, MemberId, Page, Participation, Pin, Placement, Post, Read, RequestId, Roster,
     RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Term, Timestamp,
     TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
@@ -36,6 +36,8 @@ pub enum RouterMessage {
     Sighted(Vec<Sighting>),
     /// Asks any member to describe itself, for an operator. Answered with `Report` by the process around the node.
     Inspect { id: RequestId },
+    /// A `DeferredWrite` to this document will follow, so its lock should not lapse. A hint, which may be lost.
+    KeepLock { attempt: Attempt, key: Pin },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

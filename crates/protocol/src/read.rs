@@ -89,7 +89,7 @@ pub struct Page {
     /// On a read `At` a time: the one document that the whole answer depends on, if there is such a one.
     pub pin: Option<Pin>,
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not
-    /// shown this page yet does better to `Change::Lock` the document, and read again.
+    /// shown this page yet does better to `Change::Lock` the document.
     pub contended: bool,
     /// Tells plans apart: the index that was scanned, or a digest of several.
     pub index: Option<crate::IndexId>,

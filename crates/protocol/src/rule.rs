@@ -44,6 +44,12 @@ pub enum Rule {
     PinReads,
     /// Shared increments become versions in order of commit time.
     IncrementsInOrder,
+    /// A deferred write takes effect only on the document that it was worked out from.
+    CheckDeferred,
+    /// A transaction's deferred writes reach a group before its reads do.
+    ReadDeferred,
+    /// A router drops its copy of a document that a later statement may have changed.
+    DropStaleCopies,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
     /// A document that changes while its range is being copied is sent again.
@@ -92,6 +98,9 @@ impl Rule {
         Rule::EscrowGuards,
         Rule::PinReads,
         Rule::IncrementsInOrder,
+        Rule::CheckDeferred,
+        Rule::ReadDeferred,
+        Rule::DropStaleCopies,
         Rule::AbortOnlyOnRefusal,
         Rule::CatchUp,
         Rule::DrainPrepared,

@@ -44,7 +44,21 @@ pub enum WriteScope {
         pins: Vec<Pin>,
         /// It holds a busy document elsewhere, or may by now. It goes ahead in queues, to let go of that the sooner.
         contended: bool,
+        /// These take effect first.
+        deferred: Vec<DeferredWrite>,
     },
+}
+
+/// An update that a router has already answered, by running it on its copy of a document that `Change::Lock` gave it.
+/// It travels with the transaction's next `Write` or `Seal`. The group aborts the transaction unless that still has the
+/// lock, and the document and its collection are unchanged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeferredWrite {
+    pub collection: CollectionRef,
+    pub key: Pin,
+    /// The whole result, which the router has validated.
+    #[serde(deserialize_with = "crate::well_formed")]
+    pub document: Document,
 }
 
 /// What a router believes that a group holds of a transaction. A group that holds anything else refuses it.
@@ -82,8 +96,12 @@ pub enum Change {
         target: Target,
         image: bool,
     },
-    /// Locks the document and changes nothing; see `Page::contended`.
-    Lock(Target),
+    /// Locks the matches of a read, up to `limit`, and changes nothing. The answer is `Locked`; or a match, if the documents
+    /// are too large to send; or no match, if the group locked nothing. It may always decline, and does if there are many.
+    Lock {
+        target: Target,
+        limit: u64,
+    },
     /// As `Insert`, but a document with the same `_id` is a duplicate only if it also has the same shard key. It is for
     /// restoring what several groups held into one, and is not sent in transactions.
     InsertTwin(#[serde(deserialize_with = "crate::well_formed")] Document),
@@ -175,6 +193,29 @@ pub enum StatementResult {
         document: Document,
         result: Box<StatementResult>,
     },
+    Locked(Box<Locked>),
+}
+
+/// The whole answer to a read, with every document in it locked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locked {
+    pub documents: Vec<LockedDocument>,
+    /// As in `Page`.
+    pub pin: Option<Pin>,
+    /// Others have wanted one of them lately.
+    pub contended: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockedDocument {
+    pub key: Pin,
+    #[serde(deserialize_with = "crate::well_formed")]
+    pub body: Document,
+}
+
+impl Locked {
+    pub const DOCUMENTS_MAX: u64 = 8;
+    pub const BYTES_MAX: usize = 32 << 10;
 }
 
 impl StatementResult {

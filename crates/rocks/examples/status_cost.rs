@@ -76,8 +76,16 @@ impl Primary {
         let query = Query { filter: bson::rawdoc! { "_id": 1 }.into_bytes().into(), sort: None, hint: None };
         let change = Change::Delete { target: Target { query, only: None }, image: false };
         let (may_advance, may_share, pins, contended) = Default::default();
-        let scope =
-            WriteScope::Transaction { participation, snapshot, age: snapshot, may_advance, may_share, pins, contended };
+        let scope = WriteScope::Transaction {
+            participation,
+            snapshot,
+            age: snapshot,
+            may_advance,
+            may_share,
+            pins,
+            contended,
+            deferred: Vec::new(),
+        };
         let statements = vec![Statement { number: 0, change }];
         self.ask(Request::Write(Write {
             collection: self.collection,
@@ -89,6 +97,7 @@ impl Primary {
         }));
         let participation = Participation { sequence: 1, term: Some(Term(1)), ..participation };
         self.ask(Request::Seal(Seal {
+            deferred: Vec::new(),
             participation,
             groups: vec![GROUP],
             snapshot,

@@ -17,7 +17,7 @@ use crate::read::{Cursors, Pins};
 use crate::routing::{Directory, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
-use crate::transaction::{Holds, Sessions};
+use crate::transaction::{Habits, Holds, Sessions};
 
 /// Cheap to clone, `Send` and `Sync`.
 #[derive(Clone)]
@@ -45,6 +45,9 @@ pub struct Config {
     pub global_indexes_from_groups: usize,
     /// How far beyond its mean share of a limit each group is first asked for, in standard deviations.
     pub trim_margin: f64,
+    /// A shape of read takes locks once about this many transactions in a row have gone on to write what it found.
+    /// With 0, every read in a transaction does, if it can.
+    pub lock_reads_after: u8,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
@@ -86,6 +89,7 @@ pub(crate) struct Process {
     pub(crate) spread: Spread,
     pub(crate) routes: Routes,
     pub(crate) sessions: Sessions,
+    pub(crate) habits: Habits,
     pub(crate) cursors: Cursors,
     pub(crate) shares: Shares,
     pub(crate) transit: Transit,
@@ -125,6 +129,7 @@ impl Config {
             sightings_from_groups: 8,
             global_indexes_from_groups: 16,
             trim_margin: 3.5,
+            lock_reads_after: 16,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,
@@ -142,6 +147,7 @@ impl Router {
             id: RouterId(seeds.next_u64()),
             shares: Shares::default(),
             transit: Transit::new(config.transit_bytes_max),
+            habits: Habits::new(config.lock_reads_after),
             config,
             clock: SharedClock::default(),
             secrets: Secrets::default(),

@@ -17,6 +17,7 @@ use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
+use crate::read_locks::DEFERRED_TOO_LATE;
 use crate::sealed::Unsealed;
 use crate::sessions::Fate;
 use crate::shard::{Progress, Shard};
@@ -86,6 +87,9 @@ impl Shard {
             return Ok(Some("the group is being removed"));
         } else if reason.is_none() && self.pins_are_astray(seal, &pinned(seal)) {
             return Ok(Some("it shared a counter with other transactions, and a range that it read has moved"));
+        }
+        if reason.is_none() && !self.apply_deferred(store, participation.attempt, seal.snapshot, &seal.deferred)? {
+            return Ok(Some(DEFERRED_TOO_LATE));
         }
         if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(seal), seal.snapshot)? {
             return Ok(Some("it shared a counter with other transactions, and a document that it read has changed"));

@@ -30,6 +30,8 @@ pub(crate) struct Open {
     pub(crate) age: Timestamp,
     pub(crate) snapshot: Timestamp,
     pub(crate) began: Instant,
+    /// When its latest write was answered.
+    pub(crate) answered: Instant,
     /// When its router is next asked whether it still wants it.
     pub(crate) query_at: Instant,
     pub(crate) writes: Writes,
@@ -206,6 +208,7 @@ impl Shard {
             age,
             snapshot,
             began: self.now.instant,
+            answered: self.now.instant,
             query_at: self.now.instant + QUERY_PERIOD,
             writes: Writes::default(),
             locks: Vec::new(),

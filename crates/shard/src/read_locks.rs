@@ -1,19 +1,34 @@
-//! Locks taken on a contended document before it is read; see `contention`.
+//! Locks that a transaction takes as it reads, on documents that it will probably write, and the writes that its router
+//! then works out by itself.
 //!
 //! Invariant: no answer rests on such a lock until a write has relied on it. The read is made at a snapshot like any
 //! other, and a later write checks afresh that the document is unchanged. So the lock may be skipped, or may lapse,
 //! and it does rather than fail a transaction that only reads, or keep a writer waiting for one.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, Change, Instant, Request};
+use waybill_protocol::{
+    Attempt, Change, DeferredWrite, Document, Instant, Locked, LockedDocument, Pin, Request, Rule, StatementResult,
+    Target, Timestamp,
+};
+use waybill_storage::{Store, StoreError};
 
+use crate::effort::ROWS_PER_STATEMENT;
+use crate::global::unposted;
+use crate::halt::{Halt, Result};
 use crate::keys::DocumentKey;
-use crate::locks::LockKey;
+use crate::locks::{LockKey, Mode};
 use crate::shard::Shard;
+use crate::statement::{Context, changes_shard_key, conflict, done, key_of};
 
 /// How long a reader has to make its write, once another wants the document.
 const LEASE: Duration = Duration::from_millis(100);
+/// A read does not wait behind a transaction whose client has been quiet for this long.
+const IDLE_HOLDER: Duration = Duration::from_millis(200);
+
+pub(crate) const DEFERRED_TOO_LATE: &str =
+    "a document that it had updated, or its collection, changed before the update arrived";
 
 #[derive(Default)]
 pub(crate) struct ReadLocks {
@@ -30,22 +45,177 @@ struct ReadLock {
 }
 
 impl ReadLocks {
-    pub(crate) fn note_taken(&mut self, key: DocumentKey, taken: Instant, fought_over: bool) {
-        self.held.push(ReadLock { key, taken, fought_over });
-    }
-
     /// The lock is now an ordinary one. Returns whether it was a read's, and has saved a conflict.
-    pub(crate) fn note_written(&mut self, key: &DocumentKey) -> bool {
+    fn note_written(&mut self, key: &DocumentKey) -> bool {
         let place = self.held.iter().position(|lock| lock.key == *key);
         place.is_some_and(|place| self.held.swap_remove(place).fought_over)
     }
 }
 
 pub(crate) fn is_read_lock(request: &Request) -> bool {
-    matches!(request, Request::Write(write) if write.statements.iter().all(|it| matches!(it.change, Change::Lock(_))))
+    matches!(request, Request::Write(write) if write.statements.iter().any(|it| matches!(it.change, Change::Lock { .. })))
+}
+
+/// All of a read's matches, each of which is free to be locked.
+struct Claimed {
+    documents: Vec<(DocumentKey, Document)>,
+    pin: Option<Pin>,
 }
 
 impl Shard {
+    /// Runs a `Change::Lock`. Whatever would fail the statement only makes it decline.
+    pub(crate) fn lock_for_read(
+        &mut self,
+        context: Context<'_>,
+        attempt: Attempt,
+        change: &Change,
+        may_advance: bool,
+    ) -> Result<StatementResult> {
+        let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+        let (Change::Lock { target, limit }, false) = (change, std::mem::take(&mut open.read_locks.forgo)) else {
+            return Ok(StatementResult::NO_MATCH);
+        };
+        // A write that its router answered could not be refused for lack of space.
+        if self.disk_full || context.collection.has_moved_under(change, context.snapshot) {
+            return Ok(StatementResult::NO_MATCH);
+        }
+        let (mut claimed, mut advanced_to) = (self.claim_matches(context, attempt, target, *limit), None);
+        if may_advance && matches!(claimed, Err(Halt::Fail(_))) {
+            let time = *advanced_to.insert(self.timeline.clock());
+            claimed = self.claim_matches(context.at(time), attempt, target, *limit);
+        }
+        let Claimed { documents, pin } = match claimed {
+            Ok(Some(claimed)) => claimed,
+            Ok(None) | Err(Halt::Fail(_)) => return Ok(StatementResult::NO_MATCH),
+            Err(halt) => return Err(halt),
+        };
+
+        let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+        let fought_over = advanced_to.is_some();
+        open.advanced_to = advanced_to.or(open.advanced_to);
+        self.counters.snapshot_advances += u64::from(fought_over);
+        for (key, _) in &documents {
+            let lock = LockKey::Document(key.clone());
+            if self.locks.acquire(lock.clone(), Mode::Exclusive, attempt) {
+                open.locks.push(lock);
+                open.read_locks.held.push(ReadLock { key: key.clone(), taken: self.now.instant, fought_over });
+            }
+        }
+        if documents.iter().map(|(_, body)| body.len()).sum::<usize>() > Locked::BYTES_MAX {
+            return Ok(done(true, false, None));
+        }
+        let contended = fought_over || documents.iter().any(|(key, _)| self.read_then_written.contains(key));
+        let documents = documents.into_iter().map(|(key, body)| LockedDocument { key: Pin(key.bytes().clone()), body });
+        Ok(StatementResult::Locked(Box::new(Locked { documents: documents.collect(), pin, contended })))
+    }
+
+    fn claim_matches(
+        &mut self,
+        context: Context<'_>,
+        attempt: Attempt,
+        target: &Target,
+        limit: u64,
+    ) -> Result<Option<Claimed>> {
+        self.effort += ROWS_PER_STATEMENT;
+        self.read_at(context.collection, context.snapshot)?;
+        let (search, mut documents) = (self.ready_search(context, target)?, Vec::new());
+        let searched = self.run_search(context, target, &search, &mut |key, body| {
+            documents.push((key, body));
+            let is_enough = documents.len() as u64 >= limit.min(Locked::DOCUMENTS_MAX + 1);
+            Ok(if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        let count = documents.len() as u64;
+        // It is too late to lock a document of which the transaction has already seen a version.
+        let was_seen = |key: &DocumentKey| context.has_read(key) && !self.holds_alone(attempt, key);
+        if count > Locked::DOCUMENTS_MAX
+            || (count < limit && searched.stopped_at.is_some())
+            || documents.iter().any(|(key, _)| was_seen(key))
+        {
+            return Ok(None);
+        }
+        for (key, _) in &documents {
+            self.claim(context, key)?;
+        }
+        let any_one = documents.first().filter(|_| limit == 1).map(|(key, _)| key);
+        Ok(Some(Claimed { pin: search.point().or(any_one).map(|key| Pin(key.bytes().clone())), documents }))
+    }
+
+    fn holds_alone(&self, attempt: Attempt, key: &DocumentKey) -> bool {
+        self.locks.mode_held_by(&LockKey::Document(key.clone()), attempt) == Some(Mode::Exclusive)
+    }
+
+    /// Returns whether they all took effect. Nothing waits, and a repeat changes nothing.
+    pub(crate) fn apply_deferred(
+        &mut self,
+        store: &dyn Store,
+        attempt: Attempt,
+        snapshot: Timestamp,
+        writes: &[DeferredWrite],
+    ) -> Result<bool, StoreError> {
+        match writes.iter().try_for_each(|write| self.overwrite(store, attempt, snapshot, write)) {
+            Err(Halt::Store(error)) => Err(error),
+            applied => Ok(applied.is_ok()),
+        }
+    }
+
+    fn overwrite(
+        &mut self,
+        store: &dyn Store,
+        attempt: Attempt,
+        snapshot: Timestamp,
+        write: &DeferredWrite,
+    ) -> Result<()> {
+        self.effort += ROWS_PER_STATEMENT;
+        let collection = self.collections.routed(&self.overlay, write.collection)?;
+        let is_checked = Rule::CheckDeferred.holds();
+        let is_held =
+            |key: &DocumentKey| key.collection() == collection.id() && (self.holds_alone(attempt, key) || !is_checked);
+        let key = DocumentKey::from_row(&write.key.0).filter(is_held).ok_or_else(conflict)?;
+        let snapshot = if is_checked { snapshot } else { Timestamp::MAX };
+        let context = Context {
+            store,
+            collection: &collection,
+            validator: None,
+            explains: false,
+            attempt: Some(attempt),
+            snapshot,
+            prepared_by: snapshot,
+            reads: (&[], snapshot),
+        };
+        let before = self.claim(context, &key)?;
+        let own = self.open.get(attempt).ok_or_else(conflict)?.writes.edits.get(&key);
+        let old = own.map_or(&before.body, |edit| &edit.after).clone().ok_or_else(conflict)?;
+        let new = &write.document;
+        if key_of(&collection, &old)? != key_of(&collection, new)? || changes_shard_key(&collection, &old, new)? {
+            return Err(conflict());
+        }
+        self.keep_lock(attempt, &key);
+        self.counters.deferred_writes += 1;
+        if old != *new {
+            let edit = self.checked_edit(context, key, before, Some(new.clone()))?;
+            let open = self.open.get_mut(attempt).ok_or_else(conflict)?;
+            if !open.writes.edits.contains_key(&edit.key) && !unposted(&collection, Some(&edit), &[])?.is_empty() {
+                return Err(conflict());
+            }
+            let locks = LockKey::for_edit(&edit.key, &edit.entries);
+            open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));
+            open.writes.insert(edit);
+        }
+        Ok(())
+    }
+
+    /// A write has relied on this lock, so it must not lapse.
+    pub(crate) fn keep_lock(&mut self, attempt: Attempt, key: &DocumentKey) {
+        if self.open.get_mut(attempt).is_some_and(|open| open.read_locks.note_written(key)) {
+            self.read_then_written.note(key, self.now.instant);
+        }
+    }
+
+    pub(crate) fn has_idle_holder(&self, lock: &LockKey) -> bool {
+        let mut holders = self.locks.holders(lock).iter().filter_map(|&holder| self.open.get(holder));
+        holders.any(|open| self.now.instant - open.answered >= IDLE_HOLDER)
+    }
+
     /// Frees a wanted lock that its holder has only read under, if its time is up or it would otherwise be wounded.
     pub(crate) fn lapse_read_lock(&mut self, lock: &LockKey, holder: Attempt, at_once: bool) -> bool {
         let (LockKey::Document(key), Some(open)) = (lock, self.open.get_mut(holder)) else { return false };

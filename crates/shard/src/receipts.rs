@@ -34,7 +34,7 @@ impl ReceiptBytes {
                 }
                 StatementResult::Failed(error) => self.errors += error_bytes(error),
                 // These leave no receipt.
-                StatementResult::SearchTooLong | StatementResult::Departed { .. } => {}
+                StatementResult::SearchTooLong | StatementResult::Departed { .. } | StatementResult::Locked(_) => {}
             }
         }
         self

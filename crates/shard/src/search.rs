@@ -117,7 +117,7 @@ pub(crate) struct Searched {
     pub(crate) trail: Trail,
 }
 
-type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<ControlFlow<()>>;
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(DocumentKey, Document) -> Result<ControlFlow<()>>;
 
 impl Search {
     pub(crate) fn new(

@@ -21,6 +21,7 @@ use crate::global::{Traffic, keeper};
 use crate::halt::{Halt, Result, disk_full, fail};
 use crate::index_build::{BUILD_PAUSE, Takeovers};
 use crate::kept_pages::KeptPages;
+use crate::keys::DocumentKey;
 use crate::live_sessions::Retirement;
 use crate::locks::{Locks, rank};
 use crate::moves::Moves;
@@ -224,6 +225,9 @@ impl Shard {
             RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),
             RouterMessage::Inspect { .. } => {}
+            RouterMessage::KeepLock { attempt, key } => {
+                DocumentKey::from_row(&key.0).into_iter().for_each(|key| self.keep_lock(attempt, &key));
+            }
         }
         self.run_woken(store)
     }
@@ -356,9 +360,16 @@ impl Shard {
                     (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
                 }
                 WriteScope::Transaction {
-                    ref participation, snapshot, age, may_advance, may_share, ref pins, ..
+                    ref participation,
+                    snapshot,
+                    age,
+                    may_advance,
+                    may_share,
+                    ref pins,
+                    ref deferred,
+                    ..
                 } => {
-                    let liberties = Liberties { may_advance, may_share, pins, rank: task.age };
+                    let liberties = Liberties { may_advance, may_share, pins, deferred, rank: task.age };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(store, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));

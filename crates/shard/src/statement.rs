@@ -21,7 +21,7 @@ use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
 use crate::open::Writes;
 use crate::read::id_of;
-use crate::search::{Search, Source};
+use crate::search::{Search, Searched, Source, Visit};
 use crate::shard::Shard;
 use crate::twins::{Places, numbered_places};
 use crate::waiting::Wait;
@@ -96,7 +96,7 @@ pub(crate) fn done(matched: bool, modified: bool, image: Option<Document>) -> St
     StatementResult::Done { matched, modified, upserted_id: None, image }
 }
 
-fn conflict() -> Halt {
+pub(crate) fn conflict() -> Halt {
     fail(Code::WriteConflict, "Write conflict: a document was changed after this transaction's snapshot")
 }
 
@@ -108,7 +108,7 @@ impl Shard {
 
     /// Each call into the query engine has a budget of its own, so their sum is checked between them.
     fn execute_metered(&mut self, context: Context<'_>, change: &Change, meter: &WorkMeter) -> Result<Executed> {
-        if self.disk_full && !matches!(change, Change::Lock(_)) {
+        if self.disk_full {
             return Err(disk_full());
         }
         if context.collection.has_moved_under(change, context.snapshot) {
@@ -124,7 +124,8 @@ impl Shard {
                 return Ok(Executed { result: done(true, true, None), edit, unchanged: None });
             }
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
-            Change::Delete { target, .. } | Change::Lock(target) => (target, None),
+            Change::Delete { target, .. } => (target, None),
+            Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
         };
         meter.check()?;
         let (search, located) = self.locate(context, target)?;
@@ -152,13 +153,6 @@ impl Shard {
                     None
                 };
                 (done(true, modified, image), edit)
-            }
-            // It is too late: the transaction has already seen a version.
-            (Located::Found(key, _), Change::Lock(_), _) if context.has_read(&key) => (done(false, false, None), None),
-            (Located::Found(key, _), Change::Lock(_), _) => {
-                self.claim(context, &key)?;
-                unchanged = Some(key);
-                (done(true, false, None), None)
             }
             (Located::Found(key, old), ..) => {
                 let before = self.claim(context, &key)?;
@@ -208,34 +202,16 @@ impl Shard {
     }
 
     fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located)> {
-        let mut search = self.search_for(context, target)?;
-        if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, context.prepared_by) {
-            // In the writers' queue, a transaction that shares the document would be waiting for itself.
-            let queues = search.point().is_some()
-                && context.attempt.is_none_or(|attempt| self.locks.mode_held_by(&lock, attempt).is_none());
-            return Err(if queues { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
-        }
-        self.effort += search.race(self.overlay.view(context.store), context.snapshot, true)?;
-        let source = Source {
-            view: self.overlay.view(context.store),
-            documents: &mut self.documents,
-            own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
-            time: context.snapshot,
-            // A router that has named the document has no other way to find it among its twins.
-            rows_max: if target.only.is_some() { u32::MAX } else { self.config.rows_per_turn },
-        };
+        let search = self.ready_search(context, target)?;
         let sort = search.sort.as_ref().filter(|_| !search.is_ordered());
         let mut first: Option<(Vec<u8>, DocumentKey, Document)> = None;
-        let searched = search.run(source, None, &mut |key, body| {
+        let searched = self.run_search(context, target, &search, &mut |key, body| {
             let rank = sort.map(|sort| sort.key(trusted(&body))).transpose()?.unwrap_or_default();
             if first.as_ref().is_none_or(|(best, ..)| rank < *best) {
                 first = Some((rank, key, body));
             }
             Ok(if sort.is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        self.effort += searched.rows;
-        self.index_uses.note(&search);
-        self.check_unshared(&searched)?;
         let located = match first {
             Some((_, key, body)) if sort.is_none() || searched.stopped_at.is_none() => Located::Found(key, body),
             None if searched.stopped_at.is_none() => Located::Nothing,
@@ -244,8 +220,43 @@ impl Shard {
         Ok((search, located))
     }
 
+    /// Plans the search, once no prepared write could change what it finds.
+    pub(crate) fn ready_search(&mut self, context: Context<'_>, target: &Target) -> Result<Search> {
+        let mut search = self.search_for(context, target)?;
+        if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, context.prepared_by) {
+            // In the writers' queue, a transaction that shares the document would be waiting for itself.
+            let queues = search.point().is_some()
+                && context.attempt.is_none_or(|attempt| self.locks.mode_held_by(&lock, attempt).is_none());
+            return Err(if queues { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
+        }
+        self.effort += search.race(self.overlay.view(context.store), context.snapshot, true)?;
+        Ok(search)
+    }
+
+    pub(crate) fn run_search(
+        &mut self,
+        context: Context<'_>,
+        target: &Target,
+        search: &Search,
+        visit: Visit<'_>,
+    ) -> Result<Searched> {
+        let source = Source {
+            view: self.overlay.view(context.store),
+            documents: &mut self.documents,
+            own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
+            time: context.snapshot,
+            // A router that has named the document has no other way to find it among its twins.
+            rows_max: if target.only.is_some() { u32::MAX } else { self.config.rows_per_turn },
+        };
+        let searched = search.run(source, None, visit)?;
+        self.effort += searched.rows;
+        self.index_uses.note(search);
+        self.check_unshared(&searched)?;
+        Ok(searched)
+    }
+
     /// Checks that the statement may change this document, and returns its latest committed version.
-    fn claim(&mut self, context: Context<'_>, key: &DocumentKey) -> Result<Version> {
+    pub(crate) fn claim(&mut self, context: Context<'_>, key: &DocumentKey) -> Result<Version> {
         if let Some(edit) = self.own_writes(context.attempt).and_then(|own| own.edits.get(key)) {
             return Ok(edit.before.clone());
         }
@@ -305,7 +316,7 @@ impl Shard {
 
     /// Plans an edit, and checks it against all that must hold of a stored document. Every statement that writes one
     /// comes through here.
-    fn checked_edit(
+    pub(crate) fn checked_edit(
         &mut self,
         context: Context<'_>,
         key: DocumentKey,
@@ -415,7 +426,7 @@ fn depart(context: Context<'_>, document: Document, result: StatementResult, del
     Executed { result, edit, unchanged: None }
 }
 
-fn changes_shard_key(collection: &CollectionState, old: &[u8], new: &[u8]) -> Result<bool, Error> {
+pub(crate) fn changes_shard_key(collection: &CollectionState, old: &[u8], new: &[u8]) -> Result<bool, Error> {
     let Some(pattern) = &collection.shard_key else { return Ok(false) };
     Ok(pattern.paths().any(|path| path != "_id")
         && pattern.shard_key(trusted(old))? != pattern.shard_key(trusted(new))?)

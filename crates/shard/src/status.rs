@@ -38,6 +38,7 @@ pub struct ShardCounters {
     pub shared_increments: u64,
     /// Locks taken for a read that were given up to a waiter.
     pub read_locks_lapsed: u64,
+    pub deferred_writes: u64,
     pub inherited_increments: u64,
     /// Times that a decided increment waited for one that might commit before it.
     pub increments_out_of_turn: u64,

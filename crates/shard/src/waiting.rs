@@ -243,7 +243,7 @@ impl Shard {
                 self.abort_open(holder, reason);
             }
         } else if let Some((attempt, _)) = waiter
-            && waited >= self.config.lock_wait_max
+            && (waited >= self.config.lock_wait_max || for_a_read && self.has_idle_holder(&key))
             && let Some(task) = self.waiting.take(&mut self.locks, ticket)
         {
             if let Some(open) = self.open.get_mut(attempt).filter(|_| for_a_read) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Change, Failure, Participation, Pin, Posting, Rule, Stall, Statement, StatementResult, Timestamp,
-    TransactionId, Write, Written,
+    Attempt, Change, DeferredWrite, Failure, Participation, Pin, Posting, Rule, Stall, Statement, StatementResult,
+    Timestamp, TransactionId, Write, Written,
 };
 use waybill_storage::Store;
 
@@ -15,6 +15,7 @@ use crate::halt::{Halt, Result, fail};
 use crate::locks::{LockKey, Mode};
 use crate::open::{Open, aborted};
 use crate::overlay::Secrecy;
+use crate::read_locks::DEFERRED_TOO_LATE;
 use crate::sessions::{Fate, Receipts, Session};
 use crate::shard::{Progress, Shard};
 use crate::statement::{Context, Executed, done};
@@ -31,6 +32,7 @@ pub(crate) struct Liberties<'a> {
     pub(crate) may_advance: bool,
     pub(crate) may_share: bool,
     pub(crate) pins: &'a [Pin],
+    pub(crate) deferred: &'a [DeferredWrite],
     /// Its place in queues.
     pub(crate) rank: Timestamp,
 }
@@ -149,7 +151,9 @@ impl Shard {
             let (logged, stops) = match &result {
                 StatementResult::Done { .. } => (true, false),
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
-                StatementResult::SearchTooLong | StatementResult::Departed { .. } => (false, true),
+                StatementResult::SearchTooLong | StatementResult::Departed { .. } | StatementResult::Locked(_) => {
+                    (false, true)
+                }
             };
             if logged {
                 receipts.push((statement.number, result.clone()));
@@ -225,7 +229,7 @@ impl Shard {
         self.overlay.note_seen(open.seen);
         match ran {
             Ok(()) => {
-                open.stall.0 = Stall::Running;
+                (open.stall.0, open.answered) = (Stall::Running, self.now.instant);
                 let advanced_to = open.advanced_to.take();
                 let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
                 let unposted = std::mem::take(&mut open.unposted);
@@ -253,18 +257,24 @@ impl Shard {
         write: &Write,
         liberties: Liberties<'_>,
     ) -> Result<()> {
-        let effort_before = self.effort;
         let finished = self.open.get(attempt).map_or(0, |open| open.partial.len());
+        // Once a statement has run, it may have changed the same documents again.
+        if finished == 0 && !self.apply_deferred(context.store, attempt, context.snapshot, liberties.deferred)? {
+            return Err(fail(Code::WriteConflict, format!("Write conflict: {DEFERRED_TOO_LATE}")));
+        }
+        // Counted from here, or a request could spend every turn on its deferred writes.
+        let effort_before = self.effort;
         for statement in write.statements.iter().skip(finished) {
             if self.has_had_turn(effort_before) {
                 return Err(Wait::Until(self.now.instant).into());
             }
             let context =
                 context.at(self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(context.snapshot));
-            let for_a_read = matches!(statement.change, Change::Lock(_));
-            let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
-            if for_a_read && std::mem::take(&mut open.read_locks.forgo) {
-                open.partial.push(done(false, false, None));
+            if let Change::Lock { .. } = statement.change {
+                let may_advance = liberties.may_advance && write.statements.len() == 1;
+                let result = self.lock_for_read(context, attempt, &statement.change, may_advance)?;
+                let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
+                open.partial.push(result);
                 continue;
             }
             let Executed { result, edit, unchanged } = match self.execute_at_snapshot(context, &statement.change) {
@@ -280,15 +290,11 @@ impl Shard {
             };
             self.counters.statements += 1;
 
+            if let Some(key) = edit.as_ref().map(|edit| &edit.key).or(unchanged.as_ref()) {
+                self.keep_lock(attempt, key);
+            }
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
             open.unposted.extend(unposted(context.collection, edit.as_ref(), &write.posted)?);
-            if let Some(key) = edit.as_ref().map(|edit| &edit.key).or(unchanged.as_ref()) {
-                if for_a_read && self.locks.holders(&LockKey::Document(key.clone())).is_empty() {
-                    open.read_locks.note_taken(key.clone(), self.now.instant, open.advanced_to.is_some());
-                } else if !for_a_read && open.read_locks.note_written(key) {
-                    self.read_then_written.note(key, self.now.instant);
-                }
-            }
             let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
             let locks = locks.chain(unchanged.map(LockKey::Document));
             open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));

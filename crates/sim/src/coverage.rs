@@ -92,6 +92,9 @@ paths! {
     PinRefused,
     LockedWhenRead,
     ReadLockLapsed,
+    DeferredWrite,
+    DeferredToSeal,
+    DeferredTooLate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -50,6 +50,7 @@ impl Shape {
         vary(dice, &mut shape.router.session_idle_limit, &[seconds(2)]);
         shape.router.sightings_from_groups = 3;
         shape.router.trim_margin = 0.0;
+        shape.router.lock_reads_after = dice.pick(&[0, 1, 1, 16]);
         shape
     }
 }

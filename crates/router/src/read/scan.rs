@@ -4,10 +4,12 @@
 //! those is the scan's time. A page read at or after it is good as it is; only a group that read earlier is asked
 //! again.
 
+mod locking;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, try_join_all};
+use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Resources, Sort, Sorter, trusted};
@@ -98,6 +100,9 @@ impl Scan {
             _ => Timestamp::MAX,
         };
         let targets = route.targets_at(trusted(&plan.query.filter), time)?;
+        if operation.transaction().is_some_and(|transaction| transaction.copies.has_deferred()) {
+            Box::pin(operation.send_deferred(&route, &targets)).await?;
+        }
         match operation.lookup_key(&route, &plan, targets.len()) {
             Some(key) => Box::pin(Self::look_up(operation, route, plan, &targets, key)).await,
             None => Self::open_among(operation, route, plan, &targets).await,
@@ -211,12 +216,10 @@ impl Scan {
         if targets.len() > 1 {
             scan.share_out(time, operation.worker.process().config.trim_margin);
         }
-        let mut pages = scan.first_pages(operation, time).await?;
-        if matches!(&pages[..], [only] if only.page.contended)
-            && operation.transaction().is_some_and(|it| it.may_advance())
-        {
-            Box::pin(scan.lock_and_read_again(operation, &mut pages)).await?;
-        }
+        let mut pages = match operation.transaction() {
+            Some(_) => Box::pin(scan.first_pages_in_transaction(operation)).await?,
+            None => scan.first_pages(operation, time).await?,
+        };
         let pin = match &mut pages[..] {
             [only] => only.page.pin.take(),
             _ => None,
@@ -324,26 +327,6 @@ impl Scan {
         let at_once = if self.sort.is_some() || counting { usize::MAX } else { READ_AHEAD_GROUPS };
         let places = (0..self.streams.len()).filter(|&place| self.streams[place].needs_page());
         self.fetch_for(operation, &places.take(at_once).collect::<Vec<_>>()).await
-    }
-
-    /// Others queue for the document from the moment that it is locked, so the read and the check of the
-    /// transaction's earlier reads share a round trip.
-    async fn lock_and_read_again(&mut self, operation: &mut Operation, pages: &mut Pages) -> Result<(), Fault> {
-        operation.lock_before_reading(&self.route, self.streams[0].group, &self.plan.query).await?;
-        let Some((to, group)) = operation.transaction_mut().and_then(|it| it.advance_due.take()) else { return Ok(()) };
-        match join(operation.check_advance(to, group), self.read(operation, 0, ReadTime::At(to))).await {
-            (Ok(()), page) => {
-                operation.move_snapshot(to);
-                (self.time, pages[0]) = (to, page?);
-            }
-            // The client has been shown nothing, so the transaction goes on where it was. But it now holds a lock on a
-            // document that has changed since its snapshot, which no pin would notice.
-            (Err(cause), _) if cause.code == Code::WriteConflict => {
-                operation.transaction_mut().into_iter().for_each(|transaction| transaction.note_uncheckable_read());
-            }
-            (Err(cause), _) => return Err(cause.into()),
-        }
-        Ok(())
     }
 
     async fn first_pages(&mut self, operation: &Operation, mut time: ReadTime) -> Result<Pages, Fault> {

@@ -144,6 +144,7 @@ impl Commit {
             participation: self.transaction.participation(group),
             groups: self.groups.to_vec(),
             contended: self.transaction.is_contended(),
+            deferred: self.transaction.copies.deferred(group),
             snapshot: self.transaction.snapshot,
             posted_at: self.transaction.posted_at,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),

@@ -123,6 +123,7 @@ impl Worker {
         }
         match &session.stage {
             Stage::Open(open) => {
+                self.process().habits.learn(&open.watched_reads);
                 let next = if commit {
                     Stage::Committing(open.attempt)
                 } else {

@@ -5,7 +5,9 @@
 
 mod advance;
 mod commit;
+mod copies;
 mod finish;
+mod habits;
 mod hold;
 mod session;
 mod settle;
@@ -14,6 +16,7 @@ mod status;
 mod token;
 
 pub(crate) use commit::Outcome;
+pub(crate) use habits::{Habits, ReadShape, Unwritten};
 pub use hold::HoldPoint;
 pub(crate) use hold::Holds;
 pub use session::OpenTransaction;

@@ -127,6 +127,7 @@ impl Worker {
                 let tick = self.tick();
                 let mut transaction =
                     Transaction::new(self, id, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
+                transaction.may_defer = transaction.age == tick;
                 transaction.may_share = now >= session.shares_from;
                 if at.is_some() {
                     transaction.note_uncheckable_read();

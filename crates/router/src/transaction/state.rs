@@ -5,10 +5,12 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp, TransactionId, WriteScope,
-    Written,
+    Attempt, CollectionId, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
+    TransactionId, WriteScope, Written,
 };
 
+use super::copies::Copies;
+use super::habits::WatchedReads;
 use crate::runtime::Watch;
 use crate::{CursorId, RecoveryToken, Worker};
 
@@ -39,8 +41,10 @@ pub(crate) struct Transaction {
     pub(super) shared: bool,
     /// It queued for a contended document before reading it.
     pub(crate) locked_to_read: bool,
-    /// That lock was granted at a later time, by this group. The read that follows moves the snapshot there.
-    pub(crate) advance_due: Option<(Timestamp, GroupId)>,
+    pub(crate) copies: Copies,
+    /// False in a rerun, so that an update which its group would fail cannot be refused at the commit for ever.
+    pub(crate) may_defer: bool,
+    pub(crate) watched_reads: WatchedReads,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
     pub(super) namespaces: Vec<String>,
@@ -84,7 +88,9 @@ impl Transaction {
             may_share: false,
             shared: false,
             locked_to_read: false,
-            advance_due: None,
+            copies: Copies::default(),
+            may_defer: false,
+            watched_reads: WatchedReads::default(),
             cursors: Vec::new(),
             namespaces: Vec::new(),
         })
@@ -135,6 +141,7 @@ impl Transaction {
             contended: self.is_contended() || one_of_several,
             may_share: may_advance && self.may_share && self.is_all_pinned(),
             pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),
+            deferred: self.copies.deferred(group),
         }
     }
 
@@ -155,7 +162,9 @@ impl Transaction {
         self.readings.iter().flatten().filter_map(|reading| Some((reading.parts[0].0, reading.pin.as_ref()?)))
     }
 
-    pub(crate) fn note_written(&mut self, group: GroupId, written: &Written) {
+    /// `changed` is absent if the statements only took locks.
+    pub(crate) fn note_written(&mut self, group: GroupId, changed: Option<CollectionId>, written: &Written) {
+        self.copies.note_written(group, changed);
         self.shared |= written.shared;
         for participant in self.participants.iter_mut().filter(|participant| participant.group == group) {
             participant.sequence += 1;

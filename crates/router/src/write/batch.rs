@@ -172,6 +172,14 @@ impl Operation {
             }
             let has_followers = self.transaction().is_some() && index + 1 < batch.writes.len();
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
+            if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
+                transaction.watched_reads.note_write(route.entry().id, query);
+            }
+            if let Some(applied) = self.defer(route, &round, write) {
+                batch.take(index);
+                batch.record(index, Ok(applied))?;
+                continue;
+            }
             let path = if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) };
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {

@@ -4,6 +4,7 @@
 //! router lends it, and a group answers a repeat from its receipt. So resending is always safe.
 
 mod batch;
+mod defer;
 mod many;
 mod missing;
 mod op;

@@ -7,13 +7,14 @@ use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{
-    Change, GroupId, Posting, Query, SessionId, Statement, StatementResult, Target, TransactionId, Write, WriteScope,
-    Written,
+    Change, GroupId, Locked, Posting, Query, SessionId, Statement, StatementResult, Target, Timestamp, TransactionId,
+    Write, WriteScope, Written,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::global::inserted;
 use crate::operation::Scope;
+use crate::transaction::Transaction;
 use crate::{Operation, Worker};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
@@ -34,6 +35,8 @@ pub(super) struct RunResult {
     pub(super) numbers: SmallVec<[u32; 4]>,
     /// For as many as ran. Absent if the route was out of date.
     pub(super) results: Option<Vec<StatementResult>>,
+    /// As in `Written`. Only after a round of locks is the caller left to move the snapshot.
+    advanced_to: Option<Timestamp>,
 }
 
 /// The next number of one of the router's own sessions, which nothing else uses until this is dropped: a group takes
@@ -65,6 +68,10 @@ impl Round {
         statements < ROUND_STATEMENTS_MAX && bytes < ROUND_BYTES_MAX
     }
 
+    pub(super) fn has(&self, group: GroupId) -> bool {
+        self.runs.iter().any(|(other, _)| *other == group)
+    }
+
     pub(super) fn is_only_for(&self, group: GroupId) -> bool {
         self.runs.iter().all(|(other, _)| *other == group)
     }
@@ -72,7 +79,12 @@ impl Round {
 
 impl RunResult {
     fn unsent(group: GroupId, statements: &[Statement]) -> Self {
-        Self { group, numbers: statements.iter().map(|statement| statement.number).collect(), results: None }
+        Self {
+            group,
+            numbers: statements.iter().map(|statement| statement.number).collect(),
+            results: None,
+            advanced_to: None,
+        }
     }
 }
 
@@ -109,7 +121,7 @@ impl Operation {
         }
 
         let changes = || round.runs.iter().flat_map(|(_, run)| run).map(|statement| &statement.change);
-        let only_locks = changes().all(|change| matches!(change, Change::Lock(_)));
+        let only_locks = changes().all(|change| matches!(change, Change::Lock { .. }));
         let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run)).collect();
         let mut postings = needed.concat();
         if self.transaction().is_none() && !postings.is_empty() {
@@ -162,10 +174,11 @@ impl Operation {
         let written = || answers.iter().filter_map(|(group, _, written)| Some((*group, written.as_ref()?)));
         if let Some(transaction) = self.transaction_mut() {
             transaction.has_written |= !only_locks;
-            written().for_each(|(group, written)| transaction.note_written(group, written));
+            let changed = (!only_locks).then_some(route.entry().id);
+            written().for_each(|(group, written)| transaction.note_written(group, changed, written));
         }
-        if let Some((time, group)) = written().filter_map(|(group, written)| Some((written.advanced_to?, group))).max()
-        {
+        let advanced = written().filter_map(|(group, written)| Some((written.advanced_to?, group))).max();
+        if let Some((time, group)) = advanced.filter(|_| !only_locks) {
             let locked = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
             if !written().all(|(_, written)| written.advanced_to == Some(time) || written.results.iter().all(locked)) {
                 return Err(Cause::new(
@@ -173,14 +186,12 @@ impl Operation {
                     "another transaction changed a document that this one writes",
                 ));
             }
-            match self.transaction_mut().filter(|_| only_locks) {
-                Some(transaction) => transaction.advance_due = Some((time, group)),
-                None => Box::pin(self.advance(time, group)).await?,
-            }
+            Box::pin(self.advance(time, group)).await?;
         }
         let run = |(group, numbers, written): (_, _, Option<Written>)| RunResult {
             group,
             numbers,
+            advanced_to: written.as_ref().and_then(|written| written.advanced_to),
             results: written.map(|written| written.results),
         };
         let mut runs: SmallVec<[_; 1]> = answers.into_iter().map(run).collect();
@@ -228,20 +239,41 @@ impl Operation {
         Fault::unless_moved(self.poster.post(self, route, postings).await)?.ok_or_else(gone)
     }
 
-    /// Queues for a document that the transaction will probably write, before the client has seen any version of it.
-    /// The caller must see to `Transaction::advance_due`.
+    /// Queues for documents that the transaction will probably write, before the client has seen any version of them.
+    /// Gives each group's answer, and the later time that it holds at, if any. The caller must move the snapshot there.
     pub(crate) async fn lock_before_reading(
         &mut self,
         route: &Arc<Route>,
-        group: GroupId,
+        groups: &[GroupId],
         query: &Query,
-    ) -> Result<(), Fault> {
-        let change = Change::Lock(Target { query: query.clone(), only: None });
-        match self.write_one(route, group, Statement { number: 0, change }).await? {
-            StatementResult::Failed(cause) => return Err(cause.into()),
-            _ => self.transaction_mut().into_iter().for_each(|transaction| transaction.locked_to_read = true),
+        limit: u64,
+    ) -> Result<Vec<(Option<Box<Locked>>, Option<Timestamp>)>, Fault> {
+        let (target, mut round) =
+            (Target { query: Query { sort: None, ..query.clone() }, only: None }, Round::default());
+        for &group in groups {
+            round.push(group, Statement { number: 0, change: Change::Lock { target: target.clone(), limit } }, 0);
         }
-        Ok(())
+        let runs = self.send_round(route, round, None, true).await?;
+        if runs.iter().any(|run| run.results.is_none()) {
+            // It may now hold a lock on a document that has changed since its snapshot, which no pin would notice.
+            let advanced = runs.iter().any(|run| run.advanced_to.is_some());
+            self.transaction_mut().filter(|_| advanced).into_iter().for_each(Transaction::note_uncheckable_read);
+            return Err(Fault::Moved);
+        }
+        let grant = |run: RunResult| match run.results.into_iter().flatten().next() {
+            Some(StatementResult::Locked(locked)) => (Some(locked), run.advanced_to),
+            _ => (None, run.advanced_to),
+        };
+        Ok(runs.into_iter().map(grant).collect())
+    }
+
+    /// Before a read of these groups, sends them the deferred writes that it must see.
+    pub(crate) async fn send_deferred(&mut self, route: &Arc<Route>, groups: &[GroupId]) -> Result<(), Fault> {
+        let copies = &self.transaction().ok_or_else(unexpected_reply)?.copies;
+        let behind = groups.iter().filter(|&&group| copies.has_deferred_in(route.entry().id, group));
+        let round = Round { runs: behind.map(|&group| (group, Vec::new())).collect(), ..Round::default() };
+        let runs = self.send_round(route, round, None, true).await?;
+        if runs.iter().all(|run| run.results.is_some()) { Ok(()) } else { Err(Fault::Moved) }
     }
 
     /// In the operation's transaction, or else under a lent id.
@@ -266,7 +298,7 @@ fn note_posted(write: &mut Write, postings: &[Posting]) {
 fn is_sorted(change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) => false,
-        Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock(target) => {
+        Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.query.sort.is_some()
         }
     }

@@ -321,3 +321,24 @@ fn thousands_in_doubt_settle_together() {
     let count = cluster.run(1, async |client| client.begin().await?.count(STOCK, query(rawdoc! {}), 0, None).await);
     assert_eq!(count, Ok(u64::from(TRANSACTIONS) * 2 + 3));
 }
+
+#[test]
+fn once_a_read_is_known_to_lead_to_a_write_that_write_needs_no_round_trip() {
+    let mut cluster = Cluster::with_stock();
+    for session in 1..=20 {
+        let by_id = || rawdoc! { "_id": 0, "site": 0 };
+        let read = cluster.run(0, async move |client| client.in_transaction(id(session)).find(find(by_id())).await);
+        let count = numbers(&read.unwrap(), "count")[0];
+        if session > 16 {
+            cluster.lose(|_, _| Lose::Request);
+        }
+        let recount = update(by_id(), rawdoc! { "$set": { "count": count + 1 } }, false, false);
+        let token = cluster.write_in(0, id(session), vec![recount]).unwrap();
+        cluster.heal();
+        if session % 2 == 0 {
+            assert_eq!(read_in(&mut cluster, id(session), 0), [count + 1]);
+        }
+        cluster.commit(0, id(session), Some(token)).unwrap();
+    }
+    assert_eq!(cluster.counts(), [20, 0, 0]);
+}

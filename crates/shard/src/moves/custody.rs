@@ -78,7 +78,7 @@ impl CollectionState {
                 let key = self.shard_key_of(document);
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }
-            Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock(target) => target,
+            Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => target,
         };
         let (Some(key), Ok(filter)) = (&self.shard_key, Filter::parse(trusted(&target.query.filter))) else {
             return true;

@@ -161,6 +161,7 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
         receipt: None,
         contended: true,
         pins,
+        deferred: Vec::new(),
     };
     assert!(matches!(vote(primary.call(Request::Seal(seal))), Vote::Refused { .. }));
 }

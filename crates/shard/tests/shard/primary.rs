@@ -213,6 +213,7 @@ impl Primary {
                 may_share: transaction.may_share,
                 contended: transaction.contended,
                 pins: Vec::new(),
+                deferred: Vec::new(),
             },
             change,
         ))
@@ -224,6 +225,15 @@ impl Primary {
     }
 
     pub(crate) fn seal(&mut self, transaction: &Transaction, groups: &[GroupId]) -> Vote {
+        self.seal_with(transaction, groups, Vec::new())
+    }
+
+    pub(crate) fn seal_with(
+        &mut self,
+        transaction: &Transaction,
+        groups: &[GroupId],
+        deferred: Vec<DeferredWrite>,
+    ) -> Vote {
         let Transaction { participation, snapshot, .. } = *transaction;
         vote(self.call(Request::Seal(Seal {
             contended: false,
@@ -233,6 +243,7 @@ impl Primary {
             receipt: None,
             posted_at: Timestamp::ZERO,
             pins: Vec::new(),
+            deferred,
         })))
     }
 

@@ -7,7 +7,7 @@ use waybill_shard::ShardConfig;
 use crate::primary::*;
 
 fn lock() -> Change {
-    Change::Lock(Target { query: query(rawdoc! { "_id": 1 }), only: None })
+    Change::Lock { target: Target { query: query(rawdoc! { "_id": 1 }), only: None }, limit: 1 }
 }
 
 fn recount(count: i32) -> Change {
@@ -37,12 +37,13 @@ fn send_having_read(primary: &mut Primary, transaction: &Transaction, change: Ch
         may_share: false,
         pins,
         contended: false,
+        deferred: Vec::new(),
     };
     result(primary.call(primary.write_request(scope, change)))
 }
 
 fn is_done(result: StatementResult) -> bool {
-    matches!(result, StatementResult::Done { .. })
+    matches!(result, StatementResult::Done { .. } | StatementResult::Locked(_))
 }
 
 #[test]
@@ -119,5 +120,31 @@ fn a_busy_document_stays_contended_only_while_its_readers_go_on_to_write_it() {
         }
         let reader = primary.begin();
         assert_eq!(read(&mut primary, &reader).contended, writes);
+    }
+}
+
+/// Locks the document, and gives the write that a router would work out from it.
+fn lock_and_defer(primary: &mut Primary, transaction: &mut Transaction) -> DeferredWrite {
+    let StatementResult::Locked(locked) = primary.write_in(transaction, lock()) else { panic!("it was not locked") };
+    let document = bytes(rawdoc! { "_id": 1, "count": 7 });
+    DeferredWrite { collection: primary.collection.reference(), key: locked.documents[0].key.clone(), document }
+}
+
+#[test]
+fn a_deferred_write_commits_only_under_the_lock_that_it_was_worked_out_under() {
+    for is_kept in [true, false] {
+        let mut primary = primary();
+        let mut transaction = primary.begin();
+        let write = lock_and_defer(&mut primary, &mut transaction);
+        if is_kept {
+            primary
+                .tell(RouterMessage::KeepLock { attempt: transaction.participation.attempt, key: write.key.clone() });
+        }
+        let rival = primary.alone(recount(1));
+        let rival = primary.send(rival);
+        primary.pass(1000);
+        assert_eq!(primary.answer(rival).is_none(), is_kept);
+        let vote = primary.seal_with(&transaction, &[GROUP], vec![write]);
+        assert_eq!(matches!(vote, Vote::Committed { .. }), is_kept);
     }
 }

@@ -79,6 +79,7 @@ impl Client {
             Kind::BatchedTransfer => self.batched_transfer().await,
             Kind::GuardAgainstSkew => self.guard_against_skew().await,
             Kind::ReadThenWrite => self.read_then_write().await,
+            Kind::RevisePair => self.revise_pair().await,
             Kind::DeleteOrUpsert => self.delete_or_upsert().await,
             Kind::PlainWrite => self.plain_write().await,
             Kind::FreshRead => self.fresh_read().await,

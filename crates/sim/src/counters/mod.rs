@@ -56,6 +56,7 @@ enum Kind {
     GuardAgainstSkew,
     TransferAmongReads,
     ReadThenWrite,
+    RevisePair,
     DeleteOrUpsert,
     PlainWrite,
     FreshRead,
@@ -69,7 +70,7 @@ impl Plan {
         use Sharding::*;
         let mut kinds = dice.swarm(&[Transfer, BatchedTransfer, GuardAgainstSkew, TransferAmongReads]).repeat(4);
         if dice.chance(0.6) {
-            kinds.extend(dice.swarm(&[ReadThenWrite, DeleteOrUpsert, PlainWrite]));
+            kinds.extend(dice.swarm(&[ReadThenWrite, RevisePair, RevisePair, DeleteOrUpsert, PlainWrite]));
         }
         kinds.extend(dice.swarm(&[FreshRead, SnapshotRead, ReadOnlyTransaction]));
         Self {

@@ -6,7 +6,7 @@ use bson::{Document, doc};
 use waybill_protocol::Timestamp;
 
 use super::client::Client;
-use super::model::{ANY_BALANCE, COUNTERS, Event, ReadTime, Row, Step, guarded};
+use super::model::{ANY_BALANCE, COUNTERS, Event, ReadTime, Row, Step, guarded, site_of};
 use crate::client::DATABASE;
 use crate::dice::millis;
 use crate::violation::{Promise, Violation, violation};
@@ -30,6 +30,12 @@ impl Client {
     pub(super) fn find_one(&mut self, counter: i32) -> Find {
         let any_one = self.driver.dice.chance(0.8);
         Find { filter: self.filter_on(counter), among: counter..=counter, guard: ANY_BALANCE, any_one }
+    }
+
+    pub(super) fn find_pair(&mut self) -> Find {
+        let first = self.counter().min(self.cast.plan.counters - 2);
+        let filter = doc! {"_id": {"$in": [first, first + 1]}, "site": {"$in": [site_of(first), site_of(first + 1)]}};
+        Find { filter, among: first..=first + 1, guard: ANY_BALANCE, any_one: false }
     }
 
     fn find_all(&self) -> Find {

@@ -76,6 +76,29 @@ impl Client {
         self.finish(open).await.map(drop)
     }
 
+    /// Reads two counters at once and writes back both, among other statements that may meet the same ones.
+    pub(super) async fn revise_pair(&mut self) -> Result<(), Violation> {
+        let mut open = self.open();
+        let find = self.find_pair();
+        let Some(body) = self.statement(&mut open, find.command()).await? else {
+            return self.finish(open).await.map(drop);
+        };
+        for (counter, row) in self.note_found(open.number, &find, &body)?.0 {
+            let mut steps = vec![Step { counter, guard: ANY_BALANCE, event: Event::Set(row.balance + 1) }];
+            for _ in 0..self.driver.dice.within(0..3) {
+                steps.push(add(counter, self.driver.dice.pick(&[-1, 1]), ANY_BALANCE));
+            }
+            if is_permanent(counter) && self.driver.dice.chance(0.3) {
+                self.update(&mut open, std::mem::take(&mut steps)).await?;
+            }
+            for step in steps {
+                self.update(&mut open, vec![step]).await?;
+                self.perhaps_read(&mut open, 0.2).await?;
+            }
+        }
+        self.finish(open).await.map(drop)
+    }
+
     pub(super) async fn delete_or_upsert(&mut self) -> Result<(), Violation> {
         let mut open = self.open();
         let counter = if self.cast.plan.counters > 3 && self.driver.dice.chance(0.8) { 3 } else { self.counter() };

@@ -22,10 +22,11 @@ pub(super) fn commit_times(world: &World) -> BTreeMap<usize, Timestamp> {
 pub(crate) fn path_of_request(message: &RouterMessage) -> Option<Path> {
     let RouterMessage::Request { request, .. } = message else { return None };
     match request {
+        Request::Seal(seal) if !seal.deferred.is_empty() => Some(Path::DeferredToSeal),
         Request::Seal(seal) if seal.pins.is_empty() => None,
         Request::Seal(seal) if seal.participation.sequence == 0 => Some(Path::PinnedWithoutWriting),
         Request::Seal(_) => Some(Path::Pinned),
-        Request::Write(write) if write.statements.iter().any(|it| matches!(it.change, Change::Lock(_))) => {
+        Request::Write(write) if write.statements.iter().any(|it| matches!(it.change, Change::Lock { .. })) => {
             Some(Path::LockedWhenRead)
         }
         _ => None,
@@ -36,6 +37,7 @@ pub(crate) fn path_of_reply(message: &NodeMessage) -> Option<Path> {
     let NodeMessage::Reply { result: Ok(reply), .. } = message else { return None };
     match reply {
         Reply::Vote(Vote::Refused { reason }) if reason.contains("shared a counter") => Some(Path::PinRefused),
+        Reply::Vote(Vote::Refused { reason }) if reason.contains("before the update") => Some(Path::DeferredTooLate),
         Reply::Written(written) if written.shared && written.results.len() > 1 => Some(Path::SharedInBatch),
         _ => None,
     }

@@ -256,6 +256,7 @@ impl World {
             coverage.add(Path::InheritedIncrement, shard.inherited_increments);
             coverage.add(Path::IncrementOutOfTurn, shard.increments_out_of_turn);
             coverage.add(Path::ReadLockLapsed, shard.read_locks_lapsed);
+            coverage.add(Path::DeferredWrite, shard.deferred_writes);
             coverage.add(Path::Wounded, shard.wounds);
             coverage.add(Path::Abandoned, shard.abandoned);
             coverage.add(Path::Replayed, shard.replayed_statements);

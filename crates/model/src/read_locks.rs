@@ -1,0 +1,160 @@
+//! A transaction that locks a document as it reads it, has its update answered by its router, and then moves its snapshot.
+//!
+//! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to both
+//! documents at once. The lock on A may lapse, or be lost to a wound or an election, at any moment.
+
+use stateright::{Model, Property};
+
+const RIVALS_MAX: usize = 2;
+const TIME_MAX: u8 = 6;
+
+#[derive(Debug)]
+pub(crate) struct ReadLocks {
+    pub(crate) without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rule {
+    CheckDeferred,
+    CheckReadsOnAdvance,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Stage {
+    #[default]
+    Unstarted,
+    ReadA,
+    /// B's group has read at this time, and the client has not been shown the result.
+    LockedB(u8),
+    ReadB,
+    Committed,
+    Aborted,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+pub(crate) struct State {
+    stage: Stage,
+    snapshot: u8,
+    /// Of A's group, and of B's.
+    clocks: [u8; 2],
+    /// The times at which rivals committed.
+    rivals: Vec<u8>,
+    holds_lock: bool,
+    /// How many rivals' writes the client saw in A, and in B.
+    seen: [usize; 2],
+    a: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Action {
+    Step,
+    Tick(usize),
+    Rival,
+    LoseLock,
+}
+
+impl State {
+    fn rivals_by(&self, time: u8) -> usize {
+        self.rivals.iter().filter(|&&at| at <= time).count()
+    }
+
+    fn read_at(&mut self, group: usize, time: u8) -> usize {
+        self.clocks[group] = self.clocks[group].max(time);
+        self.rivals_by(time)
+    }
+}
+
+impl ReadLocks {
+    fn holds(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn step(&self, state: &mut State) -> Option<Stage> {
+        Some(match state.stage {
+            Stage::Unstarted => {
+                (state.snapshot, state.holds_lock) = (state.clocks[0], true);
+                state.seen[0] = state.read_at(0, state.snapshot);
+                Stage::ReadA
+            }
+            Stage::ReadA => {
+                let has_changed = state.read_at(1, state.snapshot) < state.rivals.len();
+                Stage::LockedB(if has_changed { state.clocks[1] } else { state.snapshot })
+            }
+            Stage::LockedB(time) => {
+                let is_checked = time > state.snapshot && self.holds(Rule::CheckReadsOnAdvance);
+                if is_checked && state.read_at(0, time) != state.seen[0] {
+                    return Some(Stage::Aborted);
+                }
+                (state.snapshot, state.seen[1]) = (time, state.rivals_by(time));
+                Stage::ReadB
+            }
+            Stage::ReadB if !state.holds_lock && self.holds(Rule::CheckDeferred) => Stage::Aborted,
+            Stage::ReadB => {
+                (state.a, state.holds_lock) = (10 * state.seen[0] + 1, false);
+                state.clocks[0] = state.clocks[0].max(state.snapshot) + 1;
+                Stage::Committed
+            }
+            Stage::Committed | Stage::Aborted => return None,
+        })
+    }
+}
+
+impl Model for ReadLocks {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        actions.extend([Action::Step, Action::Tick(0), Action::Tick(1), Action::Rival, Action::LoseLock]);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Step => state.stage = self.step(&mut state)?,
+            Action::Tick(group) => state.clocks[group] += 1,
+            Action::Rival if state.holds_lock || state.rivals.len() == RIVALS_MAX => return None,
+            Action::Rival => {
+                let time = state.clocks[0].max(state.clocks[1]) + 1;
+                (state.clocks, state.a) = ([time; 2], state.a + 10);
+                state.rivals.push(time);
+            }
+            Action::LoseLock => state.holds_lock = false,
+        }
+        Some(state)
+    }
+
+    fn within_boundary(&self, state: &State) -> bool {
+        state.clocks.iter().all(|&clock| clock <= TIME_MAX)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("all that the client is shown holds at its snapshot", |_, state: &State| {
+                !matches!(state.stage, Stage::ReadB | Stage::Committed)
+                    || state.seen == [state.rivals_by(state.snapshot); 2]
+            }),
+            Property::always("no update is lost", |_, state: &State| {
+                state.a == 10 * state.rivals.len() + usize::from(state.stage == Stage::Committed)
+            }),
+            Property::sometimes("it commits after a rival", |_, state: &State| {
+                state.stage == Stage::Committed && state.seen[0] > 0
+            }),
+        ]
+    }
+}
+
+#[test]
+fn an_early_answer_is_a_true_one() {
+    crate::report(ReadLocks { without: None });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for rule in [Rule::CheckDeferred, Rule::CheckReadsOnAdvance] {
+        crate::assert_breaks(ReadLocks { without: Some(rule) });
+    }
+}

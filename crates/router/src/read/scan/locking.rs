@@ -1,0 +1,158 @@
+//! A transaction's first pages, which come with locks if it will probably write their documents.
+//!
+//! That is so if reads of the same shape usually are followed by writes, or if a group says that the document is
+//! contended. The transaction then queues before its client has seen a version, and its updates need no round trip.
+
+use futures::future::{join, try_join_all};
+use waybill_catalog::Groups;
+use waybill_document::{Code, Filter, Projection, trusted};
+use waybill_protocol::{Document, Locked, Page, ReadTime, Timestamp, Yield};
+
+use super::{Fetched, Pages, Scan, first_time};
+use crate::Operation;
+use crate::error::{Cause, Fault, unexpected_reply};
+use crate::memory::Loan;
+use crate::transaction::{ReadShape, Transaction, Unwritten};
+
+/// Each group that is asked for locks must later vote.
+const GROUPS_MAX: usize = 4;
+
+/// One group's answer.
+struct Grant {
+    /// Absent if the documents must be read separately.
+    locked: Option<Box<Locked>>,
+    time: Timestamp,
+}
+
+impl Scan {
+    pub(super) async fn first_pages_in_transaction(&mut self, operation: &mut Operation) -> Result<Pages, Fault> {
+        let transaction = operation.transaction().ok_or_else(unexpected_reply)?;
+        let (shape, may_lock) = (self.shape(transaction), transaction.may_advance());
+        if !(may_lock && shape.is_some_and(|shape| operation.worker.process().habits.expects_writes(shape))) {
+            let pages = self.first_pages(operation, first_time(operation)).await?;
+            if !(may_lock && matches!(&pages[..], [only] if only.page.contended)) {
+                self.watch(operation, shape, Unwritten::Count(matched(&pages)));
+                return Ok(pages);
+            }
+        }
+        Box::pin(self.lock_and_read(operation, shape)).await
+    }
+
+    /// Absent if the documents that come with locks would not answer the read.
+    fn shape(&self, transaction: &Transaction) -> Option<ReadShape> {
+        let query = &self.plan.query;
+        let projection = match &self.plan.yields {
+            _ if query.sort.is_some() || query.hint.is_some() || self.streams.len() > GROUPS_MAX => return None,
+            Yield::Documents => &[][..],
+            Yield::Projected(projection) => projection,
+            _ => return None,
+        };
+        ReadShape::of(self.route.entry().id, query, projection, transaction.has_written)
+    }
+
+    fn groups(&self) -> Groups {
+        self.streams.iter().map(|stream| stream.group).collect()
+    }
+
+    fn watch(&self, operation: &mut Operation, shape: Option<ReadShape>, unwritten: Unwritten) {
+        if let (Some(transaction), Some(shape)) = (operation.transaction_mut(), shape) {
+            transaction.watched_reads.note_read(shape, self.route.entry().id, unwritten);
+        }
+    }
+
+    async fn lock_and_read(&mut self, operation: &mut Operation, shape: Option<ReadShape>) -> Result<Pages, Fault> {
+        let (groups, limit) = (self.groups(), self.plan.limit.unwrap_or(u64::MAX));
+        self.streams.iter_mut().for_each(|stream| stream.trimmed_limit = None);
+        let answers = operation.lock_before_reading(&self.route, &groups, &self.plan.query, limit).await?;
+        let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
+        let (snapshot, mut grants) = (transaction.snapshot, Vec::new());
+        for (locked, advanced_to) in answers {
+            transaction.locked_to_read |= advanced_to.is_some() || locked.as_ref().is_some_and(|it| it.contended);
+            grants.push(Grant { locked: locked.filter(|_| shape.is_some()), time: advanced_to.unwrap_or(snapshot) });
+        }
+
+        // Others queue from the moment that a document is locked, so any further reads share a round trip with the check.
+        let latest = grants.iter().map(|grant| grant.time).zip(groups.iter().copied()).max();
+        let mut advanced = None;
+        if let Some((to, group)) = latest.filter(|&(to, _)| to > snapshot) {
+            match join(operation.check_advance(to, group), self.pages_at(operation, &grants, to)).await {
+                (Ok(()), pages) => {
+                    operation.move_snapshot(to);
+                    advanced = Some((to, pages?));
+                }
+                // The client has been shown nothing, so the transaction goes on where it was. But it now holds a lock on a
+                // document that has changed since its snapshot, which no pin would notice.
+                (Err(cause), _) if cause.code == Code::WriteConflict => {
+                    operation.transaction_mut().into_iter().for_each(Transaction::note_uncheckable_read);
+                }
+                (Err(cause), _) => return Err(cause.into()),
+            }
+        }
+        let (time, pages) = match advanced {
+            Some(advanced) => advanced,
+            None => (snapshot, self.pages_at(operation, &grants, snapshot).await?),
+        };
+        self.time = time;
+
+        let (now, mut bodies) = (operation.worker.now().instant, Vec::new());
+        let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
+        for ((grant, Fetched { page, .. }), group) in grants.into_iter().zip(&pages).zip(groups) {
+            let is_whole = page.matched < limit && page.resume.is_none();
+            let still_holds =
+                grant.time == time || (grant.time < time && is_whole && page.unchanged_since <= grant.time);
+            if let Some(locked) = grant.locked.filter(|_| still_holds) {
+                bodies.extend(locked.documents.iter().map(|document| document.body.clone()));
+                transaction.copies.keep(self.route.reference(), group, locked.documents, now);
+            }
+        }
+        self.watch(
+            operation,
+            shape,
+            if bodies.is_empty() { Unwritten::Count(matched(&pages)) } else { Unwritten::Locked(bodies) },
+        );
+        Ok(pages)
+    }
+
+    async fn pages_at(&self, operation: &Operation, grants: &[Grant], time: Timestamp) -> Result<Pages, Fault> {
+        let pages = grants.iter().enumerate().map(|(place, grant)| async move {
+            // A projection that fails here, or swells, is left to the group.
+            match grant.locked.as_ref().filter(|_| grant.time == time).and_then(|it| self.page_of(it, time).ok()?) {
+                Some(page) => Ok(page),
+                None => self.read(operation, place, ReadTime::At(time)).await,
+            }
+        });
+        Ok(try_join_all(pages).await?.into())
+    }
+
+    fn page_of(&self, locked: &Locked, time: Timestamp) -> Result<Option<Fetched>, Cause> {
+        let mut documents: Vec<Document> = locked.documents.iter().map(|document| document.body.clone()).collect();
+        if let Yield::Projected(projection) = &self.plan.yields {
+            let (projection, filter) =
+                (Projection::parse(trusted(projection))?, Filter::parse(trusted(&self.plan.query.filter))?);
+            for document in &mut documents {
+                *document = projection.apply(trusted(document), &filter)?.into_bytes().into();
+            }
+        }
+        let bytes = documents.iter().map(Document::len).sum();
+        let page = Page {
+            matched: documents.len() as u64,
+            examined: documents.len() as u32,
+            documents,
+            time,
+            unchanged_since: time,
+            ordered: true,
+            resume: None,
+            pin: locked.pin.clone(),
+            contended: locked.contended,
+            index: None,
+        };
+        Ok((bytes <= Locked::BYTES_MAX).then(|| Fetched { page, bytes, loan: Loan::default() }))
+    }
+}
+
+fn matched(pages: &Pages) -> u64 {
+    pages
+        .iter()
+        .map(|fetched| if fetched.page.resume.is_some() { u64::MAX } else { fetched.page.matched })
+        .fold(0, u64::saturating_add)
+}

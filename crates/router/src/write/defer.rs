@@ -1,0 +1,76 @@
+//! Updates that the router answers by itself, from a transaction's copy of a document that it has locked.
+//!
+//! The result goes to the group with the transaction's next request, often its `Seal`, so the update costs no round trip.
+//! Invariant: the client is told what the group would have told it. An update that could fail, or that needs more than its
+//! own document, is sent as usual.
+
+use waybill_catalog::Route;
+use waybill_document::{Filter, IndexSpec, Update, check_stored, trusted};
+use waybill_protocol::{Document, Image, Locked, RouterMessage};
+
+use super::send::Round;
+use crate::{Applied, Operation, WriteOp};
+
+impl Operation {
+    /// `round` has the command's earlier writes, which have not been sent yet.
+    pub(super) fn defer(&mut self, route: &Route, round: &Round, write: &WriteOp) -> Option<Applied> {
+        // A cursor's later pages would not show the write.
+        let transaction = self.transaction().filter(|it| it.may_defer && it.cursors.is_empty())?;
+        let mut copies = transaction.copies.usable(route.reference(), self.worker.now().instant).peekable();
+        let (WriteOp::Update { query, update, multi: false, image, .. }, Some(_)) = (write, copies.peek()) else {
+            return None;
+        };
+        if query.sort.is_some() || query.hint.is_some() || write.bytes() > Locked::BYTES_MAX {
+            return None;
+        }
+        let filter = Filter::parse(trusted(&query.filter)).ok().filter(|filter| names_one_document(route, filter))?;
+        let (place, copy) = copies.find(|(_, copy)| filter.matches(trusted(&copy.body)) == Ok(true))?;
+        if round.has(copy.group) {
+            return None;
+        }
+        drop(copies);
+        let old = copy.body.clone();
+        let new = Update::parse(trusted(update)).ok()?.apply(trusted(&old), &filter, &self.time()).ok()?;
+        let new = Document::from(new.into_bytes());
+        if !transaction.copies.has_room_for(&new) || !self.is_sure_to_succeed(route, &old, &new)? {
+            return None;
+        }
+
+        let (attempt, modified) = (transaction.attempt(), old != new);
+        let image = image.map(|image| if image == Image::Before { old } else { new.clone() });
+        let copy = self.transaction_mut()?.copies.update(place, new);
+        let (group, key) = (copy.group, copy.key.clone());
+        self.worker.tell(group, RouterMessage::KeepLock { attempt, key });
+        Some(Applied { matched: 1, modified: modified.into(), upserted_id: None, image })
+    }
+
+    fn is_sure_to_succeed(&self, route: &Route, old: &[u8], new: &[u8]) -> Option<bool> {
+        let (old, new, constraints) = (trusted(old), trusted(new), route.constraints()?);
+        check_stored(new, route.shard_key()).ok()?;
+        if let Some(key) = route.shard_key()
+            && key.shard_key(old).ok()? != key.shard_key(new).ok()?
+        {
+            return Some(false);
+        }
+        for index in &constraints.indexes {
+            let keys = index.keys(new).ok()?.keys;
+            if (index.is_unique() || keys.len() > 1) && keys != index.keys(old).ok()?.keys {
+                return Some(false);
+            }
+        }
+        // The entries of a global index must be posted before the commit.
+        if !route.postings(new).eq(route.postings(old)) {
+            return Some(false);
+        }
+        let validator = constraints.validator.as_ref().filter(|_| !self.unvalidated);
+        validator.map_or(Some(true), |validator| validator.allows(Some(old), new).ok())
+    }
+}
+
+/// Any match would be a right answer, but applications expect the one that the group would have found first.
+fn names_one_document(route: &Route, filter: &Filter) -> bool {
+    let unique = route.constraints().into_iter().flat_map(|it| &it.indexes).filter(|index| index.is_unique());
+    unique
+        .chain([IndexSpec::primary()])
+        .any(|index| index.pattern().paths().all(|path| filter.equality(path).is_some()))
+}
