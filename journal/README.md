@@ -67,6 +67,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [What the load generators were hiding](honest-generators.md)
 - [Threads and sockets](threads.md)
 - [CPU per write: the request path](cpu-per-write.md)
+- [What the safety fixes cost the main job](cost-of-safety.md)
 - [Past capacity, transactions go first](overload.md)
 - [Measuring side by side, and a queue that lost](side-by-side.md)
 - [Sixty groups: what broke](sixty-groups.md)
