@@ -69,6 +69,8 @@ pub struct Lookup {
     pub reverse: bool,
     pub entries_max: u32,
     pub time: ReadTime,
+    /// How many requests its query would otherwise have taken. Only one of a query's lookups gives more than zero.
+    pub spares: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

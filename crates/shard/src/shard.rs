@@ -436,7 +436,7 @@ impl Shard {
                 };
                 self.timeline.read_at(&mut self.overlay, self.now, time);
                 let entries = keeper::look_up(self.overlay.view(store), lookup, time)?;
-                self.traffic.note_lookup(&collection, global, entries.is_none());
+                self.traffic.note_lookup(&collection, global, lookup.spares, entries.is_none());
                 let gate = self.gate_on_seen();
                 (Reply::Entries(entries), self.confirmed_if(is_fresh, gate))
             }

@@ -6,6 +6,7 @@
 //! A sorted page needs only its first entries. It is then cut off at the first key that was not read, since a group that
 //! was not asked may hold that one, and the answer stands only if the page is full.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use bson::spec::BinarySubtype;
@@ -33,6 +34,8 @@ pub(crate) struct Narrowing {
     /// The query's limit, if the index gives its order.
     page: Option<usize>,
     entries_max: usize,
+    /// As in `Lookup`, until the first has been sent.
+    spares: Cell<u32>,
 }
 
 /// One value of the index's first field.
@@ -96,6 +99,7 @@ impl Narrowing {
             reverse: plan.reverse,
             page: limit.filter(|&limit| is_in_order && limit <= entries_max as u64).map(|limit| limit as usize),
             entries_max,
+            spares: Cell::new(targets.len() as u32),
         })
     }
 
@@ -172,6 +176,7 @@ impl Narrowing {
                 reverse: self.reverse,
                 entries_max: entries as u32,
                 time,
+                spares: self.spares.take(),
             };
             match operation.ask(route, keeper, Request::LookUp(lookup)).await? {
                 (_, Reply::Entries(entries)) => Ok(entries),

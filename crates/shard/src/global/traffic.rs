@@ -15,18 +15,25 @@ const INDEXES_MAX: usize = 4096;
 pub(crate) struct Traffic(BTreeMap<(CollectionId, IndexId), IndexTraffic>);
 
 impl Traffic {
+    /// While an index is global, its lookups are counted instead.
     pub(crate) fn note_search(&mut self, search: &Search) {
         if let [leg] = search.legs()
             && let Some(index) = leg.index.as_ref().filter(|_| leg.plan.leads_with_values)
+            && !search.collection.definition.global_indexes.iter().any(|global| global.index == index.id)
         {
             self.count(&search.collection, index.id, |it| it.reads = it.reads.saturating_add(1));
         }
     }
 
-    /// A lookup stands for a request to every group, and each of a value's two keepers counts half of them.
-    pub(crate) fn note_lookup(&mut self, collection: &CollectionState, global: &GlobalIndex, is_irregular: bool) {
+    pub(crate) fn note_lookup(
+        &mut self,
+        collection: &CollectionState,
+        global: &GlobalIndex,
+        spares: u32,
+        is_irregular: bool,
+    ) {
         self.count(collection, global.index, |it| {
-            it.reads = it.reads.saturating_add(global.keepers.len() as u32 / 2);
+            it.reads = it.reads.saturating_add(spares);
             it.is_irregular |= is_irregular;
         });
     }
