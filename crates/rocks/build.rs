@@ -1,7 +1,8 @@
 fn main() {
-    println!("cargo::rerun-if-changed=src/by_key.cc");
+    let files = ["src/by_key.cc", "src/no_wait.cc"];
+    files.iter().for_each(|file| println!("cargo::rerun-if-changed={file}"));
     let headers = std::env::var("DEP_ROCKSDB_INCLUDE").expect("the bindings say where RocksDB's headers are");
     let mut build = cc::Build::new();
     build.cpp(true).std("c++20").define("NDEBUG", None).flag("-isystem").flag(headers);
-    build.file("src/by_key.cc").compile("by_key");
+    build.files(files).compile("extensions");
 }

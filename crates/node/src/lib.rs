@@ -21,7 +21,7 @@ use waybill_replica::Replica;
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
-pub use waybill_shard::{Activity, HotDocument, Job, Requester, ShardConfig, ShardStatus};
+pub use waybill_shard::{Activity, HotDocument, Job, Prefetch, PrefetchId, Requester, ShardConfig, ShardStatus};
 use waybill_shard::{Definitions, Shard, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
@@ -65,6 +65,8 @@ pub enum Effect {
     ToPeer(PeerMessage),
     /// Run it away from the node's thread, then call `handle_log_done`. No other is issued until then.
     WriteLog(LogJob),
+    /// Repeat these reads away from the node's thread, then call `handle_prefetched`.
+    Prefetch(Prefetch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +143,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.replica.handle_log_done(now.instant, result);
     }
 
+    pub fn handle_prefetched(&mut self, now: Now, id: PrefetchId) {
+        self.drop_deposed_primary();
+        self.with_primary(|primary, replica| primary.shard.handle_prefetched(replica.store(), now, id));
+    }
+
     /// Report the free space on the data directory's disk about once a second. Until then it counts as ample.
     pub fn handle_free_space(&mut self, free_bytes: u64) {
         self.replica.handle_free_space(free_bytes);
@@ -189,6 +196,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     pub fn poll_effect(&mut self) -> Option<Effect> {
         if let Some(job) = self.replica.poll_job() {
             return Some(Effect::WriteLog(job));
+        }
+        if let Some(prefetch) = self.primary.as_mut().and_then(|primary| primary.shard.poll_prefetch()) {
+            return Some(Effect::Prefetch(prefetch));
         }
         if let Some(message) = self.replica.poll_message() {
             return Some(Effect::ToPeer(message));

@@ -110,7 +110,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 }
                 self.resign();
             }
-            StoreError::Failed(_) => self.stop(error.to_string()),
+            StoreError::Failed(_) | StoreError::Miss => self.stop(error.to_string()),
         }
     }
 

@@ -12,6 +12,8 @@ use waybill_protocol::decode;
 use waybill_storage::{HORIZON_KEY, LogPosition, StoreError, Table};
 
 use crate::background::Background;
+use crate::no_wait::Reach;
+use crate::reader::Reader;
 use crate::{Budget, options, store_error};
 
 pub(crate) const APPLIED_KEY: &[u8] = b"applied";
@@ -41,6 +43,10 @@ impl Database {
         let options = options::database(&background).map_err(store_error)?;
         let rocks = DB::open_cf_descriptors_read_only(&options, path, options::families(budget, &background), false);
         Ok(Self { rocks: rocks.map_err(store_error)?, background })
+    }
+
+    pub(crate) fn reader(&self) -> Reader<'_> {
+        Reader { database: self, reach: Reach::Disk }
     }
 
     pub(crate) fn family(&self, table: Table) -> &ColumnFamily {

@@ -117,7 +117,7 @@ impl Store for SetAside {
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
         match &self.database {
-            Some(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
+            Some(database) => Box::new(RocksRows::open(database.reader(), scan)),
             None => self.empty.scan(scan),
         }
     }

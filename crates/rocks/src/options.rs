@@ -10,6 +10,7 @@ use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
 use crate::background::{Background, Listener, SweeperFactory};
 use crate::by_key::set_filter_by_key;
+use crate::no_wait::use_own_files;
 
 const MIB: usize = 1 << 20;
 /// A version this large is kept in a blob file. Most deltas are far smaller, and most documents far larger.
@@ -39,7 +40,7 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     env.lower_thread_pool_cpu_priority();
 
     let mut options = Options::default();
-    options.set_env(&env);
+    use_own_files(&mut options);
     options.create_if_missing(true);
     options.create_missing_column_families(true);
     // With no write-ahead log, a crash falls back to the last flush, which must be one moment in every table.

@@ -1,16 +1,21 @@
 //! Scans, on RocksDB's iterators.
 
 use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
-use rust_rocksdb::{ColumnFamily, DB, DBRawIterator, ErrorKind, ReadOptions};
+use rust_rocksdb::{DBRawIterator, ErrorKind, ReadOptions};
 use waybill_storage::{Rows, Scan, StoreError};
 
+use crate::no_wait::Reach;
+use crate::reader::Reader;
 use crate::store_error;
 
 pub(crate) struct RocksRows<'a> {
     iterator: DBRawIterator<'a>,
     reverse: bool,
+    reach: Reach,
     /// Whether `advance` has reported the row that the first seek found.
     started: bool,
+    /// Whether the last seek or step found all that it needed in reach.
+    moved: Result<(), StoreError>,
     /// Absent if they are not counted.
     tombstones: Option<u64>,
 }
@@ -30,20 +35,16 @@ fn counting_tombstones(count: &mut Option<u64>, work: impl FnOnce()) {
     *count += total() - before;
 }
 
-pub(crate) fn holds_at_least(
-    database: &DB,
-    family: &ColumnFamily,
-    scan: Scan<'_>,
-    rows: u32,
-) -> Result<bool, StoreError> {
+pub(crate) fn holds_at_least(reader: Reader<'_>, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
     let mut options = ReadOptions::default();
     options.set_max_skippable_internal_keys(rows.into());
-    let mut scan = RocksRows::open_with(database, family, Scan { reverse: false, ..scan }, options);
+    let mut scan = RocksRows::open_with(reader, Scan { reverse: false, ..scan }, options);
     for found in 0..u64::from(rows) {
         if found + scan.tombstones_passed() >= rows.into() {
             break;
         }
         match scan.advance() {
+            Err(StoreError::Miss) => return Err(StoreError::Miss),
             Err(_) if scan.iterator.status().is_err_and(|error| error.kind() == ErrorKind::Incomplete) => break,
             Ok(false) => return Ok(found + scan.tombstones_passed() >= rows.into()),
             more => more?,
@@ -53,11 +54,11 @@ pub(crate) fn holds_at_least(
 }
 
 impl<'a> RocksRows<'a> {
-    pub(crate) fn open(database: &'a DB, family: &ColumnFamily, scan: Scan<'_>) -> Self {
-        Self::open_with(database, family, scan, ReadOptions::default())
+    pub(crate) fn open(reader: Reader<'a>, scan: Scan<'_>) -> Self {
+        Self::open_with(reader, scan, ReadOptions::default())
     }
 
-    fn open_with(database: &'a DB, family: &ColumnFamily, scan: Scan<'_>, mut options: ReadOptions) -> Self {
+    fn open_with(Reader { database, reach }: Reader<'a>, scan: Scan<'_>, mut options: ReadOptions) -> Self {
         options.set_iterate_upper_bound(scan.end);
         if scan.reverse {
             options.set_iterate_lower_bound(scan.start);
@@ -66,23 +67,24 @@ impl<'a> RocksRows<'a> {
         // version key. Every other scan must ignore them.
         options.set_total_order_seek(!scan.one_document || scan.reverse);
 
-        let mut iterator = database.raw_iterator_cf_opt(family, options);
-        let mut tombstones = (!scan.one_document).then_some(0);
+        let mut iterator = database.rocks.raw_iterator_cf_opt(database.family(scan.table), options);
+        let (mut tombstones, mut moved) = ((!scan.one_document).then_some(0), Ok(()));
         // An iterator that was never positioned has no rows.
         if scan.start < scan.end {
             let seek = || if scan.reverse { iterator.seek_to_last() } else { iterator.seek(scan.start) };
-            counting_tombstones(&mut tombstones, seek);
+            moved = reach.read(|| counting_tombstones(&mut tombstones, seek));
         }
-        Self { iterator, reverse: scan.reverse, started: false, tombstones }
+        Self { iterator, reverse: scan.reverse, reach, started: false, moved, tombstones }
     }
 }
 
 impl Rows for RocksRows<'_> {
     fn advance(&mut self) -> Result<bool, StoreError> {
-        if std::mem::replace(&mut self.started, true) && self.iterator.valid() {
+        if std::mem::replace(&mut self.started, true) && self.moved.is_ok() && self.iterator.valid() {
             let step = || if self.reverse { self.iterator.prev() } else { self.iterator.next() };
-            counting_tombstones(&mut self.tombstones, step);
+            self.moved = self.reach.read(|| counting_tombstones(&mut self.tombstones, step));
         }
+        self.moved.clone()?;
         if self.iterator.valid() {
             return Ok(true);
         }

@@ -5,16 +5,19 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
-use rust_rocksdb::{Range, ReadTier, SizeApproximationFlags as Sizes};
+use rust_rocksdb::ReadTier;
 use waybill_protocol::LogIndex;
-use waybill_storage::{CheckpointFile, GivenUp, LogPosition, ReplicaStore, Rows, Scan, Store, StoreError, Table};
+use waybill_storage::{CheckpointFile, GivenUp, LogPosition, Miss, ReplicaStore, Rows, Scan, Store, StoreError, Table};
 
 use crate::database::Database;
 use crate::directories::{self, Directories};
-use crate::rows::{self, RocksRows};
+use crate::no_wait::Reach;
+use crate::prefetcher::Prefetcher;
+use crate::reader::Reader;
+use crate::rows::RocksRows;
 use crate::upkeep::{Chore, Upkeep};
 use crate::writer::Writer;
-use crate::{Budget, given_up, io_error, store_error};
+use crate::{Budget, given_up, io_error};
 
 pub struct RocksStore {
     directories: Directories,
@@ -27,6 +30,7 @@ pub struct RocksStore {
 struct Open {
     writer: Writer,
     upkeep: Upkeep,
+    prefetcher: Prefetcher,
     database: Arc<Database>,
     checkpoint: Option<Checkpoint>,
 }
@@ -49,6 +53,14 @@ impl RocksStore {
         }
         store.database()?;
         Ok(store)
+    }
+
+    /// Brings these rows into memory if it can, and then calls `done`, on any thread.
+    pub fn prefetch(&mut self, misses: Vec<Miss>, done: impl FnOnce() + Send + Sync + 'static) {
+        match &mut self.open {
+            Ok(open) => open.prefetcher.send(misses, Box::new(done)),
+            Err(_) => done(),
+        }
     }
 
     /// Compacts everything now, and waits for it. Ordinary running never needs this.
@@ -96,33 +108,32 @@ impl Open {
     fn at(path: &Path, budget: Budget) -> Result<Self, StoreError> {
         let database = Arc::new(Database::open(path, budget)?);
         let (writer, upkeep) = (Writer::start(database.clone())?, Upkeep::start(database.clone())?);
-        Ok(Self { writer, upkeep, database, checkpoint: None })
+        Ok(Self { writer, upkeep, prefetcher: Prefetcher::new(database.clone()), database, checkpoint: None })
     }
 }
 
 impl Store for RocksStore {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        let database = self.database()?;
-        database.rocks.get_cf(database.family(table), key).map_err(store_error)
+        self.database()?.reader().get(table, key)
     }
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
         match self.database() {
-            Ok(database) => Box::new(RocksRows::open(&database.rocks, database.family(scan.table), scan)),
+            Ok(database) => Box::new(RocksRows::open(database.reader(), scan)),
             Err(error) => Box::new(error),
         }
     }
 
+    fn cached(&self) -> Option<Box<dyn Store + '_>> {
+        Some(Box::new(Reader { database: self.database().ok()?, reach: Reach::Memory }))
+    }
+
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
-        let database = self.database()?;
-        rows::holds_at_least(&database.rocks, database.family(scan.table), scan, rows)
+        self.database()?.reader().holds_at_least(scan, rows)
     }
 
     fn estimate_bytes(&self, scan: Scan<'_>) -> Result<u64, StoreError> {
-        let (database, range) = (self.database()?, [Range::new(scan.start, scan.end)]);
-        let all = Sizes::INCLUDE_MEMTABLE | Sizes::INCLUDE_FILES | Sizes::INCLUDE_BLOB_FILES;
-        let sizes = database.rocks.get_approximate_sizes_cf_with_flags(database.family(scan.table), all, &range);
-        Ok(sizes.map_err(store_error)?.into_iter().sum())
+        self.database()?.reader().estimate_bytes(scan)
     }
 }
 

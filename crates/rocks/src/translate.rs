@@ -48,7 +48,7 @@ pub(crate) fn translate<'a>(
                     batch.delete_cf(documents, key);
                 }
                 let scan = Scan { table: Table::Documents, start: newest, end, reverse: false, one_document: true };
-                let mut stored = RocksRows::open(&database.rocks, documents, scan);
+                let mut stored = RocksRows::open(database.reader(), scan);
                 while stored.advance()? {
                     batch.delete_cf(documents, stored.key());
                 }

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::io::ReadWriteFlags;
 use waybill_protocol::{LogIndex, Term, Timestamp};
 use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{
-    Batch, CheckpointFile, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Mutation, ReplicaStore, Scan, Store,
-    StoreError, Table, VersionKind, version_key,
+    Batch, CheckpointFile, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Miss, Mutation, ReplicaStore, Scan,
+    Store, StoreError, Table, VersionKind, version_key,
 };
 
 const DOCUMENTS: u32 = 3000;
@@ -398,4 +399,66 @@ fn tombstones_are_counted_and_a_probe_stops_among_them() {
         assert!(store.holds_at_least(from(&[0]), 16).unwrap());
         assert!(!store.holds_at_least(from(&[95]), 16).unwrap());
     }
+}
+
+/// Empties the kernel's cache of the store's files. Returns whether their file system can tell a miss from a hit.
+fn evict(directory: &Path) -> bool {
+    let files = std::fs::read_dir(directory.join("live")).unwrap().map(|entry| entry.unwrap().path());
+    for file in files.filter_map(|path| std::fs::File::open(path).ok()) {
+        file.sync_all().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+    let (file, mut byte) = (std::fs::File::open(largest_file(directory)).unwrap(), [0]);
+    let read = rustix::io::preadv2(&file, &mut [std::io::IoSliceMut::new(&mut byte)], 0, ReadWriteFlags::NOWAIT);
+    read != Err(rustix::io::Errno::OPNOTSUPP)
+}
+
+#[test]
+fn a_read_from_memory_gives_the_right_rows_or_a_miss_and_a_prefetch_ends_the_misses() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (open(directory.path()), model(1000));
+    fill(&mut store, 1000);
+    let mut blobs = Batch::default();
+    for number in 0..DOCUMENTS {
+        let key = version_key(&document(number), Timestamp(500), VersionKind::Whole);
+        let mut random = SmallRng::seed_from_u64(number.into());
+        let value: Vec<u8> = (0..2000).map(|_| random.random()).collect();
+        blobs.push(Mutation::Put { table: Table::Documents, key: &key, value: &value });
+    }
+    let blobs = blobs.into_entry();
+    model.apply_entry(&blobs).unwrap();
+    apply(&mut store, blobs, position(1001)).unwrap();
+    persist(&mut store);
+
+    let (mut misses, mut can_miss) = (0, false);
+    for (table, reverse) in Table::ALL.into_iter().flat_map(|table| [(table, false), (table, true)]) {
+        let scan = Scan { reverse, ..whole(table) };
+        let expected = rows(&model, scan).unwrap();
+        can_miss = evict(directory.path());
+        for attempt in 0.. {
+            assert!(attempt < 100, "prefetches do not help {scan:?}");
+            let (cached, mut found) = (store.cached().unwrap(), Vec::new());
+            let mut cursor = cached.scan(scan);
+            let end = loop {
+                match cursor.advance() {
+                    Ok(true) => found.push((cursor.key().to_vec(), cursor.value().to_vec())),
+                    end => break end,
+                }
+            };
+            drop(cursor);
+            drop(cached);
+            if end.is_ok() {
+                assert!(found == expected, "{scan:?}");
+                break;
+            }
+            assert!(matches!(end, Err(StoreError::Miss)) && expected.starts_with(&found), "{end:?} in {scan:?}");
+            misses += 1;
+            let (start, end, rows) = (scan.start.to_vec(), scan.end.to_vec(), 2 * found.len() + 1);
+            let (done, ended) = std::sync::mpsc::channel();
+            store.prefetch(vec![Miss::Scan { table, start, end, reverse, rows }], move || done.send(()).unwrap());
+            ended.recv().unwrap();
+        }
+    }
+    assert!(misses > 0 || !can_miss);
+    assert_same(&store, &model);
 }

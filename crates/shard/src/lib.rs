@@ -4,7 +4,8 @@
 //! step-down with its open transactions, its waiters and its unsent replies. So nothing here handles a change of role.
 //!
 //! Each request runs to its end against the store plus an overlay of rows that are not yet majority-committed, and its
-//! reply is held until all that it saw is. A request that meets a lock is parked, and later run again from the start.
+//! reply is held until all that it saw is. A request that meets a lock, or needs the disk, is parked, and later
+//! run again from the start.
 
 mod activity;
 mod cache;
@@ -41,6 +42,7 @@ mod outbox;
 mod overlay;
 mod passed;
 mod passed_on;
+mod prefetch;
 mod race;
 mod read;
 mod read_locks;
@@ -72,6 +74,7 @@ pub use hot::HotDocument;
 pub use lingering::is_lingering;
 pub use outbox::Round;
 pub use overlay::EntryNumber;
+pub use prefetch::{Prefetch, PrefetchId};
 pub use salvage::{Salvage, SalvagedWrite};
 pub use sealed::count_prepared;
 pub use shard::Shard;

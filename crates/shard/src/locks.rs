@@ -146,7 +146,7 @@ impl Locks {
                 let yields_to = if is_patient { age.after(LONE_WRITE_PATIENCE) } else { age };
                 self.by_key.entry(key.clone()).or_default().writers.insert((age, ticket), yields_to);
             }
-            Wait::Until(_) | Wait::Backlog(_) => {}
+            Wait::Until(_) | Wait::Backlog(_) | Wait::Disk(_) => {}
         }
     }
 

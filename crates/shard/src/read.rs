@@ -49,11 +49,14 @@ impl Shard {
         }
         let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
         self.admit(read, &search, time, progress)?;
-        if bookmark.is_none() && !matches!(read.yields, Yield::Stored) {
+        let begins_query = bookmark.is_none() && !matches!(read.yields, Yield::Stored);
+        if begins_query {
             self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
-            self.note_use(&search);
         }
         let (page, trail) = self.page(store, read, &search, bookmark, time)?;
+        if begins_query {
+            self.note_use(&search);
+        }
         if let Some(key) = key
             && page.resume.is_none()
             && trail.is_whole(&search)

@@ -11,19 +11,20 @@ use waybill_document::{
     Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, WorkMeter, field, plan, trusted,
 };
 use waybill_protocol::{Document, IndexId, Query, Rule, Tenure, Timestamp};
-use waybill_storage::{Scan, Table, versions_end};
+use waybill_storage::{Scan, StoreError, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
 use crate::documents::{DocumentScan, Documents, Version, was_deleted_since};
 use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::entries::EntryScan;
 use crate::escrow::Escrow;
-use crate::halt::{Result, fail};
+use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, collection_prefix, index_prefix};
 use crate::locks::LockKey;
 use crate::open::Writes;
 use crate::overlay::View;
 use crate::passed::Passed;
+use crate::prefetch::READ_AHEAD;
 use crate::sealed::SealedTransactions;
 use crate::statement::key_of;
 use crate::trail::Trail;
@@ -32,6 +33,8 @@ use crate::trail::Trail;
 const CACHED_PER_SEARCH: u32 = 32;
 /// A very long list of values gets longer turns, so that it takes about this many pages.
 const PAGES_OF_RANGES_MAX: usize = 32;
+/// The most that one search asks of the disk at once.
+const MISSES_MAX: usize = 256;
 
 /// A query with its plan.
 pub(crate) struct Search {
@@ -333,16 +336,26 @@ impl Search {
             legs_done: 0,
             ranges_done: 0,
             passed: Passed::default(),
+            misses_left: None,
         };
+        let ran = self.drive(&mut run, bookmark);
+        // Whatever it found after passing over a miss, an error included, is not the answer.
+        if run.misses_left.is_some() {
+            return Err(StoreError::Miss.into());
+        }
+        ran.map(|()| run.searched)
+    }
+
+    fn drive(&self, run: &mut Run<'_, '_, '_>, bookmark: Option<&Bookmark>) -> Result<()> {
         if let Access::Point(key) = &self.access {
             let version = run.fetch(key)?;
             // There is nothing after it, so whether the visitor wants more does not matter.
             let _ = run.offer(key.clone(), version, |_| Ok(true))?;
-            return Ok(run.searched);
+            return Ok(());
         }
         // Every page parses and plans the query again, which must not outweigh the rest.
         let ranges: usize = self.legs().iter().map(|leg| leg.plan.ranges.len()).sum();
-        run.rows_max = run.searched.rows + rows_max.max(ranges / PAGES_OF_RANGES_MAX);
+        run.rows_max = run.searched.rows + run.rows_max.max(ranges / PAGES_OF_RANGES_MAX);
         let mut stop = bookmark.map(|bookmark| &bookmark.stop);
         for (legs_done, leg) in self.legs().iter().enumerate().skip(stop.map_or(0, |stop| stop.legs_done)) {
             run.legs_done = legs_done;
@@ -351,7 +364,7 @@ impl Search {
                 break;
             }
         }
-        Ok(run.searched)
+        Ok(())
     }
 }
 
@@ -386,6 +399,8 @@ struct Run<'a, 'b, 'c> {
     legs_done: usize,
     ranges_done: usize,
     passed: Passed,
+    /// Present once a read has missed the cache. From then on the search only looks for more to prefetch.
+    misses_left: Option<usize>,
 }
 
 impl Run<'_, '_, '_> {
@@ -414,16 +429,16 @@ impl Run<'_, '_, '_> {
             }
             let flow = match index {
                 _ if start >= end => continue,
-                Some(index) => self.entries(plan, index, &start, &end)?,
+                Some(index) => self.entries(plan, index, &start, &end),
                 None if plan.listed
                     && *range == KeyRange::prefixed(range.start.clone())
                     && !self.search.collection.custody.twinned.may_contain(&range.start) =>
                 {
-                    self.document(DocumentKey::new(self.search.collection.id(), &range.start), &start, &end)?
+                    self.document(DocumentKey::new(self.search.collection.id(), &range.start), &start, &end)
                 }
-                None => self.documents(plan.reverse, start, end)?,
+                None => self.documents(plan.reverse, start, end),
             };
-            if flow.is_break() {
+            if self.read_ahead(flow, ControlFlow::Continue(()))?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
             // An empty range still cost a seek.
@@ -527,7 +542,18 @@ impl Run<'_, '_, '_> {
     fn fetch(&mut self, key: &DocumentKey) -> Result<Version> {
         self.searched.trail.note_fetch(key);
         let remember = self.searched.documents < CACHED_PER_SEARCH;
-        Ok(self.source.documents.at(self.source.view, key, self.source.time, remember)?)
+        let version = self.source.documents.at(self.source.view, key, self.source.time, remember);
+        self.read_ahead(version.map_err(Halt::from), Version::default())
+    }
+
+    /// Passes over a few misses, so that their rows are fetched together and not one after another.
+    fn read_ahead<T>(&mut self, read: Result<T>, nothing: T) -> Result<T> {
+        if !matches!(read, Err(Halt::Store(StoreError::Miss))) {
+            return read;
+        }
+        let left = self.misses_left.get_or_insert((READ_AHEAD * self.searched.rows).min(MISSES_MAX));
+        *left = left.checked_sub(1).ok_or(StoreError::Miss)?;
+        Ok(nothing)
     }
 
     fn offer(

@@ -28,6 +28,7 @@ use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
+use crate::prefetch::{Cached, Prefetch, PrefetchId, Prefetches};
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
@@ -37,14 +38,15 @@ use crate::status::ShardCounters;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
-use crate::waiting::Waiting;
+use crate::waiting::{Wait, Waiting};
 use crate::write::Liberties;
 use crate::{Requester, ShardConfig};
 
 /// How long an entry that no client is waiting for may wait for one to share its sync.
 const LINGER: Duration = Duration::from_millis(10);
 
-/// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation` and `poll_message`.
+/// One term's primary. After any `handle_*` call, ask `take_entry`, `take_confirmation`, `poll_prefetch` and
+/// `poll_message`.
 pub struct Shard {
     pub(crate) config: ShardConfig,
     pub(crate) group: GroupId,
@@ -71,6 +73,7 @@ pub struct Shard {
     pub(crate) often_shared: Contention,
     pub(crate) hotspots: crate::hot::Hotspots,
     pub(crate) waiting: Waiting,
+    pub(crate) prefetches: Prefetches,
     sightings: Sightings,
     pub(crate) turns: Turns,
     pub(crate) routers: Routers,
@@ -116,6 +119,7 @@ pub(crate) struct Progress {
     pub(crate) results: Vec<StatementResult>,
     pub(crate) last_statement_logged: bool,
     pub(crate) round: Option<Round>,
+    disk_waits: usize,
 }
 
 impl Shard {
@@ -165,6 +169,7 @@ impl Shard {
             often_shared: Contention::default(),
             hotspots: Default::default(),
             waiting: Waiting::default(),
+            prefetches: Prefetches::default(),
             sightings: Sightings::new(config.cache_bytes / 16),
             turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
@@ -241,6 +246,18 @@ impl Shard {
         self.run_woken(store)
     }
 
+    pub fn handle_prefetched(&mut self, store: &dyn Store, now: Now, id: PrefetchId) -> Result<(), StoreError> {
+        if id.term != self.term {
+            return Ok(());
+        }
+        self.now = now;
+        self.prefetches.end(id.ticket);
+        if let Some(task) = self.waiting.take(&mut self.locks, id.ticket) {
+            self.run_or_defer(store, task)?;
+        }
+        self.run_woken(store)
+    }
+
     pub fn handle_timeout(&mut self, store: &dyn Store, now: Now) -> Result<(), StoreError> {
         self.now = now;
         self.linger_until.take_if(|until| *until <= now.instant).inspect(|_| self.outbox.hurry(self.overlay.latest()));
@@ -309,6 +326,10 @@ impl Shard {
         self.outbox.handle_confirmed(through);
     }
 
+    pub fn poll_prefetch(&mut self) -> Option<Prefetch> {
+        self.prefetches.poll()
+    }
+
     pub fn poll_message(&mut self) -> Option<(LinkId, NodeMessage)> {
         self.outbox.poll()
     }
@@ -337,25 +358,31 @@ impl Shard {
             _ => ("a vote, a decision or a definition", None),
         };
         self.config.activity.begin(kind, collection, requester);
-        let outcome = self.metered(|shard, _| shard.serve(store, &mut task));
+        let cached = Cached::for_request(store, &task.request, task.progress.disk_waits);
+        let in_memory = cached.as_ref().map_or(store, |cached| cached);
+        let mut outcome = self.metered(|shard, _| shard.serve(store, in_memory, &mut task));
+        if let (Err(Halt::Store(StoreError::Miss)), Some(cached)) = (&outcome, cached) {
+            task.progress.disk_waits += 1;
+            outcome = Err(Wait::Disk(cached.into_misses()).into());
+        }
         self.config.activity.end();
         self.overlay.mark_boundary();
         self.finish(task, outcome)
     }
 
-    /// Returns the reply, and what it must wait for.
-    fn serve(&mut self, store: &dyn Store, task: &mut Task) -> Result<(Reply, Gate)> {
+    /// Returns the reply, and what it must wait for. `cached` may miss, so it is only for work that can stop at any read.
+    fn serve(&mut self, store: &dyn Store, cached: &dyn Store, task: &mut Task) -> Result<(Reply, Gate)> {
         let progress = &mut task.progress;
         Ok(match &task.request {
             Request::Read(read) => {
-                let page = self.read(store, read, progress)?;
+                let page = self.read(cached, read, progress)?;
                 self.counters.pages += 1;
                 let gate = self.gate_on_seen();
                 (Reply::Page(page), self.confirmed_if(matches!(read.time, ReadTime::Fresh { .. }), gate))
             }
             Request::Write(write) => match write.scope {
                 WriteScope::Alone { id, floor } => {
-                    let written = self.write_alone(store, write, id, floor, progress)?;
+                    let written = self.write_alone(store, cached, write, id, floor, progress)?;
                     // An entry that commits proves that we led. An answer without one is as fresh as a read.
                     (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
                 }
@@ -371,7 +398,7 @@ impl Shard {
                 } => {
                     let liberties = Liberties { may_advance, may_share, pins, deferred, rank: task.age };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
-                    let written = self.write_in_transaction(store, write, participation, snapshot, age, liberties);
+                    let written = self.write_in_transaction(cached, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));
                     (Reply::Written(written?), self.gate_on_seen())
                 }

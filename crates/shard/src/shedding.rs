@@ -10,7 +10,7 @@ use crate::shard::Shard;
 
 /// Requests that are parked, or have their replies held.
 const REQUESTS_MAX: usize = 100_000;
-/// How far the backlog may be behind. A burst stays well within this, and is only queued.
+/// How far the thread or the disk may be behind. A burst stays well within this, and is only queued.
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 impl Shard {
@@ -30,7 +30,10 @@ impl Shard {
             return Some(Failure::Overloaded);
         }
         // Work that has begun here is let in, or what it has cost so far would be wasted.
-        let is_late = self.waiting.backlog_due().is_some_and(|due| due + LATENESS_MAX <= self.now.instant);
+        let is_late = [self.waiting.backlog_due(), self.prefetches.backlog_began()]
+            .into_iter()
+            .flatten()
+            .any(|due| due + LATENESS_MAX <= self.now.instant);
         (is_new && is_late).then_some(Failure::Congested)
     }
 }

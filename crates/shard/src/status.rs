@@ -12,7 +12,7 @@ pub struct ShardStatus {
     pub outcomes: usize,
     /// Locks that are held or waited for.
     pub locks: usize,
-    /// Requests waiting for a lock or a turn.
+    /// Requests waiting for a lock, a turn or the disk.
     pub waiting: usize,
     pub overlay_bytes: usize,
     pub counters: ShardCounters,
@@ -46,6 +46,8 @@ pub struct ShardCounters {
     pub abandoned: u64,
     /// Requests that had to wait for the thread.
     pub backlogged: u64,
+    /// Times that a request was parked while rows were read from disk.
+    pub disk_waits: u64,
     pub overloaded: u64,
     pub ranges_handed_over: u64,
     pub orphans_deleted: u64,

@@ -10,11 +10,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, WriteScope};
-use waybill_storage::{Store, StoreError};
+use waybill_storage::{Miss, Store, StoreError};
 
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
+use crate::prefetch::{Prefetch, PrefetchId};
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
@@ -35,6 +36,8 @@ pub(crate) enum Wait {
     Until(Instant),
     /// For the thread, with this rank; see `effort`.
     Backlog(Instant),
+    /// For these rows to be brought into memory; see `prefetch`.
+    Disk(Vec<Miss>),
 }
 
 /// Names one spell of waiting.
@@ -94,14 +97,14 @@ impl Waiting {
         self.reviews.first().map(|&(at, _)| at)
     }
 
-    fn take(&mut self, locks: &mut Locks, ticket: Ticket) -> Option<Task> {
+    pub(crate) fn take(&mut self, locks: &mut Locks, ticket: Ticket) -> Option<Task> {
         let Parked { task, wait, review_at, .. } = self.parked.remove(&ticket)?;
         self.reviews.remove(&(review_at, ticket));
         self.by_request.remove(&(task.link, task.id));
         match &wait {
             Wait::ToWrite(key) => locks.dequeue(key, ticket, task.age),
             Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
-            Wait::ToRead(_) | Wait::Until(_) => {}
+            Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) => {}
         }
         Some(task)
     }
@@ -147,13 +150,19 @@ fn writer(request: &Request) -> Option<(Attempt, Timestamp)> {
 }
 
 impl Shard {
-    pub(crate) fn park(&mut self, task: Task, wait: Wait) {
+    pub(crate) fn park(&mut self, task: Task, mut wait: Wait) {
         self.waiting.last_ticket.0 += 1;
         let ticket = self.waiting.last_ticket;
         let review_at = match wait {
             Wait::Until(at) => at,
             Wait::Backlog(rank) => {
                 self.waiting.backlog.insert((rank, ticket));
+                NEVER
+            }
+            Wait::Disk(ref mut misses) => {
+                self.counters.disk_waits += 1;
+                let prefetch = Prefetch { id: PrefetchId { term: self.term, ticket }, misses: std::mem::take(misses) };
+                self.prefetches.begin(prefetch, self.now.instant);
                 NEVER
             }
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {

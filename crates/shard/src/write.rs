@@ -41,6 +41,7 @@ impl Shard {
     pub(crate) fn write_alone(
         &mut self,
         store: &dyn Store,
+        cached: &dyn Store,
         write: &Write,
         id: TransactionId,
         floor: Timestamp,
@@ -52,9 +53,9 @@ impl Shard {
         self.turns.check_rested(self.now.instant, progress.results.len() * ROWS_PER_BATCHED_STATEMENT)?;
         self.timeline.observe(floor);
         self.supersede_open(id);
-        let mut session = self.sessions.take(self.overlay.view(store), id.session)?;
+        let mut session = self.sessions.take(self.overlay.view(cached), id.session)?;
         let mut receipts = Receipts::new();
-        let ran = self.run_alone(store, write, id, &session, &mut receipts, progress);
+        let ran = self.run_alone(cached, write, id, &session, &mut receipts, progress);
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
             self.note_receipt(write.collection.id, id.session);

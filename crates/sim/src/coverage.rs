@@ -59,6 +59,7 @@ paths! {
     Replayed,
     KeptPageServed,
     Overloaded,
+    DiskWait,
     RangeHandedOver,
     OrphanDeleted,
     StepDown,

@@ -16,6 +16,7 @@ impl Shape {
             has_zones: false,
             latency_max: micros(500),
             sync_time_max: millis(1),
+            miss_chance: 0.0,
             node: NodeConfig::new(ReplicaConfig::new(GroupId(0), MemberId(1), 0)),
             router: waybill_router::Config::new(World::addresses(GroupId::CATALOG)),
         }
@@ -51,6 +52,7 @@ impl Shape {
         shape.router.sightings_from_groups = 3;
         shape.router.trim_margin = 0.0;
         shape.router.lock_reads_after = dice.pick(&[0, 1, 1, 16]);
+        vary(dice, &mut shape.miss_chance, &[0.02, 0.3]);
         shape
     }
 }

@@ -24,4 +24,4 @@ pub use replica_store::{CheckpointFile, GivenUp, LogPosition, ReplicaStore};
 pub use retention::{
     HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key, versions_end,
 };
-pub use store::{Rows, Scan, Store, StoreError, Table};
+pub use store::{Miss, Rows, Scan, Store, StoreError, Table};

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{VersionKind, split_version};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Table {
     /// Versions of documents; see `version_key`.
@@ -16,7 +18,7 @@ impl Table {
     pub const ALL: [Table; 3] = [Table::Documents, Table::Indexes, Table::Records];
 }
 
-/// A local failure. It is never an answer: the node must stop serving.
+/// A local failure. It is never an answer: but for the last two, the node must stop serving.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the store is damaged: {0}")]
@@ -26,6 +28,9 @@ pub enum StoreError {
     /// Only from a write, which changed nothing. The node waits for space and tries again.
     #[error("the store's disk is full")]
     Full,
+    /// Only from `Store::cached`.
+    #[error("the rows are not in memory")]
+    Miss,
 }
 
 /// The keys from `start` up to but not including `end`.
@@ -39,12 +44,63 @@ pub struct Scan<'a> {
     pub one_document: bool,
 }
 
+/// A read that missed the cache. Repeating it on another thread brings its rows into memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Miss {
+    Get {
+        table: Table,
+        key: Vec<u8>,
+    },
+    /// The first version in this range of `Table::Documents`, and those that it is a change to.
+    Version {
+        start: Vec<u8>,
+        end: Vec<u8>,
+    },
+    Scan {
+        table: Table,
+        start: Vec<u8>,
+        end: Vec<u8>,
+        reverse: bool,
+        rows: usize,
+    },
+}
+
+impl Miss {
+    /// More than one turn of a search can read.
+    const BYTES_MAX: usize = 16 << 20;
+
+    /// Reads the rows and discards them.
+    pub fn repeat(&self, store: &dyn Store) -> Result<(), StoreError> {
+        match *self {
+            Self::Get { table, ref key } => drop(store.get(table, key)?),
+            Self::Version { ref start, ref end } => {
+                let mut scan =
+                    store.scan(Scan { table: Table::Documents, start, end, reverse: false, one_document: true });
+                while scan.advance()? && matches!(split_version(scan.key()), Some((_, _, VersionKind::Delta))) {}
+            }
+            Self::Scan { table, ref start, ref end, reverse, mut rows } => {
+                let (mut scan, mut bytes) = (store.scan(Scan { table, start, end, reverse, one_document: false }), 0);
+                while rows > 0 && bytes < Self::BYTES_MAX && scan.advance()? {
+                    (rows, bytes) = (rows - 1, bytes + scan.value().len());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 /// Reading the store.
 pub trait Store {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
 
     /// Starts before the first row; the rows do not change while the scan is open.
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a>;
+
+    /// The same rows, except that a read which would wait for the disk fails at once with `StoreError::Miss`. A scan
+    /// is of no use after that. `None` if no read ever waits.
+    fn cached(&self) -> Option<Box<dyn Store + '_>> {
+        None
+    }
 
     /// About how much room these rows take, found without reading them. Zero if the store cannot tell.
     fn estimate_bytes(&self, _: Scan<'_>) -> Result<u64, StoreError> {

@@ -5,13 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
-use waybill_node::{Effect, Fatal, PeerMessage};
+use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
 use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
 use super::peers::Peers;
 use super::{Core, Mail};
+use crate::mailbox::Mailbox;
 use crate::net::{self, LinkEvent, Links, Listener, Party, SCRATCH_BYTES, Source};
 use crate::process::Clocks;
 
@@ -29,6 +30,7 @@ pub(super) struct EventLoop {
     pub peers: Peers,
     /// It was started as a replacement, and has not yet said that it has caught up.
     pub is_newcomer: bool,
+    pub mailbox: Mailbox<Mail>,
     pub inbox: Receiver<Mail>,
     pub log_jobs: Sender<LogJob>,
 }
@@ -118,6 +120,7 @@ impl EventLoop {
         for mail in self.inbox.try_iter() {
             match mail {
                 Mail::LogDone(result) => self.core.handle_log_done(now, result),
+                Mail::Prefetched(id) => self.core.handle_prefetched(now, id),
                 Mail::Visit(visit) => visit(&mut self.core, now),
                 Mail::Stop => {
                     tracing::info!("asked to stop");
@@ -178,6 +181,10 @@ impl EventLoop {
         while let Some(effect) = self.core.poll_effect() {
             match effect {
                 Effect::WriteLog(job) => self.log_jobs.send(job).expect("the log's thread never ends"),
+                Effect::Prefetch(Prefetch { id, misses }) => {
+                    let mailbox = self.mailbox.clone();
+                    self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
+                }
                 Effect::ToRouter { link, message } => links.send(link, &message),
                 Effect::ToPeer(message) => {
                     self.peers.links_with(message.to).for_each(|link| links.send(link, &message));

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use mio::Poll;
-use waybill_node::{Node, ReplicaConfig};
+use waybill_node::{Node, PrefetchId, ReplicaConfig};
 use waybill_protocol::Place;
 use waybill_rocks::RocksStore;
 use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
@@ -41,6 +41,7 @@ type Visit = Box<dyn FnOnce(&mut Core, waybill_protocol::Now) + Send>;
 
 enum Mail {
     LogDone(Result<(), LogError>),
+    Prefetched(PrefetchId),
     Visit(Visit),
     Stop,
 }
@@ -70,7 +71,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
     let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone(), vitals)?;
-    process::on_termination(move |_| mailbox.post(Mail::Stop))?;
+    let on_signal = mailbox.clone();
+    process::on_termination(move |_| on_signal.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
 
     let own = Party::Node(group, member);
@@ -82,7 +84,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
-    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, inbox, log_jobs }).run() {
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log_jobs }).run()
+    {
         Ok(()) => {
             tracing::info!("stopped");
             process::exit(0)

@@ -6,6 +6,7 @@ mod effort;
 mod escrow;
 mod kept_pages;
 mod moves;
+mod prefetch;
 mod primary;
 mod queries;
 mod read_locks;

@@ -16,6 +16,7 @@ use crate::dice::Dice;
 pub(crate) struct SimulatedStore {
     live: State,
     disk: Disk,
+    miss_chance: f64,
     applying: Option<Applying>,
     flush_requested: bool,
     checkpoint: Option<(BTreeMap<String, Bytes>, Readiness)>,
@@ -52,9 +53,17 @@ pub(super) struct Files {
 const POSITION_FILE: &str = "position";
 
 impl SimulatedStore {
-    pub(crate) fn open(disk: Disk) -> Self {
+    pub(crate) fn open(disk: Disk, miss_chance: f64) -> Self {
         let live = disk.drive().contents.store.flushed.clone();
-        Self { live, disk, applying: None, flush_requested: false, checkpoint: None, newly_applied: Vec::new() }
+        Self {
+            live,
+            disk,
+            miss_chance,
+            applying: None,
+            flush_requested: false,
+            checkpoint: None,
+            newly_applied: Vec::new(),
+        }
     }
 
     pub(crate) fn rows(&self) -> &MemoryStore {
@@ -134,6 +143,48 @@ impl Store for SimulatedStore {
             Ok(()) => self.live.rows.scan(scan),
             Err(error) => Box::new(error),
         }
+    }
+
+    fn cached(&self) -> Option<Box<dyn Store + '_>> {
+        (self.miss_chance > 0.0).then(|| Box::new(Forgetful(self)) as _)
+    }
+}
+
+/// Misses at random, also in the middle of a scan.
+#[derive(Clone, Copy)]
+struct Forgetful<'a>(&'a SimulatedStore);
+
+struct ForgetfulRows<'a>(Forgetful<'a>, Box<dyn Rows + 'a>);
+
+impl Forgetful<'_> {
+    fn recall(self) -> Result<(), StoreError> {
+        if self.0.disk.drive().dice.chance(self.0.miss_chance) { Err(StoreError::Miss) } else { Ok(()) }
+    }
+}
+
+impl Store for Forgetful<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.recall()?;
+        self.0.get(table, key)
+    }
+
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        Box::new(ForgetfulRows(*self, self.0.scan(scan)))
+    }
+}
+
+impl Rows for ForgetfulRows<'_> {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        self.0.recall()?;
+        self.1.advance()
+    }
+
+    fn key(&self) -> &[u8] {
+        self.1.key()
+    }
+
+    fn value(&self) -> &[u8] {
+        self.1.value()
     }
 }
 

@@ -46,6 +46,8 @@ pub(crate) struct Shape {
     pub has_zones: bool,
     pub latency_max: Duration,
     pub sync_time_max: Duration,
+    /// The chance that any one row is not in memory, whatever has been prefetched.
+    pub miss_chance: f64,
     /// Each node's identity and seed are filled in when it starts.
     pub node: NodeConfig,
     pub router: waybill_router::Config,
@@ -74,6 +76,7 @@ enum Event {
     Packet(links::Packet),
     Dial(links::Dialer),
     LogJobDone { node: usize, run: u32 },
+    Prefetched { node: usize, run: u32, id: waybill_node::PrefetchId },
     Upkeep { node: usize },
     Restart { node: usize },
     ToRouter { router: usize, run: u32, input: routers::Input },
@@ -181,6 +184,7 @@ impl World {
             }
             Event::Dial(dialer) => self.dial(dialer),
             Event::LogJobDone { node, run } => self.finish_log_job(node, run),
+            Event::Prefetched { node, run, id } => self.finish_prefetch(node, run, id),
             Event::Upkeep { node } => return self.keep_up(node),
             Event::Restart { node } => return self.start_node(node),
             Event::ToRouter { router, run, input } if self.routers[router].machine.run == run => {

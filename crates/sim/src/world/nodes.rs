@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, ReplicaStatus, State};
+use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, State};
 use waybill_protocol::{GroupId, LinkId, MemberId, RouterMessage, encode};
 use waybill_storage::{LogError, LogJob};
 
@@ -42,6 +42,7 @@ pub(super) enum Input {
     Peer(PeerMessage),
     PeerLost(MemberId),
     LogDone(Result<(), LogError>),
+    Prefetched(PrefetchId),
     FreeSpace(u64),
     Retire,
 }
@@ -134,7 +135,7 @@ impl World {
         (config.replica.addresses, config.replica.replaces) = (Self::addresses(host.group), host.replaces.clone());
         config.replica.addresses[host.member.0 as usize - 1].clone_from(&host.address);
         config.replica.place.zone = if self.shape.has_zones { host.member.0 as u32 } else { 0 };
-        let store = SimulatedStore::open(host.disk.clone());
+        let store = SimulatedStore::open(host.disk.clone(), self.shape.miss_chance);
         match Node::open(config, store, host.disk.clone(), host.disk.clone(), host.machine.clock.read(now)) {
             Ok(core) => host.process = Some(NodeProcess { core, inbox: Vec::new(), log_job: None, retiring: false }),
             Err(fatal) => return self.fail_node(node, &fatal),
@@ -194,6 +195,7 @@ impl World {
                 Input::Peer(message) => core.handle_peer_message(now, message),
                 Input::PeerLost(member) => core.handle_peer_lost(now, member),
                 Input::LogDone(result) => core.handle_log_done(now, result),
+                Input::Prefetched(id) => core.handle_prefetched(now, id),
                 Input::FreeSpace(bytes) => core.handle_free_space(bytes),
                 Input::Retire => {
                     *retiring = true;
@@ -245,6 +247,12 @@ impl World {
                 let duration = self.dice.span(micros(100)..=host.slow_disk.unwrap_or(self.shape.sync_time_max));
                 self.agenda.after(duration, Event::LogJobDone { node, run: host.machine.run });
             }
+            Effect::Prefetch(Prefetch { id, misses }) => {
+                let host = &self.nodes[node];
+                assert!(!misses.is_empty(), "{} parked a request with nothing to fetch", host.name());
+                let duration = self.dice.span(micros(100)..=host.slow_disk.unwrap_or(self.shape.sync_time_max));
+                self.agenda.after(duration, Event::Prefetched { node, run: host.machine.run, id });
+            }
         }
         Ok(())
     }
@@ -256,6 +264,12 @@ impl World {
         {
             let result = job.run(&mut host.disk);
             self.tell_node(node, Input::LogDone(result));
+        }
+    }
+
+    pub(super) fn finish_prefetch(&mut self, node: usize, run: u32, id: PrefetchId) {
+        if self.nodes[node].machine.run == run {
+            self.tell_node(node, Input::Prefetched(id));
         }
     }
 

@@ -262,6 +262,7 @@ impl World {
             coverage.add(Path::Replayed, shard.replayed_statements);
             coverage.add(Path::KeptPageServed, shard.kept_pages_served);
             coverage.add(Path::Overloaded, shard.overloaded);
+            coverage.add(Path::DiskWait, shard.disk_waits);
             coverage.add(Path::RangeHandedOver, shard.ranges_handed_over);
             coverage.add(Path::OrphanDeleted, shard.orphans_deleted);
         }

@@ -1,0 +1,118 @@
+// Table and blob files whose reads can be told not to wait for the disk. RocksDB's own cache-only reads cannot see the
+// kernel's page cache, which holds all the blobs that are in memory.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <memory>
+#include <string>
+#include <system_error>
+
+#include "rocksdb/env.h"
+#include "rocksdb/file_system.h"
+#include "rocksdb/options.h"
+
+using namespace rocksdb;
+
+// As in RocksDB's db/c.cc.
+struct rocksdb_options_t {
+  Options rep;
+};
+
+namespace {
+
+thread_local bool may_wait = true;
+thread_local bool has_missed = false;
+
+IOStatus Failure(const std::string& name) {
+  int code = errno;
+  std::string cause = std::generic_category().message(code);
+  return code == ENOENT ? IOStatus::PathNotFound(name, cause) : IOStatus::IOError(name, cause);
+}
+
+class File : public FSRandomAccessFile {
+ public:
+  File(std::string name, int fd) : name_(std::move(name)), fd_(fd) {}
+  ~File() override { close(fd_); }
+
+  IOStatus Read(uint64_t offset, size_t length, const IOOptions&, Slice* result, char* scratch,
+                IODebugContext*) const override {
+    *result = Slice(scratch, 0);
+    int flags = may_wait ? 0 : RWF_NOWAIT;
+    size_t done = 0;
+    while (done < length) {
+      iovec rest{scratch + done, length - done};
+      ssize_t read = preadv2(fd_, &rest, 1, offset + done, flags);
+      if (read > 0) {
+        done += read;
+      } else if (flags != 0 && (read == 0 || errno == EOPNOTSUPP)) {
+        // Some file systems cannot tell, and Linux 5.9 and 5.10 may report an end that is none.
+        flags = 0;
+      } else if (read == 0) {
+        break;
+      } else if (flags != 0 && errno == EAGAIN) {
+        has_missed = true;
+        return IOStatus::IOError("not in memory");
+      } else if (errno != EINTR) {
+        return Failure(name_);
+      }
+    }
+    *result = Slice(scratch, done);
+    return IOStatus::OK();
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t length, const IOOptions&, IODebugContext*) override {
+    // Even starting to read can wait, for memory or for room in the disk's queue.
+    return !may_wait || readahead(fd_, offset, length) == 0 ? IOStatus::OK() : Failure(name_);
+  }
+
+  void Hint(AccessPattern pattern) override {
+    if (pattern == kRandom) posix_fadvise(fd_, 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  IOStatus GetFileSize(uint64_t* size) override {
+    struct stat status;
+    if (fstat(fd_, &status) != 0) return Failure(name_);
+    *size = status.st_size;
+    return IOStatus::OK();
+  }
+
+ private:
+  std::string name_;
+  int fd_;
+};
+
+struct Files : FileSystemWrapper {
+  Files() : FileSystemWrapper(FileSystem::Default()) {}
+
+  IOStatus NewRandomAccessFile(const std::string& name, const FileOptions&, std::unique_ptr<FSRandomAccessFile>* file,
+                               IODebugContext*) override {
+    int fd = TEMP_FAILURE_RETRY(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+    if (fd < 0) return Failure(name);
+    *file = std::make_unique<File>(name, fd);
+    return IOStatus::OK();
+  }
+
+  void SupportedOps(int64_t& operations) override { operations = 1 << FSSupportedOps::kFSPrefetch; }
+
+  const char* Name() const override { return "waybill.files"; }
+};
+
+}  // namespace
+
+// Threads and their priorities stay those of the default environment.
+extern "C" void waybill_use_own_files(rocksdb_options_t* options) {
+  static Env* env = NewCompositeEnv(std::make_shared<Files>()).release();
+  options->rep.env = env;
+}
+
+extern "C" void waybill_forbid_waiting() { may_wait = has_missed = false; }
+
+// Returns whether a read has missed since waiting was forbidden.
+extern "C" bool waybill_allow_waiting() {
+  may_wait = true;
+  return has_missed;
+}

@@ -1,0 +1,155 @@
+//! Reads from disk, kept off the primary's thread.
+//!
+//! Reads and statements run against what the store has in memory. One that misses is parked, as if it had met a lock,
+//! while other threads repeat the reads that missed and discard the rows. Then it runs again from the start.
+//!
+//! Invariant: no answer rests on a prefetch. It changes only what is in memory, so it may fail, be overtaken by a
+//! write, or have its rows evicted again. A request that keeps missing is in the end allowed to wait for the disk.
+//!
+//! Votes and decisions change state between their reads, so they always wait. They read only the documents and the
+//! session that their transaction has just used.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+
+use waybill_protocol::{Instant, Request, Term};
+use waybill_storage::{Miss, Rows, Scan, Store, StoreError, Table};
+
+use crate::waiting::Ticket;
+
+/// After a miss, this many times as much is fetched as the request had read. So it runs again only a few times,
+/// however long its scan, and one that wants a single document fetches no other.
+pub(crate) const READ_AHEAD: usize = 3;
+/// How often a read, or each statement of a batch, may be parked for a miss.
+const PARKS_MAX: usize = 16;
+const CROWD: usize = 64;
+
+/// Reads to repeat away from the primary's thread, in any order. When all have ended, well or not, hand back `id`.
+#[derive(Debug)]
+pub struct Prefetch {
+    pub id: PrefetchId,
+    pub misses: Vec<Miss>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PrefetchId {
+    pub(crate) term: Term,
+    pub(crate) ticket: Ticket,
+}
+
+/// The prefetches that have not ended, including those of requests that have been cancelled.
+#[derive(Default)]
+pub(crate) struct Prefetches {
+    unsent: VecDeque<Prefetch>,
+    began: BTreeMap<Ticket, Instant>,
+}
+
+impl Prefetches {
+    pub(crate) fn begin(&mut self, prefetch: Prefetch, now: Instant) {
+        self.began.insert(prefetch.id.ticket, now);
+        self.unsent.push_back(prefetch);
+    }
+
+    pub(crate) fn poll(&mut self) -> Option<Prefetch> {
+        self.unsent.pop_front()
+    }
+
+    pub(crate) fn end(&mut self, ticket: Ticket) {
+        self.began.remove(&ticket);
+    }
+
+    /// Since when a crowd of them has been waiting. A few that are old may only be long scans.
+    pub(crate) fn backlog_began(&self) -> Option<Instant> {
+        self.began.values().nth(CROWD).copied()
+    }
+}
+
+/// What the store has in memory, for one run of one request. It notes the reads that miss.
+pub(crate) struct Cached<'a> {
+    store: Box<dyn Store + 'a>,
+    rows_read: Cell<usize>,
+    misses: RefCell<Vec<Miss>>,
+}
+
+impl<'a> Cached<'a> {
+    /// `None` if the request is to wait for the disk.
+    pub(crate) fn for_request(store: &'a dyn Store, request: &Request, times_parked: usize) -> Option<Self> {
+        let statements = match request {
+            Request::Read(_) => 1,
+            Request::Write(write) => write.statements.len(),
+            _ => 0,
+        };
+        let store = (times_parked < PARKS_MAX * statements).then(|| store.cached())??;
+        Some(Self { store, rows_read: Cell::new(0), misses: RefCell::default() })
+    }
+
+    pub(crate) fn into_misses(self) -> Vec<Miss> {
+        self.misses.into_inner()
+    }
+
+    fn noting<T>(&self, read: Result<T, StoreError>, miss: impl FnOnce() -> Miss) -> Result<T, StoreError> {
+        if matches!(read, Err(StoreError::Miss)) {
+            self.misses.borrow_mut().push(miss());
+        }
+        read
+    }
+}
+
+impl Store for Cached<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.noting(self.store.get(table, key), || Miss::Get { table, key: key.to_vec() })
+    }
+
+    fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
+        let Scan { table, start, end, reverse, one_document } = scan;
+        let (rows, bounds) = (self.store.scan(scan), [start, end].concat());
+        Box::new(CachedRows { cached: self, rows, table, bounds, end_at: start.len(), reverse, one_document })
+    }
+
+    fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
+        self.noting(self.store.holds_at_least(scan, rows), || miss_of(Scan { reverse: false, ..scan }, rows as usize))
+    }
+
+    fn estimate_bytes(&self, scan: Scan<'_>) -> Result<u64, StoreError> {
+        self.store.estimate_bytes(scan)
+    }
+}
+
+struct CachedRows<'a> {
+    cached: &'a Cached<'a>,
+    rows: Box<dyn Rows + 'a>,
+    table: Table,
+    /// The scan's start and then its end.
+    bounds: Vec<u8>,
+    end_at: usize,
+    reverse: bool,
+    one_document: bool,
+}
+
+impl Rows for CachedRows<'_> {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        let Self { cached, table, reverse, one_document, .. } = *self;
+        cached.rows_read.set(cached.rows_read.get() + 1);
+        cached.noting(self.rows.advance(), || {
+            let (start, end) = self.bounds.split_at(self.end_at);
+            miss_of(Scan { table, start, end, reverse, one_document }, (1 + READ_AHEAD) * cached.rows_read.get())
+        })
+    }
+
+    fn key(&self) -> &[u8] {
+        self.rows.key()
+    }
+
+    fn value(&self) -> &[u8] {
+        self.rows.value()
+    }
+
+    fn tombstones_passed(&self) -> u64 {
+        self.rows.tombstones_passed()
+    }
+}
+
+fn miss_of(Scan { table, start, end, reverse, one_document }: Scan<'_>, rows: usize) -> Miss {
+    let (start, end) = (start.to_vec(), end.to_vec());
+    if one_document { Miss::Version { start, end } } else { Miss::Scan { table, start, end, reverse, rows } }
+}
