@@ -1,10 +1,13 @@
 """Runs Waybill and MongoDB alternately, each run on a fresh cluster, and then tabulates and plots the results.
 
+A run of every part on both systems also rewrites the tables and plots of docs/performance.md.
+
 flat       the main job, flat out
 ladder     the main job at rising rates, until the p99 of a move passes 25 ms
 hot        every move increments one document
 contended  every move reads one document, and then writes it
 stock      those again through MongoDB's Go driver, with 3,000 writes a second in place of the ladder
+go-ladder  the ladder through that driver
 failover   a primary is killed at peak, which is 70% of the ladder's highest rate
 freeze     the same with SIGSTOP, which closes no sockets, like a machine that falls silent
 burst      twice the peak for ten seconds
@@ -21,8 +24,9 @@ from pathlib import Path
 from benchmarks import plots
 from benchmarks.measure import WAYBILL, System
 from benchmarks.parts import PARTS, Round
+from benchmarks.publish import publish
 from benchmarks.results import Results
-from benchmarks.summary import summarise
+from benchmarks.summary import against_targets, gates, summarise
 from drills.cluster import REPOSITORY, ClusterError
 
 
@@ -35,18 +39,26 @@ def main() -> None:
     systems = [System(name, options.port, binaries[name], dict(options.set)) for name in options.systems]
     peaks = {name: int(rate) for name, rate in options.peak}
 
+    began, troubles = time.monotonic(), []
     for part in options.parts:
         for _ in range(options.rounds):
             number = 1 + max((run["round"] for run in results.select(part=part)), default=0)
             try:
                 Round(part, number, systems, results, options.seconds, peaks).run()
             except ClusterError as error:
-                sys.exit(str(error))
+                print(error, file=sys.stderr)
+                troubles.append(f"{part} {number}: {str(error).splitlines()[0]}")
 
-    table = summarise(results)
+    table, targets = summarise(results), against_targets(results)
     (options.output / "summary.md").write_text(table)
     plots.draw(results, options.output)
-    print(f"\n{table}\nThe runs, this table and the plots are in {options.output}")
+    print(f"\n{table}\n{targets}")
+    print(f"After {(time.monotonic() - began) / 60:.0f} minutes, the runs, a table and the plots are in {options.output}")
+    if troubles:
+        sys.exit("\n".join(["These rounds did not finish, so the docs are unchanged:", *troubles]))
+    if options.parts == PARTS and {"waybill", "mongodb"} <= set(options.systems):
+        publish(options.output, {"targets": targets, "gates": gates(results)})
+        print("They are in docs/performance.md too. Check its text against them.")
 
 
 def parse_options() -> argparse.Namespace:

@@ -1,16 +1,19 @@
 """The parts of the comparison. Each method makes one round of its part, taking the systems in turn."""
 
 import dataclasses
+import os
 
 from benchmarks.measure import KILL_AT_S, Load, System, measure
 from benchmarks.results import Results, on_target
 
-PARTS = ["flat", "ladder", "hot", "contended", "stock", "failover", "freeze", "burst", "overload", "apart"]
+PARTS = ["flat", "ladder", "hot", "contended", "stock", "go-ladder"]
+PARTS += ["failover", "freeze", "burst", "overload", "apart"]
 LIGHT_RATE = 3000
 LADDERS = {
     "mongodb": [2000, LIGHT_RATE, 4000, 5000, 6000, 8000, 10_000],
     "waybill": [LIGHT_RATE, 10_000, 24_000, 32_000, 36_000, 40_000, 45_000, 50_000, 60_000, 70_000],
 }
+GO_LADDERS = LADDERS | {"waybill": [LIGHT_RATE, 8000, 12_000, 15_000, 18_000, 21_000, 24_000, 28_000, 32_000, 40_000]}
 
 
 @dataclasses.dataclass
@@ -24,17 +27,16 @@ class Round:
     peaks: dict[str, int]
 
     def run(self) -> None:
-        getattr(self, self.part)()
+        getattr(self, self.part.replace("-", "_"))()
 
     def flat(self) -> None:
         self._each(Load(self.seconds, clients=128))
 
     def ladder(self) -> None:
-        """Each system climbs until it misses the target, though always as far as the light rate."""
-        for system in self.systems:
-            for rate in LADDERS["waybill" if system.binary else "mongodb"]:
-                if not on_target(self._one(system, Load(self.seconds, rate=rate))) and rate >= LIGHT_RATE:
-                    break
+        self._climb(LADDERS, "bench")
+
+    def go_ladder(self) -> None:
+        self._climb(GO_LADDERS, "stock")
 
     def hot(self) -> None:
         self._each(Load(self.seconds, "hot", clients=64))
@@ -68,17 +70,28 @@ class Round:
 
     def apart(self) -> None:
         """MongoDB is left out, as its members share an address with their clients."""
+        if os.geteuid() != 0:
+            print("apart needs root, and is left out")
+            return
         for system in self.systems:
             if system.binary:
                 self._one(system, Load(self.seconds, rate=self._peak(system), event="apart"))
                 self._one(system, Load(self.seconds, "hot", clients=64, event="apart"))
 
+    def _climb(self, ladders: dict[str, list[int]], driver: str) -> None:
+        """Each system climbs until it misses the target, though always as far as the light rate."""
+        for system in self.systems:
+            for rate in ladders["waybill" if system.binary else "mongodb"]:
+                if not on_target(self._one(system, Load(self.seconds, rate=rate, driver=driver))) and rate >= LIGHT_RATE:
+                    break
+
     def _peak(self, system: System) -> int:
+        """A system that held the target at no rate is given 70% of the lowest that it was offered."""
         if peak := self.peaks.get(system.name) or self.results.peak(system.name):
             return peak
-        raise SystemExit(
-            f"{self.part} needs a ladder on which {system.name} held the p99, or --peak {system.name}=RATE"
-        )
+        if rates := [run["rate"] for run in self.results.select(part="ladder", system=system.name)]:
+            return round(0.7 * min(rates))
+        raise SystemExit(f"{self.part} needs a ladder for {system.name}, or --peak {system.name}=RATE")
 
     def _each(self, load: Load) -> None:
         for system in self.systems:

@@ -23,9 +23,9 @@ class Results:
     def systems(self, **wanted) -> list[str]:
         return list(dict.fromkeys(run["system"] for run in self.select(**wanted)))
 
-    def highest_rates(self, system: str) -> list[int]:
+    def highest_rates(self, system: str, part: str = "ladder") -> list[int]:
         """For each round, the highest rate of its ladder that was on target."""
-        ladder = self.select(part="ladder", system=system)
+        ladder = self.select(part=part, system=system)
         rounds = dict.fromkeys(run["round"] for run in ladder)
         return [max((r["rate"] for r in ladder if r["round"] == n and on_target(r)), default=0) for n in rounds]
 
