@@ -39,13 +39,14 @@ def slow_disk(program, directory, delay_us):
     run("mkfs.ext4", "-q", "-b", 4096, "-E", "lazy_itable_init=0,lazy_journal_init=0", backing)
     with contextlib.ExitStack() as undo:
         server = subprocess.Popen([program, backing, device, str(delay_us)])
-        undo.callback(server.terminate)
+        undo.callback(server.kill)
         while device.stat().st_size == 0 and server.poll() is None:
             time.sleep(0.05)
+        undo.callback(run, "umount", "--lazy", device)
         loop = run("losetup", "--find", "--show", "--direct-io=on", "--sector-size=4096", device)
         undo.callback(run, "losetup", "--detach", loop)
         run("mount", loop, disk)
-        undo.callback(run, "umount", "--lazy", disk)
+        undo.callback(run, "umount", disk)
         yield lambda: server.send_signal(signal.SIGUSR1)
 
 

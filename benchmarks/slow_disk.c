@@ -52,6 +52,6 @@ int main(int count, char **words) {
   delay_us = atoi(words[3]);
   signal(SIGUSR1, end_delay);
   struct fuse_operations operations = {.init = configure, .getattr = describe, .read = slow_read, .write = plain_write};
-  char *options[] = {words[0], "-f", "-o", "max_threads=256", words[2]};
+  char *options[] = {words[0], "-f", "-o", "max_threads=256,max_idle_threads=256", words[2]};
   return fuse_main(5, options, &operations, NULL);
 }
