@@ -302,3 +302,11 @@ def test_splits_and_what_the_config_database_shows(client, stock):
     assert [change["details"]["from"] for change in recent][-2:] == ["g0", "g0"]
     with fails(70):
         move(stock, "g9")
+
+
+def test_a_collections_entry_always_has_room_for_a_move(client, db):
+    with fails(10334):
+        db.create_collection("wordy", validator={"a": {"$ne": "x" * ((16 << 20) - 400)}})
+    keyed = shard(db.keyed, {"k": 1})
+    with fails(2, mentioning="bound"):
+        client.admin.command("split", keyed.full_name, middle={"k": "x" * 3_000_000})

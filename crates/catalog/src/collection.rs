@@ -12,6 +12,11 @@ use waybill_protocol::{
 use crate::fields::{array_of, list, malformed, number, owned, shared};
 use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves};
 
+/// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
+const DEFINITION_BYTES_MAX: usize = 4 << 20;
+const RANGES_BYTES_MAX: usize = 8 << 20;
+const RANGE_OVERHEAD_BYTES: usize = 32;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionEntry {
     pub namespace: String,
@@ -178,6 +183,20 @@ impl CollectionEntry {
     /// A split changes no key's owner, so groups need not hear of it.
     pub fn split(&self, points: &[Document]) -> Result<Self> {
         Ok(Self { layout: self.layout.split(points)?, ..self.revised() })
+    }
+
+    pub fn check_size(&self) -> Result<()> {
+        let definition = self.options.len() + self.indexes.iter().map(|index| index.spec.len()).sum::<usize>();
+        let ranges = self.layout.ranges.iter().map(|range| RANGE_OVERHEAD_BYTES + range.min.len()).sum();
+        for (what, bytes, limit) in
+            [("options and indexes", definition, DEFINITION_BYTES_MAX), ("ranges' bounds", ranges, RANGES_BYTES_MAX)]
+        {
+            if bytes > limit {
+                let message = format!("a collection's {what} may take {} MiB", limit >> 20);
+                return Err(Error::new(Code::BSONObjectTooLarge, message));
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the choice between the two outcomes to the donor, which makes it once.

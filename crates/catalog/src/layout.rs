@@ -9,6 +9,9 @@ use waybill_protocol::{Document, GroupId};
 
 use crate::fields::{array_of, group_id, list, malformed, owned, shared};
 
+/// An entry repeats the bounds of its latest moves.
+const BOUND_BYTES_MAX: usize = 2 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub shard_key: Option<Document>,
@@ -161,7 +164,7 @@ impl Layout {
     }
 
     pub(crate) fn can_start_at(&self, min: &[u8]) -> bool {
-        self.required_pattern().is_ok_and(|key| self.end_at(&key, min).is_none())
+        min.len() <= BOUND_BYTES_MAX && self.required_pattern().is_ok_and(|key| self.end_at(&key, min).is_none())
     }
 
     /// The place after the range that then ends at `max`.
@@ -178,6 +181,9 @@ impl Layout {
         }
         if self.end_at(&key, min.as_bytes()).is_some() {
             return Err(Error::new(Code::BadValue, "no range can start at the greatest key"));
+        }
+        if min.as_bytes().len() > BOUND_BYTES_MAX {
+            return Err(Error::new(Code::BadValue, format!("a range's bound may have {BOUND_BYTES_MAX} bytes")));
         }
         let (starts, start) = (self.starts(&key)?, key.encode_bound(min)?);
         let place = place_of(&starts, &start);

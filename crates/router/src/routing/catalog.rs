@@ -121,6 +121,7 @@ impl Worker {
     /// Whether `next` was stored: it is not if someone else changed the entry after the revision that it follows.
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let collections = SystemCollection::Collections;
+        next.check_size()?;
         if next.disturbed_move().is_some() {
             // An operator waits for this change, and whoever wanted the move will try again.
             if let Some(route) = self.load_route(&next.namespace).await? {
