@@ -253,3 +253,14 @@ def test_write_concerns(collection):
         collection.with_options(write_concern=WriteConcern(w=40)).insert_one({})
     with fails(79):
         collection.with_options(write_concern=WriteConcern(w="moon")).insert_one({})
+
+
+def test_an_upsert_takes_nothing_from_a_filter_that_is_plainly_false(db):
+    db.things.update_one({"a": 1, "b": {"$all": []}}, {"$set": {"z": 1}}, upsert=True)
+    assert db.things.find_one({}, {"_id": 0}) == {"z": 1}
+
+
+def test_a_rename_with_nothing_to_move_still_conflicts(db):
+    db.things.insert_one({"a": [1, 2]})
+    with fails(40):
+        db.things.update_one({"a": 1}, {"$rename": {"x": "a.0"}, "$set": {"a.$": 7}})

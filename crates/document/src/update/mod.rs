@@ -15,6 +15,7 @@ use self::modifications::Modifications;
 use crate::{
     DOCUMENT_BYTES_MAX, Error, Filter, Result,
     expression::Scope,
+    filter::Condition,
     pipeline::Reshape,
     validate::{check_depth, check_id, with_id},
     value::{Kind, Value, ValueBuf},
@@ -76,7 +77,10 @@ impl Update {
     /// The document to insert when nothing matched: the update, applied to the filter's equalities.
     pub fn upsert(&self, filter: &Filter, context: &UpdateContext, new_id: ObjectId) -> Result<RawDocumentBuf> {
         work::bounded(|| {
-            let wanted = |path: &str| !self.is_replacement() || crate::path::is_within(path, "_id");
+            // MongoDB has simplified such a filter to `false` by now, and so finds no equalities in it.
+            let is_false =
+                filter.root.conjuncts().iter().any(|part| matches!(part, Condition::Or(it) if it.is_empty()));
+            let wanted = |path: &str| !is_false && (!self.is_replacement() || crate::path::is_within(path, "_id"));
             let seed = Modifications::seed(filter.equalities().filter(|(path, _)| wanted(path)), context)?;
             let created = self.run((&seed).into(), None, context)?;
             let new_id = ValueBuf::from(RawBsonRef::ObjectId(new_id));

@@ -78,11 +78,14 @@ impl Modifications {
         context: &UpdateContext,
     ) -> Result<RawDocumentBuf> {
         let mut edits = SmallVec::<[Edit; 8]>::new();
-        let mut expanded = false;
+        let (mut expanded, mut idle_targets) = (false, Vec::new());
         for (path, operation) in &self.list {
             match operation {
                 Operation::RenameFrom(source) => {
-                    let Some(value) = renamed(document, source, path)? else { continue };
+                    let Some(value) = renamed(document, source, path)? else {
+                        idle_targets.push(&**path);
+                        continue;
+                    };
                     // Unlike `$set`, a rename counts as a change even if the value is the same.
                     ensure_id_kept(!path::is_within(path, "_id") || document.get("_id").is_missing())?;
                     edits.push(Edit::set(path, value));
@@ -97,7 +100,10 @@ impl Modifications {
         }
         if expanded {
             edits.sort_by(|a, b| path_order(&a.path, &b.path));
-            edits.windows(2).try_for_each(|pair| check_apart(&pair[0].path, &pair[1].path))?;
+            // The target of a rename conflicts even if there is nothing to move.
+            let mut paths: Vec<_> = edits.iter().map(|edit| &*edit.path).chain(idle_targets).collect();
+            paths.sort_by(|a, b| path_order(a, b));
+            paths.windows(2).try_for_each(|pair| check_apart(pair[0], pair[1]))?;
         }
         edits.retain(|edit| filter.is_none() || !matches!(*edit.operation, Operation::SetOnInsert(_)));
         let updated = splice(document, &edits, context)?;
