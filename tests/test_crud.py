@@ -264,3 +264,13 @@ def test_a_rename_with_nothing_to_move_still_conflicts(db):
     db.things.insert_one({"a": [1, 2]})
     with fails(40):
         db.things.update_one({"a": 1}, {"$rename": {"x": "a.0"}, "$set": {"a.$": 7}})
+
+
+def test_an_empty_timestamp_is_given_the_time_in_a_whole_document(collection):
+    empty = Timestamp(0, 0)
+    collection.insert_one({"_id": empty, "at": empty, "inner": {"at": empty}})
+    inserted = collection.find_one({"_id": empty, "inner.at": empty})["at"]
+    collection.replace_one({"_id": empty}, {"at": empty})
+    assert empty < inserted < collection.find_one()["at"]
+    collection.update_one({"_id": empty}, {"$set": {"at": empty}})
+    assert collection.find_one()["at"] == empty

@@ -138,7 +138,7 @@ impl Client {
         &mut self,
         (database, collection): (&str, &str),
         batch: &Batch,
-        InsertMode { ordered, validated, allows_twins }: InsertMode,
+        InsertMode { ordered, validated, restores }: InsertMode,
     ) -> Result<Vec<(usize, Refusal)>> {
         self.writes += 1;
         let mut command = rawdoc! {
@@ -148,8 +148,9 @@ impl Client {
             "writeConcern": {"w": "majority"},
             "documents": batch.documents.iter().collect::<RawArrayBuf>(),
         };
-        if allows_twins {
+        if restores {
             command.append(cstr!("allowTwins"), true);
+            command.append(cstr!("bypassEmptyTsReplacement"), true);
         }
         if self.has_retryable_writes()? {
             command.append(cstr!("txnNumber"), self.writes);
@@ -177,8 +178,8 @@ impl Client {
 pub(crate) struct InsertMode {
     pub(crate) ordered: bool,
     pub(crate) validated: bool,
-    /// Only Waybill knows this: documents with different shard keys may share an `_id`, even in one group.
-    pub(crate) allows_twins: bool,
+    /// Only for Waybill: empty timestamps stay so, and documents with different shard keys may share an `_id`.
+    pub(crate) restores: bool,
 }
 
 impl Refusal {

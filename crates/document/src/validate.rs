@@ -58,6 +58,25 @@ pub fn storable(document: &RawDocument, new_id: impl FnOnce() -> ObjectId) -> Re
     Ok(stored)
 }
 
+/// A copy with the time in place of each top-level `Timestamp(0, 0)` but an `_id`, if there are any.
+pub fn fill_timestamps(
+    document: &RawDocument,
+    mut now: impl FnMut() -> bson::Timestamp,
+) -> Option<bson::RawDocumentBuf> {
+    let is_empty = |name: &[u8], value: Value| value.kind == Kind::Timestamp && value.bytes == [0; 8] && name != b"_id";
+    let document = Value::from(document);
+    document.elements().find(|element| is_empty(element.name, element.value))?;
+    let mut writer = Writer::with_capacity(document.bytes.len());
+    for element in document.elements() {
+        if is_empty(element.name, element.value) {
+            writer.field(element.key(), ValueBuf::from(RawBsonRef::Timestamp(now())).view());
+        } else {
+            writer.raw(element.raw);
+        }
+    }
+    Some(writer.finish())
+}
+
 /// The document with this `_id`, in first place.
 pub(crate) fn with_id(id: Value, document: Value) -> bson::RawDocumentBuf {
     let mut writer = Writer::with_capacity(document.bytes.len() + id.bytes.len() + 5);

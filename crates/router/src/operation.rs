@@ -33,6 +33,8 @@ pub struct Operation {
     pub(crate) needs_same_definition: bool,
     /// `bypassDocumentValidation`: its writes are not checked by their collections' validators.
     pub unvalidated: bool,
+    /// Unless `bypassEmptyTsReplacement`: a whole document's empty timestamps are given the time.
+    pub fills_timestamps: bool,
     /// `allowTwins`: an insert may share its `_id` with a document that has another shard key, even in one group.
     pub allows_twins: bool,
     /// `allowDiskUse`.
@@ -138,6 +140,7 @@ impl Worker {
             sent_after: None,
             needs_same_definition: false,
             unvalidated: false,
+            fills_timestamps: false,
             allows_twins: false,
             may_spill: true,
             tenant: None,

@@ -9,7 +9,7 @@ use waybill_document::{Code, Error, Result};
 use waybill_protocol::Document;
 use waybill_router::Worker;
 
-use crate::arguments::{Argument, Arguments, LooseBool};
+use crate::arguments::{Argument, Arguments};
 use crate::connection::Connection;
 use crate::frame::Sequence;
 use crate::options::Options;
@@ -110,11 +110,14 @@ impl<'a> Call<'a> {
         self.bypasses_validation_in(self.database)
     }
 
+    /// Takes `bypassEmptyTsReplacement`, which restoring tools send.
+    pub(crate) fn fills_timestamps(&mut self) -> Result<bool> {
+        Ok(!self.arguments.loose_flag("bypassEmptyTsReplacement")?)
+    }
+
     /// As `bypasses_validation`, for a command that writes to another database than its own.
     pub(crate) fn bypasses_validation_in(&mut self, database: &str) -> Result<bool> {
         let bypasses = self.arguments.loose_flag("bypassDocumentValidation")?;
-        // Restoring tools send this beside it. Waybill always stores an empty timestamp as it is.
-        self.arguments.ignore::<LooseBool>(&["bypassEmptyTsReplacement"])?;
         // `bulkWrite` runs on admin, and may write to any database.
         let is_allowed = |user: &User| match self.name {
             "bulkWrite" => user.may_on_any_database(Action::Administer),

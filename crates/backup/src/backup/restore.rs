@@ -50,7 +50,7 @@ pub struct RestoreArgs {
 const PUBLISHING: &str = "publishing.";
 const USER_EXISTS: i32 = 51003;
 /// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
-const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, allows_twins: true };
+const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
 
 struct Restore<'a> {
     args: &'a RestoreArgs,

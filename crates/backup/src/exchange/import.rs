@@ -181,7 +181,7 @@ impl Import<'_> {
         failure: &Failure,
     ) -> Result<()> {
         let ordered = self.args.stop_on_error;
-        let mode = InsertMode { ordered, validated: !self.args.bypass_document_validation, allows_twins: false };
+        let mode = InsertMode { ordered, validated: !self.args.bypass_document_validation, restores: false };
         let reject = |position: Position, problem: anyhow::Error| {
             let place = format!("{}, {position}", path.display());
             if ordered {

@@ -52,7 +52,7 @@ impl Operation {
     async fn write_batch(
         &mut self,
         namespace: &str,
-        writes: Vec<WriteOp>,
+        mut writes: Vec<WriteOp>,
         ordered: bool,
     ) -> Result<Vec<WriteOutcome>, Cause> {
         if let Scope::Snapshot(_) = self.scope {
@@ -63,6 +63,9 @@ impl Operation {
                 Code::OperationNotSupportedInTransaction,
                 "allowTwins cannot be used in a transaction",
             ));
+        }
+        if self.fills_timestamps {
+            writes.iter_mut().for_each(|write| write.fill_timestamps(&self.worker));
         }
         let create = writes.iter().any(WriteOp::may_insert);
         if let Some(transaction) = self.transaction_mut() {

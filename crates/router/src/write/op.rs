@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use bson::oid::ObjectId;
-use bson::{RawDocumentBuf, cstr};
+use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Route;
-use waybill_document::{Code, Filter, Update, UpdateContext, field, storable, trusted};
+use waybill_document::{Code, Filter, Update, UpdateContext, field, fill_timestamps, storable, trusted};
 use waybill_protocol::{Change, Document, GroupId, Image, Query, StatementResult, Target};
 
 use crate::Worker;
@@ -77,6 +77,28 @@ impl WriteOp {
             WriteOp::Insert(document) => document.len(),
             WriteOp::Update { query, update, .. } => query.filter.len() + update.len(),
             WriteOp::Delete { query, .. } => query.filter.len(),
+        }
+    }
+
+    /// In a document that is inserted, or that replaces another. An update's operators are never timestamps.
+    pub(super) fn fill_timestamps(&mut self, worker: &Worker) {
+        let now = || {
+            let time = worker.tick();
+            bson::Timestamp { time: time.seconds(), increment: time.increment() }
+        };
+        match self {
+            WriteOp::Insert(document) => {
+                if let Some(filled) = fill_timestamps(trusted(document), now) {
+                    *document = filled.into_bytes().into();
+                }
+            }
+            WriteOp::Update { update, .. } => {
+                let replacement = field(trusted(update), "u").and_then(|u| u.as_document());
+                if let Some(filled) = replacement.and_then(|replacement| fill_timestamps(replacement, now)) {
+                    *update = rawdoc! { "u": filled }.into_bytes().into();
+                }
+            }
+            WriteOp::Delete { .. } => {}
         }
     }
 

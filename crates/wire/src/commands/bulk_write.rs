@@ -47,6 +47,7 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     let (errors_only, batching) = (call.arguments.flag("errorsOnly")?, listing_cursor_option(&mut call.arguments)?);
     operation.unvalidated = call.bypasses_validation()?;
+    operation.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
 
     let (mut totals, mut results) = (Totals::default(), Vec::new());

@@ -105,6 +105,7 @@ async fn write_batch(
     let namespace = call.writable_namespace()?;
     let ordered = call.arguments.optional("ordered")?.unwrap_or(true);
     operation.unvalidated = call.bypasses_validation()?;
+    operation.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     call.connection.tracker.count(call.name, writes.len());
     let outcomes = operation.write(&namespace, writes, ordered).await?;
@@ -146,6 +147,7 @@ pub(super) async fn find_and_modify(call: &mut Call<'_>, operation: &mut Operati
     let variables = variables::take(call, operation)?;
     let (write, projection) = read_find_and_modify(&mut call.arguments, &variables)?;
     operation.unvalidated = call.bypasses_validation()?;
+    operation.fills_timestamps = call.fills_timestamps()?;
     call.finish_arguments()?;
     let is_update = matches!(write, WriteOp::Update { .. });
     let outcome = operation.write(&namespace, vec![write], true).await?.pop();
