@@ -330,6 +330,8 @@ def test_neither_a_bypass_nor_a_view_widens_a_role(db, user):
     writer = user("readWrite")[db.name]
     with fails(UNAUTHORIZED):
         writer.stock.insert_one({}, bypass_document_validation=True)
+    with fails(UNAUTHORIZED):
+        writer.command("insert", "stock", documents=[{"crates": 1}], allowTwins=True)
     user("dbOwner")[db.name].stock.insert_one({}, bypass_document_validation=True)
     with fails(167):
         writer.create_collection("peek", viewOn="stock", pipeline=[{"$unionWith": "system.secrets"}])

@@ -118,6 +118,16 @@ impl<'a> Call<'a> {
     /// As `bypasses_validation`, for a command that writes to another database than its own.
     pub(crate) fn bypasses_validation_in(&mut self, database: &str) -> Result<bool> {
         let bypasses = self.arguments.loose_flag("bypassDocumentValidation")?;
+        self.grant_bypass(bypasses, database)
+    }
+
+    /// Takes `allowTwins`, which needs the same right: each write to a twin reads all the others in its group.
+    pub(crate) fn allows_twins(&mut self) -> Result<bool> {
+        let allows = self.arguments.flag("allowTwins")?;
+        self.grant_bypass(allows, self.database)
+    }
+
+    fn grant_bypass(&self, bypasses: bool, database: &str) -> Result<bool> {
         // `bulkWrite` runs on admin, and may write to any database.
         let is_allowed = |user: &User| match self.name {
             "bulkWrite" => user.may_on_any_database(Action::Administer),

@@ -17,7 +17,7 @@ const WRITE_ERRORS_BYTES_MAX: usize = 1 << 20;
 
 pub(super) async fn insert(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let writes = call.batch("documents")?.into_iter().map(WriteOp::Insert).collect();
-    operation.allows_twins = call.arguments.flag("allowTwins")?;
+    operation.allows_twins = call.allows_twins()?;
     write_batch(call, operation, writes).await.map(drop)
 }
 
