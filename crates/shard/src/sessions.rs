@@ -87,18 +87,29 @@ pub(crate) fn sample_bits(numbers: &[u64]) -> Vec<u8> {
     bits.0
 }
 
+const LARGE_SESSION_BYTES: usize = 256 << 10;
+/// Enough for several of the longest batches.
+const LARGE_SESSIONS_BYTES_MAX: usize = 64 << 20;
+
 pub(crate) struct Sessions {
     cache: Cache<SessionId, Session>,
+    /// Those with a long batch's receipts. In a small cache they would push out all the others and then themselves,
+    /// and be read again at each of the batch's turns.
+    large: Cache<SessionId, Session>,
     pub(crate) passed_on: PassedOn,
 }
 
 impl Sessions {
     pub(crate) fn new(cache_bytes: usize) -> Self {
-        Self { cache: Cache::new(cache_bytes), passed_on: PassedOn::default() }
+        Self {
+            cache: Cache::new(cache_bytes),
+            large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
+            passed_on: PassedOn::default(),
+        }
     }
 
     pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
-        if let Some(session) = self.cache.take(&id) {
+        if let Some(session) = self.cache.take(&id).or_else(|| self.large.take(&id)) {
             return Ok(session);
         }
         let head: Head = match view.record(&keys::session(id))? {
@@ -124,7 +135,8 @@ impl Sessions {
             self.passed_on.note_change(session.id);
         }
         let bytes = session.bytes();
-        self.cache.insert(session.id, session, bytes);
+        let cache = if bytes > LARGE_SESSION_BYTES { &mut self.large } else { &mut self.cache };
+        cache.insert(session.id, session, bytes);
     }
 
     pub(crate) fn fate(&mut self, view: View<'_>, id: TransactionId) -> Result<Fate, StoreError> {
