@@ -1,6 +1,7 @@
 """Requests that once held a primary or a router for seconds, or killed it, are answered or refused."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster, eventually, fails
@@ -14,10 +15,15 @@ SLOW = {"$or": [{"a": number} for number in range(30)]}
 
 
 @pytest.fixture(scope="module")
-def client():
-    with Cluster.running(groups=1, settings={"router_threads": 1}) as cluster:
-        with cluster.router(0, timeoutMS=None, socketTimeoutMS=30_000) as connected:
-            yield connected
+def cluster():
+    with Cluster.running(groups=1, settings={"router_threads": 1}) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    with cluster.router(0, timeoutMS=None, socketTimeoutMS=30_000) as connected:
+        yield connected
 
 
 def test_patterns_are_pcres(db):
@@ -121,3 +127,23 @@ def test_unique_keys_that_many_documents_have_given_up(db):
     db.c.insert_one({"a": 1})
     with fails(11000):
         db.c.insert_one({"a": 1})
+
+
+def test_documents_that_are_only_locked_count_towards_a_transactions_size(client, db):
+    db.c.insert_many({"_id": f"{key:060000}", "a": 1} for key in range(700))
+    with client.start_session() as session, fails(257), session.start_transaction():
+        db.c.update_many({}, {"$set": {"a": 1}}, session=session)
+
+
+def test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead(cluster, client, db):
+    db.c.insert_one({"_id": 1, "n": 0, "a": NAMES})
+    term = cluster.process(cluster.primary("g0"))["term"]
+    costly = {"_id": 1, "$nor": [{"a": number} for number in range(100)]}
+    with client.start_session() as session, ThreadPoolExecutor(40) as pool:
+        with session.start_transaction():
+            db.c.update_one({"_id": 1}, {"$inc": {"n": 1}}, session=session)
+            writes = [pool.submit(db.c.update_one, costly, {"$inc": {"n": 1}}) for _ in range(40)]
+            eventually(lambda: len(client.admin.command("currentOp", op="update")["inprog"]) >= 40, "all have queued")
+            db.c.find_one()
+        assert sum(write.result().modified_count for write in writes) == 40
+    assert cluster.process(cluster.primary("g0"))["term"] == term

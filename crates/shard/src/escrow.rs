@@ -32,6 +32,8 @@ use crate::waiting::Wait;
 
 /// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
 const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
+/// In one transaction and group. Its statements look through the list, and its decision applies them all at once.
+const SHARES_MAX: usize = 1024;
 /// A filter is searched for each field of each pool, which no budget counts.
 const SEARCHED_FILTER_BYTES_MAX: usize = 64 << 10;
 
@@ -160,7 +162,8 @@ impl Shard {
         if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
             return Ok(false);
         }
-        if context.collection.has_moved_under(change, context.snapshot) {
+        let is_full = self.open.get(attempt).is_some_and(|open| open.writes.shares.len() >= SHARES_MAX);
+        if is_full || context.collection.has_moved_under(change, context.snapshot) {
             return Ok(false);
         }
         let Some((key, filter)) = self.latest_match(context, target)? else { return Ok(false) };

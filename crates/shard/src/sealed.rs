@@ -7,7 +7,7 @@
 //! Nothing here aborts a prepared transaction on a timer: it may have been committed. Nor is an outcome dropped on
 //! one: another participant may still need the commit time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -248,9 +248,9 @@ impl Shard {
         let edits: Vec<_> = contents.edits.iter().map(|edit| edit.stored.clone()).collect();
         let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, ballot.attempt, prepared_at));
         let increments = contents.shares.iter().map(increment).collect();
-        let unchanged = |key: &DocumentKey| {
-            edits.binary_search_by(|edit| edit.key.cmp(key)).is_err() && !contents.shares.contains(key)
-        };
+        let shares = BTreeSet::from_iter(&contents.shares);
+        let unchanged =
+            |key: &DocumentKey| edits.binary_search_by(|edit| edit.key.cmp(key)).is_err() && !shares.contains(key);
         let pins = contents.locks.iter().filter_map(|lock| match lock {
             LockKey::Document(key) if unchanged(key) => Some(key.clone()),
             _ => None,

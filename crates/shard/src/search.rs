@@ -567,6 +567,9 @@ impl Run<'_, '_, '_> {
             self.searched.own_share = Some(key.clone());
         }
         let own = self.source.own.and_then(|own| own.edits.get(&key));
+        // Reading a document takes as long even if it is then hidden, as a range's arriving copies all are.
+        let rows_before = self.searched.rows;
+        self.searched.rows += rows_in(committed.body.as_ref().map_or(0, Bytes::len));
         let shown = committed.body.filter(|body| self.search.collection.shows(body, self.source.time));
         let Search { collection, shard_key, .. } = self.search;
         let has_key = |body: &Document| shard_key.as_ref().is_none_or(|key| *key == collection.shard_key_of(body));
@@ -593,7 +596,7 @@ impl Run<'_, '_, '_> {
         let matches =
             self.search.filter.matches(trusted(&body))? && belongs_here(&body)? && self.is_of_this_leg(&body)?;
         let flow = if matches { (self.visit)(key, body)? } else { ControlFlow::Continue(()) };
-        self.searched.rows += rows_in(bytes + meter.read());
+        self.searched.rows = self.searched.rows.max(rows_before + rows_in(bytes + meter.read()));
         Ok(flow)
     }
 

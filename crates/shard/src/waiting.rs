@@ -19,6 +19,8 @@ use crate::prefetch::{Prefetch, PrefetchId};
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
+/// How much work may be done without a break for the sake of a queue's order: about a tenth of a second.
+const WOKEN_WRITERS_ROWS_MAX: usize = 16_000;
 /// A transaction that has waited this long for a lock counts as stalled, and an older waiter may wound it.
 const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
 
@@ -190,10 +192,11 @@ impl Shard {
     pub(crate) fn run_woken(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         while let Some(ticket) = self.locks.next_woken() {
             if let Some(task) = self.waiting.take(&mut self.locks, ticket) {
-                // A writer that was put off would lose its place in the queue.
-                match task.request {
-                    Request::Read(_) => self.run_or_defer(store, task)?,
-                    _ => self.run(store, task)?,
+                // A writer that is put off loses its place in the queue, which is better only than an election.
+                if matches!(task.request, Request::Read(_)) || self.effort > WOKEN_WRITERS_ROWS_MAX {
+                    self.run_or_defer(store, task)?;
+                } else {
+                    self.run(store, task)?;
                 }
             }
         }

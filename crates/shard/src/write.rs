@@ -10,6 +10,7 @@ use waybill_protocol::{
 use waybill_storage::Store;
 
 use crate::commit::too_old;
+use crate::edit::ROW_OVERHEAD_BYTES;
 use crate::global::unposted;
 use crate::halt::{Halt, Result, fail};
 use crate::locks::{LockKey, Mode};
@@ -297,8 +298,14 @@ impl Shard {
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
             open.unposted.extend(unposted(context.collection, edit.as_ref(), &write.posted)?);
             let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
-            let locks = locks.chain(unchanged.map(LockKey::Document));
             open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));
+            if let Some(key) = unchanged
+                && self.locks.acquire(LockKey::Document(key.clone()), Mode::Exclusive, attempt)
+            {
+                // The prepare record lists it.
+                open.writes.bytes += ROW_OVERHEAD_BYTES + key.bytes().len();
+                open.locks.push(LockKey::Document(key));
+            }
             if let Some(edit) = edit {
                 open.writes.insert(edit);
             }
