@@ -15,7 +15,7 @@ use crate::coverage::Path;
 use crate::dice::{Dice, millis, seconds};
 use crate::disk::rows_after_compaction;
 use crate::violation::{Promise, Violation, ensure};
-use crate::workload::{Sharding, TWIN_ID};
+use crate::workload::{SITES, Sharding, TWIN_ID};
 use crate::world::{Shape, World};
 
 /// What a seed's operator does.
@@ -142,7 +142,8 @@ struct SecondCopy {
 
 /// One of a live collection is given first.
 fn find_second_copy(world: &World) -> Option<SecondCopy> {
-    // Twins in different groups rightly have the same key.
+    // Twins in different groups rightly have the same key, so they are counted instead.
+    let mut twins = 0;
     let (mut keepers, mut twin_id, mut copies) = (BTreeMap::new(), Vec::new(), Vec::new());
     waybill_document::key::encode(TWIN_ID.into(), &mut twin_id);
     for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
@@ -152,14 +153,20 @@ fn find_second_copy(world: &World) -> Option<SecondCopy> {
         let documents = rows.iter().filter(|(table, ..)| *table == Table::Documents);
         let mut versions: Vec<_> = documents.filter_map(|(_, key, _)| split_version(key)).collect();
         versions.dedup_by_key(|(document, ..)| *document);
-        versions.retain(|(document, ..)| !document.windows(twin_id.len()).any(|part| part == twin_id));
         for (document, ..) in versions.into_iter().filter(|(.., kind)| *kind != VersionKind::Deleted) {
+            if document.windows(twin_id.len()).any(|part| part == twin_id) {
+                twins += 1;
+                continue;
+            }
             let is_lingering = waybill_shard::is_lingering(store.rows(), document).unwrap_or(false);
             if let Some((other, lingers_there)) = keepers.insert(document.to_vec(), (host.name(), is_lingering)) {
                 let place = format!("{document:?} is in {} and {other}", host.name());
                 copies.push(SecondCopy { place, is_lingering: is_lingering || lingers_there });
             }
         }
+    }
+    if twins > SITES {
+        copies.push(SecondCopy { place: format!("the groups hold {twins} twins"), is_lingering: false });
     }
     copies.into_iter().min_by_key(|copy| copy.is_lingering)
 }

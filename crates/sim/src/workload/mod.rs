@@ -17,7 +17,7 @@ use std::time::Duration;
 pub(crate) use client::Client;
 pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
-pub(crate) use stocktake::{PALLETS, TWIN_ID};
+pub(crate) use stocktake::{PALLETS, SITES, TWIN_ID};
 
 use crate::client::ClusterTime;
 use crate::coverage::Coverage;

@@ -14,7 +14,7 @@ pub(crate) const PALLETS: &str = "pallets";
 /// Every site has a pallet with this `_id`, which stays there.
 pub(crate) const TWIN_ID: &str = "twin";
 
-const SITES: i32 = 8;
+pub(crate) const SITES: i32 = 8;
 const TRAVELLERS: i32 = 6;
 
 impl Client {
