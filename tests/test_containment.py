@@ -230,22 +230,16 @@ def test_a_panic_in_evaluation_fails_its_request_alone(cluster, client, db):
     assert any(things.full_name in line and "{$expr: ?}" in line for line in logged(cluster, "met a bug"))
 
 
-def test_expiry_and_moves_report_a_document_that_they_cannot_finish(cluster, db):
+def test_costly_indexes_stop_neither_a_move_nor_expiry(db):
     costly, long_ago = shard(db.costly, {"_id": 1}), datetime(2000, 1, 1, tzinfo=UTC)
     costly.insert_one({"at": long_ago, "tags": list(range(1500))})
+    costly.create_index("at", expireAfterSeconds=2**31 - 1)
     # Each fits the work budget, but a write needs all of them.
-    for number in range(16):
-        rule = {"$or": [{"tags": {"$lt": -n}} for n in range(1000)]}
-        costly.create_index(f"field{number}", partialFilterExpression=rule)
     with fails(146):
-        move_everything(costly)
-    assert any(costly.full_name in line for line in logged(cluster, "a move was called off"))
-
-    db.plain.insert_one({"at": long_ago})
-    for collection in (costly, db.plain):
-        collection.create_index("at", expireAfterSeconds=1)
-    assert all(costly.full_name in line for line in logged(cluster, "expiry cannot finish"))
-    eventually(lambda: db.plain.count_documents({}) == 0, "the other collection has expired")
-    for number in range(16):
-        costly.drop_index(f"field{number}_1")
-    eventually(lambda: costly.count_documents({}) == 0, "expiry has gone on")
+        for number in range(16):
+            rule = {"$or": [{"tags": {"$lt": -n}} for n in range(1000)]}
+            costly.create_index(f"field{number}", partialFilterExpression=rule)
+    assert len(costly.index_information()) > 2
+    move_everything(costly)
+    db.command("collMod", "costly", index={"name": "at_1", "expireAfterSeconds": 1})
+    eventually(lambda: costly.count_documents({}) == 0, "it has expired")
