@@ -182,13 +182,13 @@ impl Layout {
         if self.end_at(&key, min.as_bytes()).is_some() {
             return Err(Error::new(Code::BadValue, "no range can start at the greatest key"));
         }
-        if min.as_bytes().len() > BOUND_BYTES_MAX {
-            return Err(Error::new(Code::BadValue, format!("a range's bound may have {BOUND_BYTES_MAX} bytes")));
-        }
         let (starts, start) = (self.starts(&key)?, key.encode_bound(min)?);
         let place = place_of(&starts, &start);
         if starts[place] == start {
             return Ok(place);
+        }
+        if min.as_bytes().len() > BOUND_BYTES_MAX {
+            return Err(Error::new(Code::BadValue, format!("a range's bound may have {BOUND_BYTES_MAX} bytes")));
         }
         self.ranges.insert(place + 1, Range { min: shared(min), group: self.ranges[place].group });
         Ok(place + 1)
