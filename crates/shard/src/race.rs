@@ -8,7 +8,7 @@ use waybill_document::KeyRange;
 use waybill_protocol::Timestamp;
 use waybill_storage::{Scan, StoreError, Table};
 
-use crate::effort::KEYS_PER_ROW;
+use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::entries::EntryScan;
 use crate::keys::index_prefix;
 use crate::overlay::View;
@@ -49,7 +49,7 @@ impl Search {
     }
 }
 
-/// Up to `most`. A dead entry counts too, and so does the seek to each range after the first.
+/// Up to `most`. A dead entry counts too, and so does the seek to each range after the first. A long key counts as many.
 fn count(
     view: View<'_>,
     prefix: &[u8],
@@ -65,8 +65,10 @@ fn count(
         let (start, end) = (&[prefix, &range.start].concat(), &[prefix, &range.end].concat());
         let scan = Scan { table: Table::Indexes, start, end, reverse: false, one_document: false };
         let mut scan = EntryScan::new(view, scan, time, ENTRIES_MAX as u32);
-        while entries < most && scan.next()?.is_some() {
-            entries += 1;
+        while entries < most
+            && let Some((entry, _)) = scan.next()?
+        {
+            entries = most.min(entries + 1 + rows_in(entry.bytes().len()));
         }
     }
     Ok(entries)

@@ -498,11 +498,13 @@ impl Run<'_, '_, '_> {
             let Some((entry, dead_since)) = merge(&mut stored, &mut own, plan.reverse) else {
                 return Ok(ControlFlow::Continue(()));
             };
+            let extra_rows = rows_in(entry.bytes().len());
+            self.searched.rows += extra_rows;
             let flow = match dead_since.flatten() {
                 Some(since) if !self.source.own.is_some_and(|own| own.entries.contains(&entry)) => {
                     self.searched.changed_at = self.searched.changed_at.max(since);
                     dead += 1;
-                    if dead % KEYS_PER_ROW != 0 {
+                    if dead % KEYS_PER_ROW != 0 && extra_rows == 0 {
                         continue;
                     }
                     ControlFlow::Continue(())

@@ -15,7 +15,7 @@ use crate::collections::CollectionState;
 use crate::dead_runs::LeapingRows;
 use crate::documents::Version;
 use crate::edit::Edit;
-use crate::effort::{KEYS_PER_ROW, ROWS_PER_STATEMENT};
+use crate::effort::{KEYS_PER_ROW, ROWS_PER_STATEMENT, rows_in};
 use crate::halt::{Halt, Result, disk_full, fail};
 use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::locks::LockKey;
@@ -399,7 +399,7 @@ impl Shard {
             match state {
                 IndexEntry::DeadSince(time) => {
                     holder.released_at = holder.released_at.max(time);
-                    holder.dead_entries_passed += 1;
+                    holder.dead_entries_passed += 1 + rows_in(other.bytes().len()) * KEYS_PER_ROW;
                     died = Some((time, reveal_after));
                 }
                 IndexEntry::Live if other == *entry || own_change(&other) == Some(false) => {}

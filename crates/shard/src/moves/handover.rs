@@ -13,6 +13,7 @@ use waybill_protocol::{
 use waybill_storage::{Store, StoreError};
 
 use crate::collections::CollectionState;
+use crate::effort::rows_in;
 use crate::halt::Result;
 use crate::keys::DocumentKey;
 use crate::locks::LockKey;
@@ -21,6 +22,7 @@ use crate::waiting::Wait;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 const PAUSED_WRITE_RETRY: Duration = Duration::from_millis(3);
+const ROWS_PER_HOLDER_MAX: usize = 20_000;
 const MOVED: &str = "a range that it wrote to was moved to another group";
 
 /// A transaction that has documents of the range.
@@ -119,15 +121,20 @@ impl Shard {
     ) -> Result<Vec<Holder>, StoreError> {
         let (id, mut holders) = (collection.id(), Vec::new());
         let (view, documents) = (self.overlay.view(store), &mut self.documents);
-        // A lock on a document that does not exist could be for any range.
-        let mut is_in_range = |key: &DocumentKey, after: Option<&Bytes>| -> Result<bool, StoreError> {
-            let before = documents.latest(view, key)?.body;
-            let mut bodies = before.iter().chain(after).peekable();
-            Ok(bodies.peek().is_none() || bodies.any(|body| keys.contains(&collection.shard_key_of(body))))
-        };
+        // A lock on a document that does not exist could be for any range. So could those that are too many to read.
+        let mut is_in_range =
+            |key: &DocumentKey, after: Option<&Bytes>, rows: &mut usize| -> Result<bool, StoreError> {
+                let before = documents.latest(view, key)?.body;
+                *rows += 1 + rows_in(before.as_ref().map_or(0, Bytes::len));
+                let mut bodies = before.iter().chain(after).peekable();
+                Ok(*rows > ROWS_PER_HOLDER_MAX
+                    || bodies.peek().is_none()
+                    || bodies.any(|body| keys.contains(&collection.shard_key_of(body))))
+            };
         for (attempt, open) in self.open.iter() {
+            let mut rows = 0;
             for key in documents_in(&open.locks, id) {
-                if is_in_range(key, open.writes.edits.get(key).and_then(|edit| edit.after.as_ref()))? {
+                if is_in_range(key, open.writes.edits.get(key).and_then(|edit| edit.after.as_ref()), &mut rows)? {
                     holders.push(Holder { attempt, since: open.began, prepared: false });
                     break;
                 }
@@ -135,8 +142,9 @@ impl Shard {
         }
         for sealed in self.sealed.iter().filter(|_| Rule::DrainPrepared.holds()) {
             let mut holds = sealed.receipt.as_ref().is_some_and(|receipt| receipt.collection.id == id);
+            let mut rows = 0;
             for key in documents_in(&sealed.locks, id) {
-                holds = holds || is_in_range(key, self.sealed.prepared_body(key))?;
+                holds = holds || is_in_range(key, self.sealed.prepared_body(key), &mut rows)?;
             }
             if holds {
                 holders.push(Holder { attempt: sealed.ballot.attempt, since: sealed.held_since, prepared: true });
