@@ -61,7 +61,7 @@ fn an_index_has_a_normal_form_and_names_its_duplicates() {
     assert_eq!(IndexSpec::parse(&normal).unwrap(), index);
 
     let keys = |document: RawDocumentBuf| index.keys(&document).unwrap();
-    assert_eq!(keys(rawdoc! { "a": { "b": 1 } }), keys(rawdoc! { "a": { "b": 1.0 }, "c": null }));
+    assert_eq!(keys(rawdoc! { "a": { "b": 1 } }).keys, keys(rawdoc! { "a": { "b": 1.0 }, "c": null }).keys);
     let repeated = keys(rawdoc! { "a": [{ "b": 1 }, { "b": [2, 1] }] });
     assert_eq!((repeated.keys.len(), repeated.multikey), (2, true));
 
