@@ -64,7 +64,9 @@ impl LogFiles for Disk {
         }
         for range in file.dirty.drain(..) {
             overwrite(&mut file.durable, range.start, &file.cached[range.clone()]);
-            drive.synced_writes.extend(WriteId::found_in(&file.cached[range]));
+            if !drive.is_disowned {
+                drive.synced_writes.extend(WriteId::found_in(&file.cached[range]));
+            }
         }
         if !std::mem::replace(&mut file.name_synced, true) {
             directory.removed.clear();

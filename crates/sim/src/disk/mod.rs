@@ -32,6 +32,8 @@ pub(crate) struct Drive {
     pub has_failed: bool,
     /// Every write whose number has ever been in a synced part of the log.
     pub synced_writes: FxHashSet<WriteId>,
+    /// Another node has taken its member's place, so what it syncs from now on is no copy that the group has.
+    pub is_disowned: bool,
 }
 
 /// The data directory: what a backup copies, and a restore puts back.
@@ -86,6 +88,7 @@ impl Disk {
             next_sync: None,
             has_failed: false,
             synced_writes: FxHashSet::default(),
+            is_disowned: false,
         })))
     }
 

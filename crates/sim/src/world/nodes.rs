@@ -258,6 +258,7 @@ impl World {
     }
 
     pub(super) fn finish_log_job(&mut self, node: usize, run: u32) {
+        self.disown_predecessors(node);
         let host = &mut self.nodes[node];
         if let Some(job) =
             host.process.as_mut().filter(|_| host.machine.run == run).and_then(|process| process.log_job.take())

@@ -29,6 +29,17 @@ impl World {
         std::iter::once(seat).chain(predecessors).collect()
     }
 
+    /// Once the intended member takes part, its predecessors' syncs make no write durable.
+    pub(super) fn disown_predecessors(&self, node: usize) {
+        let claimants = self.claimants(self.seat_of(node));
+        if let [seat, predecessors @ ..] = &claimants[..]
+            && predecessors.iter().any(|&old| !self.nodes[old].disk.drive().is_disowned)
+            && self.nodes[*seat].has_caught_up()
+        {
+            predecessors.iter().for_each(|&old| self.nodes[old].disk.drive().is_disowned = true);
+        }
+    }
+
     /// Routers restart with the founders' addresses, so each group keeps one founder for them to find.
     pub(crate) fn may_replace(&self, seat: usize) -> bool {
         let keeps_founder = Self::members(seat).any(|peer| peer != seat && self.nodes[peer].replaces.is_none());
