@@ -178,7 +178,9 @@ impl ReplicaStore for Disk {
     }
 
     fn wipe(&mut self) -> Result<(), StoreError> {
-        unreachable!("every copy here is good")
+        // A store that is found damaged before anything is committed starts again from the log.
+        assert_eq!(self.0.borrow().store.0.index, LogIndex(0), "every copy here is good");
+        Ok(())
     }
 
     fn set_aside(
