@@ -17,6 +17,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Router {{ $labels.instance }} reaches no primary in {{ $value }} groups"}
 
+      - alert: WaybillRouterUsingRelay
+        expr: waybill_groups_relayed > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Router {{ $labels.instance }} reaches {{ $value }} primaries only through their backups"}
+
       - alert: WaybillProcessDown
         expr: up{job="waybill"} == 0
         for: 1m

@@ -54,6 +54,11 @@ pub fn run_on_admin(uri: &str, command: &bson::RawDocument) -> anyhow::Result<bs
     })
 }
 
+/// Like `run_on_admin`, for a command that a router can answer even when it is cut off from the nodes.
+pub fn ask_any_router(uri: &str, command: &bson::RawDocument) -> anyhow::Result<bson::RawDocumentBuf> {
+    client::block_on(client::ask_any(uri, command))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Loading,

@@ -13,7 +13,7 @@ use waybill_shard::Shard;
 pub(crate) enum Reason {
     /// A router would like this backup to lead. That is never worth a transaction.
     Balance(MemberId),
-    /// This node is to stop, or to be replaced. In the end it goes whatever is still open.
+    /// This node is to stop or be replaced, or routers cannot reach it. In the end it goes whatever is still open.
     Leaving,
 }
 

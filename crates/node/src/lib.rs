@@ -12,21 +12,27 @@
 mod departure;
 mod pace;
 mod primary;
+mod tunnels;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term};
-use waybill_replica::Replica;
+use waybill_protocol::{
+    GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, decode, encode,
+};
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
 };
+use waybill_replica::{Relayed, Replica, RouterLinks};
 pub use waybill_shard::{Activity, HotDocument, Job, Prefetch, PrefetchId, Requester, ShardConfig, ShardStatus};
 use waybill_shard::{Definitions, Shard, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
 use crate::departure::Reason;
 use crate::primary::Primary;
+use crate::tunnels::Tunnels;
+
+const WORKING_SHARE: f64 = 1.0 / 3.0;
 
 pub struct Node<S, F: LogFiles, M> {
     group: GroupId,
@@ -36,12 +42,14 @@ pub struct Node<S, F: LogFiles, M> {
     /// Elected, and not yet ready to serve: the term, and when its next turn is due.
     starting: Option<(Term, Instant, Definitions)>,
     is_retiring: bool,
+    /// Tunnels among them.
     links: BTreeSet<LinkId>,
+    tunnels: Tunnels,
     /// What the links were last told, and those that are owed the news or an answer.
     announced: (Term, Option<MemberId>),
     announced_roster: u32,
     to_tell: BTreeSet<LinkId>,
-    /// What follows the `Leadership` that was polled last.
+    /// What follows the `Leadership` that was polled last, and what is being relayed.
     postscripts: VecDeque<(LinkId, NodeMessage)>,
 }
 
@@ -76,6 +84,8 @@ pub struct NodeStatus {
     pub prepared: usize,
     /// Transactions that are open and not yet sealed; 0 unless primary.
     pub open: usize,
+    /// Routers' threads that reach it only through another member.
+    pub relayed_links: usize,
     /// Present on a primary.
     pub shard: Option<ShardStatus>,
 }
@@ -93,6 +103,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             starting: None,
             is_retiring: false,
             links: BTreeSet::new(),
+            tunnels: Tunnels::default(),
             announced: Default::default(),
             announced_roster: 0,
             to_tell: BTreeSet::new(),
@@ -107,6 +118,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     pub fn handle_router_message(&mut self, now: Now, link: LinkId, message: RouterMessage) {
         self.links.insert(link);
+        match message {
+            RouterMessage::Relay { .. } if Tunnels::owns(link) => return,
+            RouterMessage::Relay { to, message } => return self.replica.relay_from_router(link, to, message),
+            RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
+            _ => {}
+        }
         self.drop_deposed_primary();
         if let RouterMessage::HandOver { term, successor } = message
             && self.lead().is_some_and(|lead| lead.term == term && lead.successors.iter().any(|it| it.0 == successor))
@@ -129,7 +146,18 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     pub fn handle_peer_message(&mut self, now: Now, message: PeerMessage) {
-        self.replica.handle_message(now.instant, message);
+        match self.replica.handle_message(now.instant, message) {
+            Some(Relayed::FromRouter { tunnel, message }) => {
+                if let Ok(message) = decode(&message) {
+                    let link = self.tunnels.hear(now.instant, tunnel);
+                    self.handle_router_message(now, link, message);
+                }
+            }
+            Some(Relayed::ForRouter { link, from, message }) if self.links.contains(&link) => {
+                self.postscripts.push_back((link, NodeMessage::Relayed { from, message }));
+            }
+            _ => {}
+        }
     }
 
     /// An established connection with this member was closed or reset. It is only a hint, but when a primary's
@@ -151,6 +179,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Report the free space on the data directory's disk about once a second. Until then it counts as ample.
     pub fn handle_free_space(&mut self, free_bytes: u64) {
         self.replica.handle_free_space(free_bytes);
+    }
+
+    /// Report about once a second what share of a processor the node's thread has used. It tells a primary that is
+    /// late because it is busy from one that is starved.
+    pub fn handle_processor_share(&mut self, share: f64) {
+        self.replica.set_working(share >= WORKING_SHARE);
     }
 
     /// An operator declares this disk fit to vote with, although the restart gate cannot prove it. If it is in fact
@@ -176,6 +210,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// Runs due timers, applies what is majority-committed, and turns all input so far into effects. After an error
     /// the driver must drop the node, with any effects that it has not polled.
     pub fn flush(&mut self, now: Now) -> Result<(), Fatal> {
+        for link in self.tunnels.close_silent(now.instant) {
+            self.handle_link_closed(now, link);
+        }
+        let (direct, relayed) = (self.links.len() - self.tunnels.count_open(), self.tunnels.count_in_use());
+        self.replica.set_router_links(RouterLinks { direct: direct as u32, relayed: relayed as u32 });
         self.replica.advance(now.instant);
         self.drop_deposed_primary();
         if let Err(error) = self.start_shard(now) {
@@ -200,25 +239,35 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         if let Some(prefetch) = self.primary.as_mut().and_then(|primary| primary.shard.poll_prefetch()) {
             return Some(Effect::Prefetch(prefetch));
         }
-        if let Some(message) = self.replica.poll_message() {
-            return Some(Effect::ToPeer(message));
+        loop {
+            if let Some(message) = self.replica.poll_message() {
+                return Some(Effect::ToPeer(message));
+            }
+            let (link, message) = self.poll_for_router()?;
+            if !Tunnels::owns(link) {
+                return Some(Effect::ToRouter { link, message });
+            } else if let Some(tunnel) = self.tunnels.get(link) {
+                self.replica.relay_to_router(tunnel, encode(&message).into());
+            }
         }
-        if let Some((link, message)) = self.postscripts.pop_front() {
-            return Some(Effect::ToRouter { link, message });
+    }
+
+    fn poll_for_router(&mut self) -> Option<(LinkId, NodeMessage)> {
+        if let Some(postscript) = self.postscripts.pop_front() {
+            return Some(postscript);
         }
         let (term, primary) = self.announced;
-        let (link, message) = match self.to_tell.pop_first() {
+        match self.to_tell.pop_first() {
             Some(link) => {
                 let clock = self.primary.as_ref().map(|primary| primary.shard.cluster_time()).unwrap_or_default();
                 if self.announced_roster > 0 {
                     self.postscripts.push_back((link, NodeMessage::Roster(self.roster().clone())));
                 }
                 self.postscripts.extend(self.lead().map(|lead| (link, NodeMessage::Lead(lead))));
-                (link, NodeMessage::Leadership { term, primary, clock })
+                Some((link, NodeMessage::Leadership { term, primary, clock }))
             }
-            None => self.primary.as_mut()?.shard.poll_message()?,
-        };
-        Some(Effect::ToRouter { link, message })
+            None => self.primary.as_mut()?.shard.poll_message(),
+        }
     }
 
     /// When `flush` is next due if no input comes. It may be now, when a long job is being done in slices.
@@ -239,7 +288,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             None if self.replica.has_sound_store() => (count_prepared(self.store()).unwrap_or(0), 0),
             None => (0, 0),
         };
-        NodeStatus { replica: self.replica.status(), prepared, open, shard }
+        NodeStatus { replica: self.replica.status(), prepared, open, relayed_links: self.tunnels.count_in_use(), shard }
     }
 
     /// Empty unless primary. It looks at every waiting request, so it is not for the hot path.
@@ -295,10 +344,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     fn tend_departure(&mut self, now: Instant) {
-        let is_to_be_replaced = self.replica.poll_request_to_give_way();
+        let is_to_give_way = self.replica.poll_request_to_give_way();
         let due = match &mut self.primary {
             Some(primary) => {
-                if is_to_be_replaced && primary.departure.is_idle() && self.replica.has_successor() {
+                if is_to_give_way && primary.departure.is_idle() && self.replica.has_successor() {
                     primary.departure.begin(Reason::Leaving);
                 }
                 primary.departure.advance(&mut primary.shard, now)

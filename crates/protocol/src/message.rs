@@ -1,5 +1,6 @@
 //! The messages on a link between a router and a node. Routers dial; nodes of different groups never meet.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::Error;
 
@@ -38,6 +39,10 @@ pub enum RouterMessage {
     Inspect { id: RequestId },
     /// A `DeferredWrite` to this document will follow, so its lock should not lapse. A hint, which may be lost.
     KeepLock { attempt: Attempt, key: Pin },
+    /// Tells a backup that requests are waiting for that term's primary, which has fallen silent. Repeated while it lasts.
+    Unanswered { term: Term },
+    /// Asks a backup to pass an encoded `RouterMessage` to a member that this router cannot reach.
+    Relay { to: MemberId, message: Bytes },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,6 +147,13 @@ pub enum NodeMessage {
     Suspect {
         id: RequestId,
         term: Term,
+    },
+    /// The node's thread is held up, but its process is running. Sent by the process around the node.
+    Busy,
+    /// An encoded `NodeMessage` from a member that this link has been sent a `Relay` for.
+    Relayed {
+        from: MemberId,
+        message: Bytes,
     },
 }
 

@@ -32,6 +32,8 @@ const SILENCE: Range<f64> = 1.0..1.4;
 const LOYALTY: f64 = 0.75;
 const RETRY: Range<f64> = 0.15..0.4;
 const SOON: Range<f64> = 0.005..0.05;
+/// Long enough for the other backup to have reached the same verdict.
+const AFTER_VERDICT: Range<f64> = 0.025..0.05;
 const BACKOFF_MAX: u32 = 4;
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
@@ -43,7 +45,24 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
+    /// A router says that its requests are waiting for the primary of `term`.
+    pub fn handle_complaint(&mut self, now: Instant, term: Term) {
+        if term == self.term() {
+            self.silence.note_complaint(now);
+        }
+    }
+
+    pub(crate) fn heed_complaints(&mut self) {
+        if self.silence.poll_verdict(self.now, MemberId(self.raft.leader_id)) {
+            tracing::info!("the primary is silent, and routers are waiting for it");
+            self.counters.early_suspicions += 1;
+            self.election.loyal_until = self.now;
+            self.election.deadline = self.election.deadline.min(self.now + self.draw(AFTER_VERDICT));
+        }
+    }
+
     pub(crate) fn suspect_primary(&mut self, member: MemberId) {
+        self.silence.forget(member);
         if self.raft.leader_id == member.0 && self.leading.is_none() {
             self.election.loyal_until = self.now;
             self.campaign_soon();
@@ -73,6 +92,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// When this process has not been running, its primary's silence proves little: the whole machine may have stalled.
     pub(crate) fn excuse_own_stall(&mut self, stall: Duration) {
         if stall > self.config.heartbeat {
+            // It began at some time after the last tick.
+            self.silence.note_pause(self.now, stall + self.config.heartbeat);
             self.election.deadline = self.election.deadline.max(self.now + 2 * self.config.heartbeat);
         }
     }

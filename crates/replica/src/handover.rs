@@ -1,7 +1,10 @@
-//! Giving up the lead on purpose: before an exit, or when this member's disk is in trouble or slow and its backups' are not.
+//! Giving up the lead on purpose: before an exit, or when a backup would serve better, because this member's disk is in
+//! trouble or slow, its answers are late, or routers cannot reach it.
 //!
 //! The primary stops proposing, brings one backup level, and tells it to stand at once. The gap is two syncs and
 //! three round trips.
+
+use std::time::Duration;
 
 use raft::eraftpb::MessageType;
 use waybill_protocol::{Instant, Lead, MemberId, Term};
@@ -9,6 +12,7 @@ use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
 use crate::consensus::raft_message;
+use crate::replication::Backup;
 
 #[derive(Default)]
 pub(crate) struct Handover {
@@ -18,8 +22,20 @@ pub(crate) struct Handover {
     asked: Option<MemberId>,
     /// When it stops waiting for a successor and exits anyway.
     retire_by: Option<Instant>,
-    /// A node has applied to replace this one, which must first stop leading.
+    /// It should stop leading once its transactions have drained: a node has applied to replace it, or most routers
+    /// cannot reach it.
     pub(crate) is_wanted: bool,
+    pub(crate) router_links: RouterLinks,
+    /// It took over from a sluggish primary. If it is sluggish too before then, the cause moves with the lead.
+    relieving_until: Instant,
+}
+
+/// How routers' threads reach a member.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RouterLinks {
+    pub direct: u32,
+    /// Only through another member.
+    pub relayed: u32,
 }
 
 // In election timeouts.
@@ -27,8 +43,13 @@ const ATTEMPT: f64 = 0.6;
 const RETIREMENT: f64 = 1.8;
 /// About five seconds. A machine that keeps failing is given no primaries, and no group moves more often than this.
 const STEADY_HEARTBEATS: u32 = 32;
+const RELIEF: Duration = Duration::from_secs(60);
 
 impl Handover {
+    pub(crate) fn note_relieving(&mut self, now: Instant) {
+        self.relieving_until = now + RELIEF;
+    }
+
     pub(crate) fn is_retiring(&self) -> bool {
         self.retire_by.is_some()
     }
@@ -60,12 +81,36 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let well = leading.backups.iter().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
         let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
-        let troubled = rested && (self.has_disk_trouble() || is_slowest) && well.count() > self.peers_needed();
-        if (self.handover.is_retiring() || troubled)
-            && let Some(successor) = self.choose_successor()
-        {
-            self.transfer_to(successor);
+        let is_sluggish = self.echoes.are_all_slow()
+            && leading.backups.iter().all(|b| b.health.prompt && !b.health.disk_slow)
+            && self.now >= self.handover.relieving_until;
+        let is_unwell = self.has_disk_trouble() || is_slowest || is_sluggish;
+        let troubled = rested && is_unwell && well.count() > self.peers_needed();
+        let Some(successor) = self.best_backup() else { return };
+        let RouterLinks { direct, relayed } = self.handover.router_links;
+        if self.handover.is_retiring() || troubled {
+            if troubled {
+                tracing::warn!(slow_disk = is_slowest, late_answers = is_sluggish, "a backup would serve better");
+            }
+            self.transfer_to(successor.member);
+        } else if relayed > direct && successor.health.router_links > direct && self.is_as_well(successor) {
+            // Each such handover is to a member with more links, so they cannot go round in a circle.
+            self.handover.is_wanted = true;
         }
+    }
+
+    pub fn set_router_links(&mut self, links: RouterLinks) {
+        self.handover.router_links = links;
+    }
+
+    /// Report about once a second whether the thread that runs this replica has had a third of a processor or more.
+    pub fn set_working(&mut self, is_working: bool) {
+        self.echoes.set_working(is_working);
+    }
+
+    /// It would have no reason to hand the lead back.
+    fn is_as_well(&self, backup: &Backup) -> bool {
+        backup.is_fit() && (!backup.health.disk_slow || self.syncer.is_slow()) && !self.echoes.is_laggard(backup.member)
     }
 
     /// Whether `give_way` has been asked for since the last call.
@@ -81,8 +126,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn lead(&self) -> Option<Lead> {
         let (backups, place) = (&self.leading.as_ref()?.backups, self.config.place);
         let elsewhere = || backups.iter().filter(|backup| backup.health.place != place);
-        let steady = elsewhere().filter(|backup| backup.is_fit() && backup.steady_heartbeats >= STEADY_HEARTBEATS);
-        let steady = steady.filter(|backup| !backup.health.disk_slow || self.syncer.is_slow());
+        let steady = elsewhere().filter(|b| self.is_as_well(b) && b.steady_heartbeats >= STEADY_HEARTBEATS);
+        let steady = steady.filter(|backup| backup.health.router_links >= self.handover.router_links.direct);
         let successors = steady.map(|backup| (backup.member, backup.health.place)).collect();
         elsewhere().next().map(|_| Lead { term: self.term(), place, successors })
     }
@@ -118,10 +163,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn choose_successor(&self) -> Option<MemberId> {
+        self.best_backup().map(|backup| backup.member)
+    }
+
+    fn best_backup(&self) -> Option<&Backup> {
         let able = self.leading.as_ref()?.backups.iter().filter(|b| b.is_responsive() && b.health.electable);
         let failed =
             self.handover.asked.filter(|_| self.now < self.handover.attempt_until + self.config.election_timeout);
-        let best = able.max_by_key(|b| (Some(b.member) != failed, !b.health.disk_trouble, self.matched(b.member)));
-        best.map(|backup| backup.member)
+        able.max_by_key(|b| {
+            let health = (!b.health.disk_trouble, self.is_as_well(b), b.health.router_links);
+            (Some(b.member) != failed, health, self.matched(b.member))
+        })
     }
 }

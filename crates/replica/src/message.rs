@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use waybill_protocol::{GroupId, LogIndex, MemberId, Place, Roster, Term};
 use waybill_storage::{CheckpointFile, LogPosition, TermHistory};
 
+use crate::Tunnel;
+
 /// Opaque to drivers: carry it with `waybill_protocol::encode`. It may be lost, repeated, delayed or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -59,6 +61,18 @@ pub(crate) enum Body {
     Confirmed {
         term: Term,
         round: u64,
+    },
+    /// Answered at once with `Echo`.
+    RequestEcho {
+        round: u64,
+    },
+    Echo {
+        round: u64,
+    },
+    /// A router's message or the answer to one, encoded.
+    Relay {
+        tunnel: Tunnel,
+        message: Bytes,
     },
 
     RequestVote {
@@ -165,6 +179,8 @@ pub(crate) struct Heartbeat {
     pub(crate) replicated: LogIndex,
     /// Too few backups can take entries, so nothing commits until one has resynced.
     pub(crate) starved: bool,
+    /// Every backup's echoes are late, so they are to time each other's.
+    pub(crate) sluggish: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -177,6 +193,9 @@ pub(crate) struct Health {
     pub(crate) disk_full: bool,
     /// Its log ends before the primary's begins, so entries are no use to it yet.
     pub(crate) out_of_reach: bool,
+    /// It has timed the other backups' echoes, as a sluggish primary asked, and they are prompt.
+    pub(crate) prompt: bool,
+    pub(crate) router_links: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

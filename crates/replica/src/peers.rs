@@ -135,6 +135,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         (peer.nonce, peer.report) = (next_nonce, Some(report));
         if peer.incarnation.replace(sender) != Some(sender) {
             self.forget_progress(from);
+            self.echoes.forget(|peer| peer == from);
             self.suspect_primary(from);
         }
         self.try_proof_by_peers();

@@ -12,6 +12,7 @@ use crate::apply::Applier;
 use crate::confirm::Confirmations;
 use crate::consensus::{RaftStorage, start_raft};
 use crate::donor::Donation;
+use crate::echo::Echoes;
 use crate::election::ElectionTimer;
 use crate::gate::Gate;
 use crate::handover::Handover;
@@ -20,8 +21,9 @@ use crate::message::{Body, Incarnation, PeerMessage};
 use crate::peers::{Outbox, Peer};
 use crate::replication::{Following, Leading};
 use crate::resync::Resync;
+use crate::silence::Silence;
 use crate::sync::Syncer;
-use crate::{Counters, ReplicaConfig};
+use crate::{Counters, Relayed, ReplicaConfig};
 
 /// After each batch of `handle_*` calls: `advance`, then `propose` and `confirm` as needed, then `flush`, and drain
 /// `poll_message` and `poll_job`.
@@ -43,6 +45,8 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) syncer: Syncer,
     pub(crate) applier: Applier,
     pub(crate) election: ElectionTimer,
+    pub(crate) silence: Silence,
+    pub(crate) echoes: Echoes,
     pub(crate) following: Following,
     pub(crate) leading: Option<Leading>,
     pub(crate) confirmations: Confirmations,
@@ -87,11 +91,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             raft: start_raft(&config, log)?,
             gate: Gate::Closed { lost: None },
             membership: Membership::default(),
+            echoes: Echoes::new(others.clone().copied()),
             peers: others.map(|member| Peer::new(*member, random.random())).collect(),
             outbox: Outbox::default(),
             syncer: Syncer::default(),
             applier: Applier::default(),
             election: ElectionTimer::default(),
+            silence: Silence::new(config.election_timeout),
             following: Following::default(),
             leading: None,
             confirmations: Confirmations::default(),
@@ -115,9 +121,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         Ok(replica)
     }
 
-    pub fn handle_message(&mut self, now: Instant, message: PeerMessage) {
+    /// Returns what the message carried for a router or from one, if anything.
+    pub fn handle_message(&mut self, now: Instant, message: PeerMessage) -> Option<Relayed> {
         self.now = now;
-        let Some(from) = self.admit(&message) else { return };
+        let from = self.admit(&message)?;
+        let mut relayed = None;
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
             Body::Report { addresses, .. } if self.has_strayed(from, &addresses) => self.stop_straying(&addresses),
@@ -129,6 +137,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::HeartbeatReply { term, health } => self.handle_heartbeat_reply(from, term, health),
             Body::Confirm { term, round } => self.handle_confirm(from, term, round),
             Body::Confirmed { term, round } => self.handle_confirmed(from, term, round),
+            Body::RequestEcho { round } => self.send(from, Body::Echo { round }),
+            Body::Echo { round } => self.echoes.handle_echo(now, from, round),
+            Body::Relay { tunnel, message } => relayed = self.handle_relay(from, tunnel, message),
             Body::RequestVote { term, end, campaign } => self.handle_vote_request(from, term, end, campaign),
             Body::Vote { term, pre_vote, granted } => self.handle_vote(from, term, pre_vote, granted),
             Body::TakeOver { term } => self.handle_take_over(from, term),
@@ -147,6 +158,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::Fetch { chunk, length, staged } => self.handle_fetch(from, chunk, length, staged),
             Body::Chunk { chunk, checksum, bytes } => self.handle_chunk(from, chunk, checksum, bytes),
         }
+        self.silence.hear(now, from, self.raft.leader_id == from.0);
+        relayed
     }
 
     /// Runs the timers that are due, and applies a slice of what is majority-committed.
@@ -156,23 +169,26 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         if now >= self.next_tick {
-            self.excuse_own_stall(now - self.next_tick);
+            let overdue = now - self.next_tick;
+            self.excuse_own_stall(overdue);
             self.next_tick = now + self.config.heartbeat;
-            self.tick();
+            self.tick(overdue);
         }
         if self.gate.is_open() {
             self.apply_committed();
+            self.heed_complaints();
             self.campaign_if_due();
             self.confirm_again_if_due();
             self.fetch_chunks();
         }
     }
 
-    fn tick(&mut self) {
+    fn tick(&mut self, overdue: Duration) {
         self.probe_peers();
-        self.syncer.retry();
+        self.syncer.tick(self.config.heartbeat);
         if self.gate.is_open() {
             self.applier.full = false;
+            self.request_echoes(overdue);
             self.send_heartbeats();
             self.tend_handover();
             self.tend_resync();
@@ -197,6 +213,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let deadlines = [
             self.apply_at(),
             self.leading.is_none().then_some(self.election.deadline),
+            self.silence.verdict_due(MemberId(self.raft.leader_id)),
             self.leading.as_ref().and_then(Leading::delayed_until),
             self.confirmations.resend_at,
             self.resync.next_fetch(),

@@ -8,6 +8,7 @@
 //! answer first, they swap.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::ProgressState;
@@ -133,6 +134,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         tracing::info!(term = self.term().0, "elected");
         self.counters.elections += 1;
         self.record(crate::EventKind::Elected);
+        if self.is_asked_to_time_peers() {
+            self.handover.note_relieving(self.now);
+        }
         self.following = Following { caught_up: true, ..Following::default() };
         self.leading = Some(Leading {
             backups: self.peers.iter().map(|peer| Backup::new(peer.member)).collect(),
@@ -179,6 +183,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
         let may_wait = to != first
             && due > self.now
+            // A commit that cannot count on the primary's own sync needs both backups.
+            && !self.syncer.is_late(self.now)
             && first != self.config.member
             && self.is_replicating_to(first)
             && self.is_replicating_to(to)
@@ -341,10 +347,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let committed = self.majority_committed();
         let target = if self.raft.commit_to_current_term() { committed } else { self.log().end().index };
         let (term, base, replicated) = (self.term(), self.log().base(), self.replicated());
+        let sluggish = self.echoes.are_all_doubtful();
         for place in 0..self.peers.len() {
             let member = self.peers[place].member;
             let commit = committed.min(self.matched(member));
-            self.send(member, Body::Heartbeat(Heartbeat { term, commit, target, base, replicated, starved }));
+            self.send(member, Body::Heartbeat(Heartbeat { term, commit, target, base, replicated, starved, sluggish }));
         }
     }
 
@@ -383,7 +390,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             disk_slow: self.syncer.is_slow(),
             disk_full: self.is_disk_full(),
             out_of_reach: self.unreachable_base().is_some(),
+            prompt: self.echoes.are_prompt_but_for(MemberId(self.raft.leader_id)),
+            router_links: self.handover.router_links.direct,
         }
+    }
+
+    /// They leave in the same write as the heartbeats, and so cost a primary no packet.
+    pub(crate) fn request_echoes(&mut self, overdue: Duration) {
+        if self.leading.is_some() || self.is_asked_to_time_peers() {
+            let round = self.echoes.begin_round(self.now, overdue);
+            self.send_to_all(&Body::RequestEcho { round });
+        } else {
+            self.echoes.forget(|_| true);
+        }
+    }
+
+    fn is_asked_to_time_peers(&self) -> bool {
+        self.following.heartbeat.is_some_and(|heartbeat| heartbeat.sluggish)
     }
 
     pub(crate) fn handle_heartbeat_reply(&mut self, from: MemberId, term: Term, health: Health) {

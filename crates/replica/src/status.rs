@@ -58,6 +58,8 @@ pub struct Counters {
     pub elections: u64,
     /// Times that it asked for pre-votes.
     pub campaigns: u64,
+    /// Times that it gave up on a primary before the timeout, because routers were waiting.
+    pub early_suspicions: u64,
     pub step_downs: u64,
     pub handovers: u64,
     pub replacements_accepted: u64,

@@ -19,34 +19,61 @@ pub(crate) struct Syncer {
     full: bool,
     retry_due: bool,
     below_reserve: bool,
-    /// The time taken by the latest unbroken run of slow syncs.
+    /// Time spent in slow syncs, which drains away by degrees: a slow disk has the odd quick sync.
     slow_for: Duration,
+    was_last_slow: bool,
+    /// From when `slow_for` reaches `SLOW_FOR` until it has all drained.
+    is_slow: bool,
 }
 
 /// In election timeouts: how long a sync may take before the member counts as unwell.
-const STALL: f64 = 5.0;
+const STALL: f64 = 3.0;
 
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// One long sync is a stall, and says little about the next.
-const SLOW_SYNC_COUNTS_MAX: Duration = Duration::from_millis(500);
+const SLOW_SYNC_COUNTS_MAX: Duration = Duration::from_millis(800);
+const SLOW_FOR: Duration = Duration::from_secs(1);
+/// Well after `SLOW_FOR`, so that members which share a slow disk hear it of each other first.
+const TOO_SLOW_FOR: Duration = Duration::from_millis(2500);
+/// A disk that has mended is trusted again within sixteen seconds.
+const SLOW_FOR_MAX: Duration = Duration::from_secs(4);
+/// `slow_for` drains this many times slower than time passes, after a quick sync and after a slow one.
+const DRAIN_WHEN_QUICK: u32 = 4;
+const DRAIN_WHEN_SLOW: u32 = 32;
+/// Longer than a sound disk takes.
+const LATE_SYNC: Duration = Duration::from_millis(10);
 
 impl Syncer {
     pub(crate) fn is_slow(&self) -> bool {
-        self.slow_for >= Duration::from_secs(1)
+        self.is_slow
     }
 
-    /// Well after `is_slow`, so that members which share a slow disk hear it of each other first.
+    pub(crate) fn is_late(&self, now: Instant) -> bool {
+        self.was_last_slow || self.job.as_ref().is_some_and(|(_, since)| now - *since >= LATE_SYNC)
+    }
+
     pub(crate) fn is_too_slow_to_lead(&self) -> bool {
-        self.slow_for >= Duration::from_secs(4)
+        self.slow_for >= TOO_SLOW_FOR
     }
 
-    fn finish_job(&mut self, now: Instant) {
+    /// `is_excused` if the news may have waited for this thread's own work.
+    fn finish_job(&mut self, now: Instant, is_excused: bool) {
         let took = self.job.take().map_or(Duration::ZERO, |(_, since)| now - since);
-        self.slow_for = if took < SLOW_SYNC { Duration::ZERO } else { self.slow_for + took.min(SLOW_SYNC_COUNTS_MAX) };
+        if took >= SLOW_SYNC_COUNTS_MAX && !self.is_slow {
+            tracing::warn!(took_ms = took.as_millis() as u64, "a sync of the log stalled");
+        }
+        self.was_last_slow = took >= SLOW_SYNC && !is_excused;
+        if self.was_last_slow {
+            self.slow_for = (self.slow_for + took.min(SLOW_SYNC_COUNTS_MAX)).min(SLOW_FOR_MAX);
+            self.is_slow |= self.slow_for >= SLOW_FOR;
+        }
         self.full = false;
     }
 
-    pub(crate) fn retry(&mut self) {
+    pub(crate) fn tick(&mut self, period: Duration) {
+        let drain = if self.was_last_slow { DRAIN_WHEN_SLOW } else { DRAIN_WHEN_QUICK };
+        self.slow_for = self.slow_for.saturating_sub(period / drain);
+        self.is_slow &= !self.slow_for.is_zero();
         self.unpolled |= std::mem::take(&mut self.retry_due);
     }
 }
@@ -75,7 +102,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.now = now;
         match result {
             Ok(()) => {
-                self.syncer.finish_job(now);
+                self.syncer.finish_job(now, self.echoes.is_excused(now));
                 self.counters.log_syncs += 1;
                 self.log_mut().job_done();
                 self.mark_sync();

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::GroupEntry;
 use waybill_protocol::{Document, RequestId};
 
+use crate::runtime::cut_off;
 use crate::{NodeId, Worker};
 
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -35,16 +36,26 @@ pub struct Reach {
     /// The catalog's too.
     pub groups: usize,
     pub groups_without_primary: usize,
+    /// Those whose primary it reaches only through a backup.
+    pub groups_relayed: usize,
+    /// It reaches no primary, nor a majority of any group's members.
+    pub is_cut_off: bool,
 }
 
-/// The reports that one worker is waiting for.
+/// The news of the cluster that one worker's tasks are waiting for.
 #[derive(Default)]
 pub(crate) struct Inspections {
     last_id: RequestId,
     waiting: FxHashMap<(NodeId, RequestId), oneshot::Sender<Document>>,
+    /// Each goes off by being dropped.
+    cut_off_alarms: Vec<oneshot::Sender<()>>,
 }
 
 impl Inspections {
+    pub(crate) fn review_alarms(&mut self, is_cut_off: bool) {
+        self.cut_off_alarms.retain(|alarm| !is_cut_off && !alarm.is_canceled());
+    }
+
     pub(crate) fn handle_report(&mut self, from: NodeId, id: RequestId, report: Document) {
         if let Some(asker) = self.waiting.remove(&(from, id)) {
             drop(asker.send(report));
@@ -79,6 +90,16 @@ impl Worker {
 
     pub fn reach_now(&self) -> Reach {
         self.0.links.borrow().reach()
+    }
+
+    /// Fails as soon as this worker is cut off from every group, or else succeeds after `span`.
+    pub async fn stay_in_touch(&self, span: Duration) -> crate::Result<()> {
+        let (sender, alarm) = oneshot::channel();
+        if !span.is_zero() && !self.0.links.borrow().is_cut_off() {
+            self.0.inspections.borrow_mut().cut_off_alarms.push(sender);
+            self.until(self.now().instant + span, pin!(alarm)).await;
+        }
+        if self.0.links.borrow().is_cut_off() { Err(cut_off().into()) } else { Ok(()) }
     }
 
     async fn inspect(&self, node: NodeId, id: RequestId) -> Option<Document> {

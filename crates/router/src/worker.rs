@@ -11,7 +11,8 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, IndexId, Instant, NodeMessage, Now, RouterMessage, Timestamp, TransactionId,
+    Attempt, CollectionId, GroupId, IndexId, Instant, MemberId, NodeMessage, Now, RouterMessage, Timestamp,
+    TransactionId, decode,
 };
 
 use crate::error::Cause;
@@ -89,10 +90,21 @@ impl Worker {
 
     pub fn handle_message(&self, now: Now, from: NodeId, message: NodeMessage) {
         self.0.now.set(now);
+        self.receive(now, from, None, message);
+    }
+
+    /// `via` is the member that relayed it, if any did.
+    fn receive(&self, now: Now, from: NodeId, via: Option<MemberId>, message: NodeMessage) {
         match message {
+            NodeMessage::Relayed { from: member, message } => {
+                if let (None, Ok(message)) = (via, decode(&message)) {
+                    self.receive(now, NodeId { member, ..from }, Some(from.member), message);
+                }
+            }
+            NodeMessage::Busy => self.0.links.borrow_mut().handle_busy(from),
             NodeMessage::Leadership { term, primary, clock } => {
                 self.process().clock.observe(clock, now);
-                self.0.links.borrow_mut().handle_leadership(now.instant, from, term, primary);
+                self.0.links.borrow_mut().handle_leadership(now.instant, from, via, term, primary);
             }
             NodeMessage::Reply { id, clock, result } => {
                 self.process().clock.observe(clock, now);
@@ -128,6 +140,7 @@ impl Worker {
             self.keep_accounts_current();
             self.dial_new_groups();
             self.0.links.borrow_mut().ping(now.instant, self.process().pins.oldest());
+            self.0.inspections.borrow_mut().review_alarms(self.0.links.borrow().is_cut_off());
         }
         self.0.links.borrow_mut().handle_timeout(now.instant);
         self.0.timers.borrow_mut().fire(now.instant);

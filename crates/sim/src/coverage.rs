@@ -50,6 +50,7 @@ paths! {
     SnapshotTooOld,
     OutOfDiskSpace,
     Spread,
+    Relayed,
     ChangesResent,
     MoveStepPutOff,
     // In nodes' own counters.
@@ -62,6 +63,7 @@ paths! {
     DiskWait,
     RangeHandedOver,
     OrphanDeleted,
+    EarlySuspicion,
     StepDown,
     Handover,
     Rollback,

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::connection::{Connection, body};
+use super::connection::{Connection, body, frame};
 use super::dialer::Dialer;
 use super::uri::Uri;
 use super::{ClusterTime, block_on};
@@ -48,7 +48,7 @@ impl Topology {
         let uri = Uri::parse(uri)?;
         let dialer = Arc::new(Dialer::new(&uri)?);
         let Uri { mut hosts, direct, .. } = uri;
-        let hello = first_hello(&dialer, &hosts).await?;
+        let (_, hello) = first_hello(&dialer, &hosts).await?;
         if let (false, Ok(members)) = (direct, hello.get_array("hosts")) {
             hosts = members.into_iter().flatten().filter_map(RawBsonRef::as_str).map(str::to_owned).collect();
         }
@@ -63,7 +63,8 @@ impl Topology {
         };
         let topology = Arc::new(Self {
             servers: hosts.into_iter().map(server).collect(),
-            is_sharded: hello.get_str("msg").is_ok_and(|msg| msg == "isdbgrid"),
+            // Only a router fails `hello`.
+            is_sharded: hello.get_str("msg").is_ok_and(|msg| msg == "isdbgrid") || hello.get_str("errmsg").is_ok(),
             became_available: Notify::new(),
             cluster_time: 0.into(),
             signed_time: Mutex::default(),
@@ -120,18 +121,33 @@ impl Server {
     }
 }
 
-async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<RawDocumentBuf> {
-    let mut problems = Vec::new();
+/// Sends a command once, even if every server is turning drivers away.
+pub(crate) async fn ask_any(uri: &str, command: &RawDocument) -> anyhow::Result<RawDocumentBuf> {
+    let uri = Uri::parse(uri)?;
+    let (mut connection, _) = first_hello(&Dialer::new(&uri)?, &uri.hosts).await?;
+    let (mut request, mut reply) = (Vec::new(), Vec::new());
+    frame(&mut request, |writer| _ = writer.fields_of(command).str("$db", "admin"), None);
+    timeout(CONNECT_TIMEOUT, connection.round_trip(&mut request, &mut reply)).await.context("no answer")??;
+    let reply = body(&reply)?;
+    reply.get_str("errmsg").map_or_else(|_| Ok(reply.to_owned()), |message| bail!("{message}"))
+}
+
+/// A router that is cut off fails it, and is chosen only if no other answers.
+async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<(Connection, RawDocumentBuf)> {
+    let (mut problems, mut cut_off) = (Vec::new(), None);
     for host in hosts {
         let mut reply = Vec::new();
         match timeout(CONNECT_TIMEOUT, Connection::open(dialer, host, &mut reply)).await {
-            Ok(Ok(_)) => return Ok(body(&reply).context("malformed hello")?.to_owned()),
+            Ok(Ok(connection)) => match body(&reply).context("malformed hello")?.to_owned() {
+                hello if hello.get_str("errmsg").is_ok() => cut_off = Some((connection, hello)),
+                hello => return Ok((connection, hello)),
+            },
             Ok(Err(error)) => problems.push(format!("{host}: {error}")),
             Err(_) => problems.push(format!("{host}: no answer")),
         }
     }
     let advice = "start one, or name it with --uri, adding ?tls=true&tlsCAFile=ca.pem if it uses TLS";
-    bail!("cannot reach a server ({}); {advice}", problems.join(", "))
+    cut_off.with_context(|| format!("cannot reach a server ({}); {advice}", problems.join(", ")))
 }
 
 async fn monitor(topology: Weak<Topology>, index: usize) {

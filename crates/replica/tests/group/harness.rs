@@ -42,6 +42,8 @@ pub(crate) struct Member {
     /// It holds writes that an operator gave up, so its store is not yet compared with the history.
     pub(crate) has_other_history: bool,
     pub(crate) sync_ms: u64,
+    /// Added to all that it sends or is sent.
+    pub(crate) delay_ms: u64,
     job: Option<(u64, LogJob)>,
     inbox: Vec<PeerMessage>,
     /// A confirmation under way: its term, and the length of the history when it began.
@@ -215,7 +217,7 @@ impl Group {
             replica.confirm();
             member.read = Some((replica.term(), self.history.len()));
         }
-        member.inbox.drain(..).for_each(|message| replica.handle_message(now, message));
+        member.inbox.drain(..).for_each(|message| drop(replica.handle_message(now, message)));
         replica.advance(now);
 
         let image = member.disk.0.borrow();
@@ -248,11 +250,16 @@ impl Group {
             let due = self.now_ms + member.sync_ms + self.random.random_range(1..4);
             assert!(member.job.replace((due, job)).is_none(), "one job at a time");
         }
-        while let Some(message) = replica.poll_message() {
+        for message in std::iter::from_fn(|| replica.poll_message()).collect::<Vec<_>>() {
             let copies =
                 1 + u8::from(self.random.random_bool(self.noise)) - u8::from(self.random.random_bool(self.noise));
             for _ in 0..copies {
                 let delay = if self.random.random_bool(self.noise) { self.random.random_range(1..2000) } else { 1 };
+                let delay = delay
+                    + [message.from, message.to]
+                        .map(|end| self.members[end.0 as usize - 1].delay_ms)
+                        .iter()
+                        .sum::<u64>();
                 self.sent += 1;
                 self.network.insert((self.now_ms + delay, self.sent), encode(&message));
             }

@@ -8,3 +8,4 @@ mod gate;
 mod given_up;
 mod harness;
 mod resync;
+mod unwell;

@@ -7,12 +7,18 @@ use std::time::Duration;
 
 use waybill_protocol::{Attempt, Instant, MemberId, RouterMessage, Sighting, Term};
 
+use super::detour::Detour;
+
 /// Counted in pings rather than in time, so that a router which was itself paused does not blame every group.
 const UNANSWERED_PINGS_MAX: u32 = 3;
 
 /// Beyond two round trips. Pings take most of a second to show that a primary has paused, and by then hundreds of
 /// transactions are holding locks in other groups while they wait for it.
 const SILENCE_MAX: Duration = Duration::from_millis(15);
+
+/// After this long with no word from the primary, its backups are told, again and again.
+const COMPLAIN_AFTER: Duration = Duration::from_millis(250);
+const COMPLAIN_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Group {
     pub(super) addresses: Vec<String>,
@@ -21,7 +27,12 @@ pub(super) struct Group {
     pub(super) term: Term,
     /// Kept while it is merely silent, since it may still hear us.
     pub(super) primary: Option<MemberId>,
+    pub(super) detour: Detour,
     unanswered_pings: u32,
+    /// For each member, since no primary has been answering.
+    unanswered_in_trouble: Vec<u32>,
+    /// When the backups are next to be told that the primary is silent, unless it speaks first.
+    complaint_due: Option<Instant>,
     /// Since when no primary has been answering.
     pub(super) troubled_since: Option<Instant>,
     /// When it was first sent a request after its primary's latest word.
@@ -41,7 +52,10 @@ impl Group {
             up: vec![false; addresses.len()],
             term: Term(0),
             primary: None,
+            detour: Detour::default(),
             unanswered_pings: 0,
+            unanswered_in_trouble: vec![0; addresses.len()],
+            complaint_due: None,
             troubled_since: Some(now),
             asked_at: None,
             pinged_at: None,
@@ -54,6 +68,7 @@ impl Group {
     pub(super) fn move_to(&mut self, addresses: &[String]) {
         self.addresses = addresses.to_vec();
         self.up.resize(addresses.len(), false);
+        self.unanswered_in_trouble.resize(addresses.len(), 0);
     }
 
     pub(super) fn is_up(&self, member: MemberId) -> bool {
@@ -65,7 +80,7 @@ impl Group {
             *link = up;
         }
         // Whatever was sent on the old link may be lost, and is resent when the primary is next heard from.
-        if self.primary == Some(member) {
+        if self.detour.via().or(self.primary) == Some(member) {
             self.lose_primary(now);
         }
     }
@@ -75,16 +90,28 @@ impl Group {
         &mut self,
         now: Instant,
         from: MemberId,
+        via: Option<MemberId>,
         term: Term,
         led: Option<MemberId>,
     ) -> bool {
-        if term < self.term || !self.is_up(from) {
+        let nearest = via.unwrap_or(from);
+        if !self.is_up(nearest) {
+            return false;
+        }
+        self.unanswered_in_trouble[place_of(nearest)] = 0;
+        if term < self.term {
             return false;
         }
         if led == Some(from) {
             let changed = self.primary != led || self.term != term || self.troubled_since.is_some();
-            (self.term, self.primary, self.unanswered_pings, self.troubled_since) = (term, led, 0, None);
-            self.asked_at = None;
+            if changed {
+                self.detour.take(via);
+                self.unanswered_in_trouble.fill(0);
+            } else if via != self.detour.via() {
+                return via.is_none() && self.detour.note_direct_answer();
+            }
+            (self.term, self.primary, self.troubled_since) = (term, led, None);
+            self.handle_reply(from);
             if let Some(pinged_at) = self.pinged_at.take().filter(|_| !changed) {
                 self.round_trip = now - pinged_at;
             }
@@ -97,18 +124,46 @@ impl Group {
         if deposed || self.primary == Some(from) {
             self.lose_primary(now);
         }
+        if let Some(primary) = led.filter(|_| via.is_none() && self.troubled_since.is_some()) {
+            self.detour.note_witness(from, primary);
+        }
         false
     }
 
     /// A primary with a long queue of requests is late with its pings, but it is not gone.
     pub(super) fn handle_reply(&mut self, from: MemberId) {
         if self.primary == Some(from) {
-            (self.unanswered_pings, self.asked_at) = (0, None);
+            (self.unanswered_pings, self.asked_at, self.complaint_due) = (0, None, None);
         }
+    }
+
+    /// Its process is running, so only the election timeout may replace it.
+    pub(super) fn handle_busy(&mut self, from: MemberId) {
+        self.complaint_due.take_if(|_| self.primary == Some(from));
+    }
+
+    pub(super) fn complaint_due(&self) -> Option<Instant> {
+        self.complaint_due.filter(|_| self.primary.is_some())
+    }
+
+    /// The backups to tell now that the primary is silent. It is asked only while requests are waiting.
+    pub(super) fn complain(&mut self, now: Instant) -> impl Iterator<Item = MemberId> {
+        let is_due = self.complaint_due().is_some_and(|due| due <= now);
+        if is_due {
+            self.complaint_due = Some(now + COMPLAIN_EVERY);
+        }
+        self.members().filter(move |&member| is_due && self.primary != Some(member))
+    }
+
+    /// A primary answers, or enough members to elect one.
+    pub(super) fn is_in_touch(&self) -> bool {
+        let answering = self.unanswered_in_trouble.iter().filter(|&&pings| pings <= UNANSWERED_PINGS_MAX + 1);
+        self.troubled_since.is_none() || answering.count() > self.up.len() / 2
     }
 
     /// Returns when the group will count as silent, unless its primary says something first.
     pub(super) fn handle_request(&mut self, now: Instant) -> Instant {
+        self.expect_word(now);
         *self.asked_at.get_or_insert(now) + self.patience()
     }
 
@@ -124,13 +179,24 @@ impl Group {
         }
         self.unanswered_pings = self.unanswered_pings.saturating_add(1);
         self.pinged_at = Some(now);
-        let members = (1..=self.up.len() as u64).map(MemberId);
-        members.filter(|&member| self.troubled_since.is_some() || self.primary == Some(member))
+        self.expect_word(now);
+        if self.troubled_since.is_some() {
+            self.unanswered_in_trouble.iter_mut().for_each(|pings| *pings = pings.saturating_add(1));
+        }
+        self.members().filter(|&member| self.troubled_since.is_some() || self.primary == Some(member))
     }
 
     pub(super) fn take_riders(&mut self) -> impl Iterator<Item = RouterMessage> {
         let sighted = (!self.sightings.is_empty()).then(|| RouterMessage::Sighted(std::mem::take(&mut self.sightings)));
         self.finished.drain(..).map(|attempt| RouterMessage::Forget { attempt }).chain(sighted)
+    }
+
+    fn members(&self) -> impl Iterator<Item = MemberId> + use<> {
+        (1..=self.up.len() as u64).map(MemberId)
+    }
+
+    fn expect_word(&mut self, now: Instant) {
+        self.complaint_due.get_or_insert(now + COMPLAIN_AFTER.max(2 * self.round_trip));
     }
 
     fn patience(&self) -> Duration {
@@ -139,6 +205,9 @@ impl Group {
 
     fn lose_primary(&mut self, now: Instant) {
         self.primary = None;
+        if self.detour.via().is_some() {
+            self.detour.take(None);
+        }
         self.troubled_since.get_or_insert(now);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A request has no timer of its own. One sweep over all that are in flight runs when the earliest needs attention,
 //! and at most once in `SWEEP_GAP`. A request waits as long as its primary answers pings, since it may be queued for a
-//! lock, and for `election_wait` when none does.
+//! lock, and for `election_wait` when none does, unless this router is cut off and another may do better.
 //!
 //! The exception is a request that its primary has named as a suspect, which never goes to a later primary.
 
@@ -15,7 +15,7 @@ use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, Failure, GroupId, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Sighting, Stall,
-    Term, Timestamp, check_size,
+    Term, Timestamp, check_size, encode,
 };
 
 use super::group::Group;
@@ -37,6 +37,8 @@ const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
+/// Requests fail this long after the router is cut off. By then drivers have heard, and retry them elsewhere.
+const CUT_OFF_WAIT: Duration = Duration::from_millis(400);
 const UNSENT_SIGHTINGS_MAX: usize = 10_000;
 
 /// A removed group that has had no primary for this long has been stopped.
@@ -81,6 +83,8 @@ pub(crate) struct Links {
     flights: FxHashMap<RequestId, Flight>,
     last_id: RequestId,
     sweep_due: Option<Instant>,
+    /// Since when it has been in touch with no group at all.
+    cut_off_since: Option<Instant>,
     outbox: Vec<Outgoing>,
 }
 
@@ -115,6 +119,8 @@ enum Outgoing {
     Request(RequestId),
     ToPrimary(GroupId, RouterMessage),
     Ping(NodeId),
+    /// Through that node, to that member of its group.
+    RelayedPing(NodeId, MemberId),
     ToMember(NodeId, RouterMessage),
 }
 
@@ -129,6 +135,7 @@ impl Links {
             flights: FxHashMap::default(),
             last_id: RequestId(0),
             sweep_due: None,
+            cut_off_since: None,
             outbox: Vec::new(),
         }
     }
@@ -194,10 +201,19 @@ impl Links {
         self.groups.iter().any(|(id, group)| group.troubled_since.is_some() && !self.removed.contains(id))
     }
 
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.cut_off_since.is_some()
+    }
+
     pub(crate) fn reach(&self) -> crate::Reach {
         let listed = || self.groups.iter().filter(|(id, _)| !self.removed.contains(id));
         let troubled = listed().filter(|(_, group)| group.troubled_since.is_some());
-        crate::Reach { groups: listed().count(), groups_without_primary: troubled.count() }
+        crate::Reach {
+            groups: listed().count(),
+            groups_without_primary: troubled.count(),
+            groups_relayed: listed().filter(|(_, group)| group.detour.via().is_some()).count(),
+            is_cut_off: self.is_cut_off(),
+        }
     }
 
     /// With their addresses, in order.
@@ -232,6 +248,9 @@ impl Links {
 
     pub(super) fn send(&mut self, now: Instant, group: GroupId, request: Request, watch: Option<Watch>) -> RequestId {
         let silent_at = self.groups.get_mut(&group).map_or(now, |group| group.handle_request(now));
+        if let Some(due) = self.groups.get(&group).and_then(Group::complaint_due) {
+            self.sweep_by(due.max(now + SWEEP_GAP));
+        }
         self.last_id.0 += 1;
         let id = self.last_id;
         let size = check_size(&request);
@@ -295,9 +314,23 @@ impl Links {
         }
     }
 
-    pub(crate) fn handle_leadership(&mut self, now: Instant, from: NodeId, term: Term, primary: Option<MemberId>) {
+    pub(crate) fn handle_busy(&mut self, from: NodeId) {
+        self.groups.get_mut(&from.group).into_iter().for_each(|group| group.handle_busy(from.member));
+    }
+
+    /// `via` is the member that relayed it, if any did.
+    pub(crate) fn handle_leadership(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        via: Option<MemberId>,
+        term: Term,
+        primary: Option<MemberId>,
+    ) {
         let Some(group) = self.groups.get_mut(&from.group) else { return };
-        if group.handle_leadership(now, from.member, term, primary) {
+        let has_changed = group.handle_leadership(now, from.member, via, term, primary);
+        self.cut_off_since.take_if(|_| group.is_in_touch());
+        if has_changed {
             self.fail_suspects(from.group);
             self.resend_backlog(now, from.group);
         }
@@ -389,7 +422,12 @@ impl Links {
         self.oldest_snapshot = oldest_snapshot;
         for (&id, group) in &mut self.groups {
             self.outbox.extend(group.ping(now).map(|member| Outgoing::Ping(NodeId { group: id, member })));
+            for (member, primary) in group.detour.ping(group.primary) {
+                self.outbox.push(Outgoing::RelayedPing(NodeId { group: id, member }, primary));
+            }
         }
+        let is_cut_off = !self.groups.values().any(Group::is_in_touch);
+        self.cut_off_since = is_cut_off.then(|| self.cut_off_since.unwrap_or(now));
         // To notice the requests that have waited too long for a primary.
         self.sweep_by(now);
     }
@@ -407,7 +445,9 @@ impl Links {
             let troubled_since = self.groups.get(&flight.group).map_or(Some(flight.started), |g| g.troubled_since);
             let is_detached = matches!(flight.waiter, Waiter::Nobody);
             let patience = if is_detached { self.election_wait.max(DETACHED_WAIT) } else { self.election_wait };
-            if troubled_since.is_some_and(|since| now - since.max(flight.started) >= patience) {
+            let has_lasted =
+                |since: Option<Instant>, span| since.is_some_and(|it| now - it.max(flight.started) >= span);
+            if has_lasted(troubled_since, patience) || !is_detached && has_lasted(self.cut_off_since, CUT_OFF_WAIT) {
                 expired.push((id, flight.group));
                 continue;
             }
@@ -420,12 +460,23 @@ impl Links {
                 let is_silent = self.groups.get(&flight.group).is_none_or(|group| group.is_silent(now));
                 flight.review(now, is_silent, &mut self.outbox);
             }
-            let due = flight.due().max(now + SWEEP_GAP);
+            let mut due = flight.due();
+            if let Some(group) = self.groups.get_mut(&flight.group) {
+                let (id, term) = (flight.group, group.term);
+                let complaint =
+                    |member| Outgoing::ToMember(NodeId { group: id, member }, RouterMessage::Unanswered { term });
+                self.outbox.extend(group.complain(now).map(complaint));
+                due = group.complaint_due().map_or(due, |complaint| complaint.min(due));
+            }
+            let due = due.max(now + SWEEP_GAP);
             self.sweep_due = Some(self.sweep_due.map_or(due, |earlier| earlier.min(due)));
         }
         for (id, group) in expired {
             let (name, wait) = (GroupEntry::name_of(group), self.election_wait);
-            let cause = Cause::new(Code::HostUnreachable, format!("group {name} has had no primary for {wait:?}"));
+            let cause = match self.cut_off_since {
+                Some(_) => cut_off(),
+                None => Cause::new(Code::HostUnreachable, format!("group {name} has had no primary for {wait:?}")),
+            };
             self.answer(id, Err(cause.into()));
         }
     }
@@ -444,6 +495,12 @@ impl Links {
                     apply(Effect::HangUp { group, members });
                     continue;
                 }
+                &Outgoing::RelayedPing(via, to) => {
+                    if self.groups.get(&via.group).is_some_and(|group| group.is_up(via.member)) {
+                        apply(Effect::Send { to: via, message: &relay(to, &ping) });
+                    }
+                    continue;
+                }
                 Outgoing::Request(id) => match self.flights.get(id).filter(|flight| flight.is_unanswered()) {
                     Some(flight) => (flight.group, None, &flight.message),
                     None => continue,
@@ -452,15 +509,21 @@ impl Links {
                 Outgoing::Ping(node) => (node.group, Some(node.member), &ping),
                 Outgoing::ToMember(node, message) => (node.group, Some(node.member), message),
             };
-            if let Some(group) = self.groups.get_mut(&id)
-                && let Some(member) = member.or(group.primary).filter(|&member| group.is_up(member))
-            {
-                let to = NodeId { group: id, member };
-                if group.primary == Some(member) {
-                    group.take_riders().for_each(|rider| apply(Effect::Send { to, message: &rider }));
-                }
-                apply(Effect::Send { to, message });
+            let Some(group) = self.groups.get_mut(&id) else { continue };
+            let Some(addressee) = member.or(group.primary) else { continue };
+            let via = group.detour.via().filter(|_| member.is_none());
+            let to = NodeId { group: id, member: via.unwrap_or(addressee) };
+            if !group.is_up(to.member) {
+                continue;
             }
+            let mut send = |message: &RouterMessage| match via {
+                Some(_) => apply(Effect::Send { to, message: &relay(addressee, message) }),
+                None => apply(Effect::Send { to, message }),
+            };
+            if group.primary == Some(addressee) && via == group.detour.via() {
+                group.take_riders().for_each(|rider| send(&rider));
+            }
+            send(message);
         }
     }
 
@@ -479,6 +542,14 @@ impl Links {
     fn sweep_by(&mut self, due: Instant) {
         self.sweep_due = Some(self.sweep_due.map_or(due, |earlier| earlier.min(due)));
     }
+}
+
+fn relay(to: MemberId, message: &RouterMessage) -> RouterMessage {
+    RouterMessage::Relay { to, message: encode(message).into() }
+}
+
+pub(crate) fn cut_off() -> Cause {
+    Cause::new(Code::HostUnreachable, "this router reaches no primary, nor a majority of any group's members")
 }
 
 impl Flight {

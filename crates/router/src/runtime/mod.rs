@@ -2,6 +2,7 @@
 
 mod call;
 mod clock;
+mod detour;
 mod executor;
 mod group;
 mod links;
@@ -16,7 +17,7 @@ pub(crate) use call::Calls;
 pub(crate) use clock::SharedClock;
 pub(crate) use executor::Executor;
 pub use executor::TaskId;
-pub(crate) use links::{Answer, Links, Watch};
+pub(crate) use links::{Answer, Links, Watch, cut_off};
 pub use links::{Effect, NodeId};
 pub(crate) use pacer::{Pace, Pacer};
 pub(crate) use sharded::Sharded;

@@ -201,6 +201,11 @@ impl Links {
         enlist(id, &mut link.is_dirty, &mut self.dirty);
     }
 
+    pub(crate) fn send_to_routers(&mut self, message: &impl Serialize) {
+        let routers = self.links.iter().filter(|(_, link)| matches!(link.stage, Stage::Up(Party::Router)));
+        routers.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, message));
+    }
+
     /// One write for each link that has something to say.
     pub(crate) fn flush(&mut self) {
         while let Some(id) = self.dirty.pop() {

@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub log_base: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
+    /// Routers' threads that reach it only through another member.
+    pub relayed_links: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +152,8 @@ fn readiness(core: &mut Core, _: Now) -> Response {
 }
 
 pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
-    let waybill_node::NodeStatus { replica, prepared, .. } = status;
+    let waybill_node::NodeStatus { replica, prepared, relayed_links, .. } = status;
+    let is_out_of_reach = relayed_links > 0 && replica.state == State::Primary;
     NodeStatus {
         state: match replica.state {
             State::Primary => NodeState::Primary,
@@ -161,7 +164,9 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         prepared: prepared as u64,
         rolled_back_ops: replica.counters.rolled_back_ops,
         resyncs: replica.counters.resyncs,
-        waiting_for: replica.waiting_for,
+        waiting_for: replica
+            .waiting_for
+            .or_else(|| is_out_of_reach.then(|| "routers, some of which reach it only through a backup".into())),
         progress: replica.progress,
         members: replica.members,
         elections: replica.counters.elections,
@@ -170,6 +175,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         log_base: replica.log_base.0,
         log_bytes: replica.log_bytes,
         disk_full: replica.disk_full,
+        relayed_links: relayed_links as u64,
     }
 }
 
@@ -185,6 +191,7 @@ fn metrics(core: &Core, mut page: Page) -> Page {
     page.gauge("disk_full", "1 while writes are refused for lack of space", replica.disk_full.into());
     page.gauge("prepared_transactions", "Prepared, with no outcome here yet", status.prepared as u64);
     page.gauge("open_transactions", "Not yet prepared or committed", status.open as u64);
+    page.gauge("relayed_links", "Routers' threads that reach it only through a peer", status.relayed_links as u64);
     let shard = status.shard.clone().unwrap_or_default();
     page.gauge("kept_outcomes", "Commits that other groups have yet to finish", shard.outcomes as u64);
     page.gauge("locks", "Locks that are held or waited for", shard.locks as u64);

@@ -11,12 +11,13 @@ use waybill_storage::LogJob;
 
 use super::disk::Disk;
 use super::peers::Peers;
+use super::vitals::ProcessorShare;
 use super::{Core, Mail};
 use crate::mailbox::Mailbox;
 use crate::net::{self, LinkEvent, Links, Listener, Party, SCRATCH_BYTES, Source};
 use crate::process::Clocks;
 
-const FREE_SPACE_EVERY: Duration = Duration::from_millis(500);
+const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct EventLoop {
@@ -54,17 +55,19 @@ impl EventLoop {
         crate::avoid_disk_interrupts();
         let mut events = Events::with_capacity(1024);
         let (mut scratch, mut arrivals) = (vec![0; SCRATCH_BYTES], Vec::new());
-        let mut measure_space_at = Instant::now();
+        let (mut measure_at, mut processor) = (Instant::now(), ProcessorShare::start());
         let mut report_at = Instant::now() + REPORT_EVERY;
         loop {
             let (instant, now) = self.clocks.read();
+            super::watchdog::note_turn();
             self.note(instant, &events);
             self.read_mail(now);
             self.read_links(instant, &mut scratch, &mut arrivals);
             self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
-            if measure_space_at <= instant {
-                measure_space_at = instant + FREE_SPACE_EVERY;
+            if measure_at <= instant {
+                measure_at = instant + MEASURE_EVERY;
+                self.core.handle_processor_share(processor.measure());
                 self.disk.free_bytes().into_iter().for_each(|bytes| self.core.handle_free_space(bytes));
             }
             if report_at <= instant {

@@ -1,8 +1,10 @@
-//! The metrics of a node that its core cannot know: its name, and how its disk is doing.
+//! The metrics of a node that its core cannot know: its name, and how its disk and its thread are doing.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use rustix::time::{ClockId, clock_gettime};
 use waybill_rocks::SetAside;
 
 use crate::config::NodeConfig;
@@ -35,5 +37,23 @@ impl Vitals {
             page.gauge("disk_free_bytes", "Room on the data's disk", disk.f_bavail.saturating_mul(disk.f_frsize));
             page.gauge("disk_size_bytes", "The size of that disk", disk.f_blocks.saturating_mul(disk.f_frsize));
         }
+    }
+}
+
+/// How much of a processor the calling thread is using.
+pub(super) struct ProcessorShare {
+    since: Instant,
+    used: Duration,
+}
+
+impl ProcessorShare {
+    pub(super) fn start() -> Self {
+        Self { since: Instant::now(), used: clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default() }
+    }
+
+    /// Since the last call.
+    pub(super) fn measure(&mut self) -> f64 {
+        let last = std::mem::replace(self, Self::start());
+        self.used.saturating_sub(last.used).div_duration_f64(self.since - last.since)
     }
 }

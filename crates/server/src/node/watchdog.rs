@@ -5,9 +5,11 @@
 //!
 //! The measure is that thread's processor time. A request that merely happened to be running when the process was
 //! paused, starved, or left waiting for its disk uses none, and is not suspected.
+//!
+//! Whatever holds the thread up, routers are told that the process is running, so that they do not hasten an election.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
@@ -26,7 +28,11 @@ const PERIOD: Duration = Duration::from_millis(50);
 const PROCESSOR_TIME_MAX: Duration = Duration::from_millis(200);
 /// How long an abort waits for the watchdog, which may need a lock that the aborting thread holds.
 const LAST_WORDS_PERIODS: u32 = 10;
+/// Sooner than a router would complain of silence, and later than the next heartbeat is due.
+const BUSY_PERIODS: u32 = 4;
+const STALLED_PERIODS: u32 = 10;
 
+static PERIODS_SINCE_TURN: AtomicU32 = AtomicU32::new(0);
 static IS_ABORTING: AtomicBool = AtomicBool::new(false);
 static HAS_SPOKEN: AtomicBool = AtomicBool::new(false);
 
@@ -63,6 +69,11 @@ pub(super) fn start(activity: Activity, links: Arc<Mutex<Links>>) -> std::io::Re
     })
 }
 
+/// The watched thread calls this at each turn of its loop.
+pub(super) fn note_turn() {
+    PERIODS_SINCE_TURN.store(0, Relaxed);
+}
+
 /// A panic, a failed allocation and a stack overflow all end in an abort on the thread that met them.
 fn wait_for_last_words() {
     if IS_WATCHED.get() {
@@ -82,7 +93,23 @@ impl Watchdog {
             }
             _ => {}
         }
+        let periods = PERIODS_SINCE_TURN.fetch_add(1, Relaxed) + 1;
+        if periods == STALLED_PERIODS {
+            self.report_stall();
+        }
+        if periods >= BUSY_PERIODS && !is_aborting {
+            let mut links = lock(&self.links);
+            links.send_to_routers(&NodeMessage::Busy);
+            links.flush();
+        }
         HAS_SPOKEN.store(is_aborting, SeqCst);
+    }
+
+    /// The kernel's state letter tells a thread that wants a processor (R) from one that waits for a disk (D).
+    fn report_stall(&self) {
+        let state = self.thread.as_ref().and_then(|thread| thread.stat().ok()).map(|stat| stat.state.to_string());
+        let work = self.activity.current().map(|job| job.kind);
+        tracing::warn!(state, work, "the node's thread has not turned for half a second");
     }
 
     /// At least this much.

@@ -13,12 +13,17 @@ use crate::mailbox::Mailbox;
 use crate::metrics::{LinkMetrics, Page};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A busy thread must not make the router look unreachable.
+const STATUS_PATIENCE: Duration = Duration::from_millis(200);
 
 /// A router's `/status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RouterStatus {
     pub connections: i64,
     pub open_transactions: u64,
+    /// It reaches no primary, nor a majority of any group's members, and is sending drivers away.
+    #[serde(default)]
+    pub cut_off: bool,
 }
 
 pub(super) struct Admin {
@@ -38,7 +43,11 @@ impl Admin {
         match (request.method, request.path) {
             (_, "/status" | "/metrics") if !request.is_monitor => Response::not_a_monitor(),
             ("GET", "/status") => {
-                Response::json(&RouterStatus { connections, open_transactions: stats.open_transactions })
+                let cut_off = visit(&self.console.worker, STATUS_PATIENCE, |worker, _, answer| {
+                    _ = answer.send(worker.reach_now().is_cut_off);
+                });
+                let (open_transactions, cut_off) = (stats.open_transactions, cut_off.unwrap_or(false));
+                Response::json(&RouterStatus { connections, open_transactions, cut_off })
             }
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);
@@ -56,9 +65,16 @@ impl Admin {
                 page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
-                if let Some(Reach { groups, groups_without_primary: lost }) = reach(&self.console.worker) {
+                if let Some(Reach { groups, groups_without_primary: lost, groups_relayed, .. }) =
+                    reach(&self.console.worker)
+                {
                     page.gauge("groups", "Groups that this router knows, with the catalog's", groups as u64);
                     page.gauge("groups_without_primary", "Those in which no primary answers it", lost as u64);
+                    page.gauge(
+                        "groups_relayed",
+                        "Those whose primary it reaches through a backup",
+                        groups_relayed as u64,
+                    );
                 }
                 page.identity("router", vec![("cluster", self.console.cluster.clone())]);
                 self.console.traffic.write(&mut page);
@@ -73,7 +89,7 @@ impl Admin {
             }
             ("GET", "/ready" | "/readyz") => match reach(&self.console.worker) {
                 // One group's election is the same through every router, and must not take them all out of service.
-                Some(Reach { groups, groups_without_primary: lost }) if 2 * lost <= groups => {
+                Some(Reach { groups, groups_without_primary: lost, .. }) if 2 * lost <= groups => {
                     Response::text("200 OK", "ready")
                 }
                 _ => Response::text("503 Service Unavailable", "most groups have no primary that this router reaches"),

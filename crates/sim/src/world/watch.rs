@@ -80,6 +80,7 @@ impl World {
                 Transfer::Close { .. } => (Some(Stage::Close), None),
                 _ => (None, None),
             },
+            RouterMessage::Relay { .. } => (None, Some(Path::Relayed)),
             RouterMessage::Forget { .. } => (Some(Stage::Forget), None),
             RouterMessage::Stalled { stall: Stall::Waiting, .. } => (None, Some(Path::Waiting)),
             RouterMessage::Stalled { stall: Stall::Stranded, .. } => (None, Some(Path::Stranded)),
@@ -93,7 +94,7 @@ impl World {
         let (stage, path) = match message {
             NodeMessage::Report { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
-            NodeMessage::Suspect { .. } => (None, None),
+            NodeMessage::Suspect { .. } | NodeMessage::Busy | NodeMessage::Relayed { .. } => (None, None),
             NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Wounded(_) => (None, None),
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {
@@ -266,6 +267,7 @@ impl World {
             coverage.add(Path::RangeHandedOver, shard.ranges_handed_over);
             coverage.add(Path::OrphanDeleted, shard.orphans_deleted);
         }
+        coverage.add(Path::EarlySuspicion, counters.early_suspicions);
         coverage.add(Path::StepDown, counters.step_downs);
         coverage.add(Path::Handover, counters.handovers);
         coverage.add(Path::ReplacementAccepted, counters.replacements_accepted);

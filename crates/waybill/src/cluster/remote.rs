@@ -23,7 +23,7 @@ struct Member {
 }
 
 pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
-    let reply = waybill_bench::run_on_admin(uri, &rawdoc! { "clusterStatus": 1 })?;
+    let reply = waybill_bench::ask_any_router(uri, &rawdoc! { "clusterStatus": 1 })?;
     let mut reply = Document::try_from(reply)?;
     for generic in ["ok", "$clusterTime", "operationTime"] {
         reply.remove(generic);
@@ -40,6 +40,6 @@ pub(super) fn status(uri: &str, json: bool) -> anyhow::Result<String> {
         first.into_iter().chain(table::cells(status)).collect()
     });
     let header = [&["GROUP", "MEMBER", "STATE", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
-    let verdict = table::verdict(members().map(|(group, member)| (group, member.status.state)));
+    let verdict = table::verdict(members().map(|(group, member)| (group, &member.status)));
     Ok(format!("{}\n\n{verdict}", table::align(&header, rows)))
 }

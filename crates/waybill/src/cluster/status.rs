@@ -12,6 +12,7 @@ use super::layout::{Kind, Layout, Process};
 use super::{launch, table};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+const CUT_OFF: &str = "cut off";
 
 #[derive(Serialize)]
 pub(crate) struct ClusterStatus {
@@ -63,11 +64,13 @@ impl ClusterStatus {
         let header = [&["NAME", "STATE", "PID", "ADDRESS"][..], &table::NODE_COLUMNS].concat();
         let rows = table::align(&header, self.processes.iter().map(row));
         let verdict = table::verdict(self.processes.iter().filter_map(|process| match &process.detail {
-            Detail::Node { group, status, .. } => Some((group.as_str(), status.state)),
+            Detail::Node { group, status, .. } => Some((group.as_str(), status)),
             Detail::Router { .. } => None,
         }));
         let console = self.console().map(|address| format!("\nConsole: {address}")).unwrap_or_default();
-        format!("{rows}\n\n{verdict}{console}\n{}", self.uri)
+        let cut_off = self.processes.iter().filter(|it| matches!(it.detail, Detail::Router { state: CUT_OFF, .. }));
+        let cut_off: String = cut_off.map(|router| format!(" {} IS CUT OFF from the nodes.", router.name)).collect();
+        format!("{rows}\n\n{verdict}{cut_off}{console}\n{}", self.uri)
     }
 
     /// That of the first router which is up.
@@ -93,8 +96,9 @@ impl ProcessStatus {
                 status: serde_json::from_str(&answer).unwrap_or_default(),
             },
             Kind::Router { port } => {
-                let connections = serde_json::from_str(&answer).ok().map(|status: RouterStatus| status.connections);
-                Detail::Router { port, state: if connections.is_some() { "up" } else { "unreachable" }, connections }
+                let status: Option<RouterStatus> = serde_json::from_str(&answer).ok();
+                let state = status.as_ref().map_or("unreachable", |status| if status.cut_off { CUT_OFF } else { "up" });
+                Detail::Router { port, state, connections: status.map(|status| status.connections) }
             }
         };
         let (name, ip, log_file) = (process.name.clone(), process.ip, layout.log_file(&process));

@@ -28,18 +28,26 @@ pub(super) fn align(header: &[&str], rows: impl Iterator<Item = Vec<String>>) ->
 }
 
 /// The last line, which spares a person reading two hundred rows. Each member comes with its group's name.
-pub(super) fn verdict<'a>(members: impl Iterator<Item = (&'a str, NodeState)>) -> String {
+pub(super) fn verdict<'a>(members: impl Iterator<Item = (&'a str, &'a NodeStatus)>) -> String {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    members.for_each(|(group, state)| groups.entry((group.len(), group)).or_default().push(state));
-    let (mut leaderless, mut short) = (Vec::new(), Vec::new());
-    for ((_, group), states) in &groups {
+    members.for_each(|(group, member)| groups.entry((group.len(), group)).or_default().push(member));
+    let (mut leaderless, mut short, mut relayed) = (Vec::new(), Vec::new(), Vec::new());
+    for ((_, group), members) in &groups {
+        let states: Vec<_> = members.iter().map(|member| member.state).collect();
+        if members.iter().any(|member| member.state == NodeState::Primary && member.relayed_links > 0) {
+            relayed.push(*group);
+        }
         if !states.contains(&NodeState::Primary) {
             leaderless.push(*group);
         } else if states.iter().any(|state| matches!(state, NodeState::Recovering | NodeState::Unreachable)) {
             short.push(*group);
         }
     }
-    let troubles = [("NO PRIMARY", leaderless), ("Serving, but short of a member", short)];
+    let troubles = [
+        ("NO PRIMARY", leaderless),
+        ("Serving, but short of a member", short),
+        ("Some routers reach the primary only through a backup", relayed),
+    ];
     let troubles = troubles.iter().filter(|(_, groups)| !groups.is_empty());
     match troubles.map(|(what, groups)| format!("{what}: {}.", groups.join(", "))).collect::<Vec<_>>() {
         troubles if troubles.is_empty() => "Every group has a primary, and all its members.".to_owned(),

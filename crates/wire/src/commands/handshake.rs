@@ -58,8 +58,11 @@ pub(super) async fn hello(call: &mut Call<'_>) -> Result<()> {
 
 /// Holds a monitor's request for as long as it allows. A router's description never changes while it runs, so only a
 /// client that last heard from another process is answered at once.
+///
+/// A router that is cut off from the nodes fails it, at once, and drivers then choose another.
 async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
     let version: Option<&RawDocument> = call.arguments.optional("topologyVersion")?;
+    let mut wait = Duration::ZERO;
     match (version, call.arguments.optional("maxAwaitTimeMS")?) {
         (None, None) => {}
         (Some(version), Some(millis)) => {
@@ -68,12 +71,12 @@ async fn await_change(call: &mut Call<'_>, process_id: ObjectId) -> Result<()> {
                 // A driver acts on its timings only when its monitor hears something.
                 let millis =
                     if call.connection.host.shared.leaving.is_set() { LEAVING_PAUSE_MS.min(millis) } else { millis };
-                call.worker().sleep(Duration::from_millis(millis).max(STREAM_PAUSE_MIN)).await;
+                wait = Duration::from_millis(millis).max(STREAM_PAUSE_MIN);
             }
         }
         _ => return Err(Error::new(Code(31368), "topologyVersion and maxAwaitTimeMS must be given together").into()),
     }
-    Ok(())
+    call.worker().stay_in_touch(wait).await
 }
 
 /// From a handshake's `client` field.

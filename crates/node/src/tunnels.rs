@@ -1,0 +1,60 @@
+//! Links from routers that reach this member only through another. To the shard they are links like any other.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waybill_protocol::{Instant, LinkId};
+use waybill_replica::Tunnel;
+
+#[derive(Default)]
+pub(crate) struct Tunnels {
+    open: BTreeMap<LinkId, Open>,
+    opened: u64,
+}
+
+struct Open {
+    tunnel: Tunnel,
+    since: Instant,
+    heard_at: Instant,
+}
+
+/// Drivers number their links from the bottom.
+const FIRST_LINK: u64 = 1 << 63;
+/// Nothing says when a tunnel closes, but its router pings four times a second.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+/// A router tries both backups, and keeps to one.
+const TRIAL: Duration = Duration::from_secs(1);
+
+impl Tunnels {
+    /// Whether it is a tunnel's, open or closed.
+    pub(crate) fn owns(link: LinkId) -> bool {
+        link.0 >= FIRST_LINK
+    }
+
+    pub(crate) fn hear(&mut self, now: Instant, tunnel: Tunnel) -> LinkId {
+        if let Some((link, open)) = self.open.iter_mut().find(|(_, open)| open.tunnel == tunnel) {
+            open.heard_at = now;
+            return *link;
+        }
+        self.opened += 1;
+        let link = LinkId(FIRST_LINK + self.opened);
+        self.open.insert(link, Open { tunnel, since: now, heard_at: now });
+        link
+    }
+
+    pub(crate) fn get(&self, link: LinkId) -> Option<Tunnel> {
+        self.open.get(&link).map(|open| open.tunnel)
+    }
+
+    pub(crate) fn count_open(&self) -> usize {
+        self.open.len()
+    }
+
+    pub(crate) fn count_in_use(&self) -> usize {
+        self.open.values().filter(|open| open.heard_at - open.since >= TRIAL).count()
+    }
+
+    pub(crate) fn close_silent(&mut self, now: Instant) -> Vec<LinkId> {
+        self.open.extract_if(.., |_, open| now - open.heard_at >= SILENCE_MAX).map(|(link, _)| link).collect()
+    }
+}

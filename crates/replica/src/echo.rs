@@ -1,0 +1,115 @@
+//! Finding the member that is slow to answer, whether its link is slow or lossy or its processor starved.
+//!
+//! A primary times an echo from each backup at every heartbeat. If both are often late, that may be its own fault or
+//! the whole network's, so it asks them to time each other. If they are prompt, it is the one to blame.
+
+use std::time::Duration;
+
+use waybill_protocol::{Instant, MemberId};
+
+pub(crate) struct Echoes {
+    paths: Vec<Path>,
+    round: u64,
+    sent_at: Instant,
+    /// The thread has lately had a good share of a processor.
+    is_working: bool,
+    /// Until then, late echoes are put down to this member's own work, which would follow the lead to any other.
+    excused_until: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Path {
+    peer: MemberId,
+    is_awaited: bool,
+    rounds_unheard: u32,
+    samples: u32,
+    /// Each late echo adds `LATE_WEIGHT`, and each prompt one takes one away.
+    score: u32,
+    /// From when the score reaches `SLOW` until it is back at zero.
+    is_slow: bool,
+}
+
+const LATE: Duration = Duration::from_millis(50);
+/// So the score rises if more than one echo in nine is late.
+const LATE_WEIGHT: u32 = 8;
+const DOUBTFUL: u32 = 4 * LATE_WEIGHT;
+const SLOW: u32 = 8 * LATE_WEIGHT;
+/// A path that has mended is trusted again within fifteen seconds.
+const SCORE_MAX: u32 = 12 * LATE_WEIGHT;
+const PROMPT_SAMPLES_MIN: u32 = 10;
+/// A peer that says nothing is not slow but gone, and other rules deal with it.
+const ROUNDS_UNHEARD_MAX: u32 = 3;
+const LONG_TURN: Duration = Duration::from_millis(10);
+const EXCUSED_FOR: Duration = Duration::from_secs(1);
+
+impl Echoes {
+    pub(crate) fn new(peers: impl Iterator<Item = MemberId>) -> Self {
+        let paths = peers.map(|peer| Path { peer, ..Path::default() }).collect();
+        Self { paths, round: 0, sent_at: Instant::default(), is_working: false, excused_until: Instant::default() }
+    }
+
+    pub(crate) fn set_working(&mut self, is_working: bool) {
+        self.is_working = is_working;
+    }
+
+    /// `overdue` is how late the heartbeat's own timer ran. Returns the number to send to every peer.
+    pub(crate) fn begin_round(&mut self, now: Instant, overdue: Duration) -> u64 {
+        if self.is_working && overdue >= LONG_TURN {
+            self.excused_until = now + EXCUSED_FOR;
+        }
+        for path in &mut self.paths {
+            if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
+                path.record(now >= self.excused_until);
+            }
+            path.rounds_unheard = path.rounds_unheard.saturating_add(1);
+        }
+        (self.round, self.sent_at) = (self.round + 1, now);
+        self.round
+    }
+
+    pub(crate) fn handle_echo(&mut self, now: Instant, from: MemberId, round: u64) {
+        for path in self.paths.iter_mut().filter(|path| path.peer == from) {
+            path.rounds_unheard = 0;
+            if round == self.round && std::mem::take(&mut path.is_awaited) {
+                path.record(now - self.sent_at >= LATE && now >= self.excused_until);
+            }
+        }
+    }
+
+    pub(crate) fn forget(&mut self, is_forgotten: impl Fn(MemberId) -> bool) {
+        for path in self.paths.iter_mut().filter(|path| is_forgotten(path.peer)) {
+            *path = Path { peer: path.peer, ..Path::default() };
+        }
+    }
+
+    pub(crate) fn is_excused(&self, now: Instant) -> bool {
+        now < self.excused_until
+    }
+
+    /// Whether the peers should start timing each other.
+    pub(crate) fn are_all_doubtful(&self) -> bool {
+        self.paths.iter().all(|path| path.score >= DOUBTFUL)
+    }
+
+    pub(crate) fn are_all_slow(&self) -> bool {
+        self.paths.iter().all(|path| path.is_slow && path.score >= DOUBTFUL)
+    }
+
+    /// Slow where some other peer is not, so that the fault is its own.
+    pub(crate) fn is_laggard(&self, peer: MemberId) -> bool {
+        self.paths.iter().any(|path| path.peer == peer && path.is_slow) && !self.paths.iter().all(|path| path.is_slow)
+    }
+
+    pub(crate) fn are_prompt_but_for(&self, primary: MemberId) -> bool {
+        let is_prompt = |path: &Path| path.samples >= PROMPT_SAMPLES_MIN && path.score <= LATE_WEIGHT;
+        self.paths.iter().all(|path| path.peer == primary || is_prompt(path))
+    }
+}
+
+impl Path {
+    fn record(&mut self, is_late: bool) {
+        self.samples = self.samples.saturating_add(1);
+        self.score = if is_late { (self.score + LATE_WEIGHT).min(SCORE_MAX) } else { self.score.saturating_sub(1) };
+        self.is_slow = self.score >= SLOW || self.is_slow && self.score > 0;
+    }
+}

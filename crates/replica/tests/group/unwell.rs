@@ -1,0 +1,163 @@
+//! Primaries that are neither well nor dead. Times are simulated, so they are exact.
+
+use waybill_protocol::{MemberId, Place};
+use waybill_replica::RouterLinks;
+
+use crate::harness::{ALL, Group};
+
+/// Under load, with each member in a zone of its own.
+fn busy_group(seed: u64) -> Group {
+    let mut group = Group::new(seed, |_| {});
+    for member in ALL {
+        group.crash(member);
+        group.config.place = Place { zone: member as u32, machine: 0 };
+        group.start(member);
+        group.settle();
+    }
+    group.write_every_ms = Some(4);
+    group.run(500 + seed);
+    group
+}
+
+/// Pauses the primary while routers complain as they would. Returns how long it took to replace, if it was.
+fn pause_primary(group: &mut Group, pause_ms: u64) -> Option<u64> {
+    let [old, backups @ ..] = group.roles();
+    let (term, mut replaced_after) = (group.status(old).term, None);
+    group.members[old].paused = true;
+    for elapsed in 1..=pause_ms {
+        group.run(1);
+        if elapsed >= 250 && elapsed % 50 == 0 {
+            let now = group.now();
+            backups.into_iter().for_each(|backup| group.replica(backup).handle_complaint(now, term));
+        }
+        replaced_after = replaced_after.or((group.primary() != Some(old)).then_some(elapsed));
+    }
+    group.members[old].paused = false;
+    group.run(2000);
+    replaced_after
+}
+
+fn is_offered_the_lead(group: &mut Group, member: usize) -> bool {
+    let [primary, ..] = group.roles();
+    group.replica(primary).lead().unwrap().successors.iter().any(|(it, _)| *it == MemberId(member as u64 + 1))
+}
+
+#[test]
+fn a_silent_primary_that_routers_wait_for_is_replaced_in_half_a_second() {
+    for seed in 0..50 {
+        let mut group = busy_group(seed);
+        for _ in 0..2 {
+            let gap = pause_primary(&mut group, 2000).unwrap();
+            assert!(gap < 460, "seed {seed}: {gap} ms");
+        }
+    }
+}
+
+#[test]
+fn a_pause_that_ends_by_itself_makes_the_group_more_patient_for_a_while() {
+    for seed in 0..5 {
+        let mut group = busy_group(seed);
+        assert_eq!(pause_primary(&mut group, 340), None);
+        assert_eq!(pause_primary(&mut group, 420), None);
+        assert!(pause_primary(&mut group, 700).is_some());
+        assert_eq!(pause_primary(&mut group, 700), None);
+        group.write_every_ms = None;
+        group.run(300_000);
+        assert!(pause_primary(&mut group, 700).is_some());
+    }
+}
+
+#[test]
+fn complaints_unseat_no_primary_that_a_backup_hears() {
+    let mut group = busy_group(1);
+    let [primary, backups @ ..] = group.roles();
+    let term = group.status(primary).term;
+    group.cut[primary][backups[0]] = true;
+    for _ in 0..200 {
+        group.run(50);
+        let now = group.now();
+        backups.into_iter().for_each(|backup| group.replica(backup).handle_complaint(now, term));
+    }
+    assert_eq!((group.primary(), group.status(primary).term), (Some(primary), term));
+}
+
+#[test]
+fn a_disk_that_is_mostly_slow_loses_the_lead_until_it_is_well() {
+    let mut group = busy_group(2);
+    let [old, ..] = group.roles();
+    let run_slowly = |group: &mut Group, ms: u64| {
+        for _ in 0..ms / 500 {
+            for (sync_ms, for_ms) in [(90, 400), (0, 100)] {
+                group.members[old].sync_ms = sync_ms;
+                group.run(for_ms);
+            }
+        }
+    };
+    run_slowly(&mut group, 3500);
+    for _ in 0..30 {
+        assert!(group.primary() != Some(old) && !is_offered_the_lead(&mut group, old));
+        run_slowly(&mut group, 1000);
+    }
+    group.run(17_000);
+    assert!(is_offered_the_lead(&mut group, old));
+}
+
+#[test]
+fn a_primary_behind_a_slow_link_loses_the_lead_until_it_is_well() {
+    for delay_ms in [30, 75, 150] {
+        let mut group = busy_group(delay_ms);
+        let [old, ..] = group.roles();
+        group.members[old].delay_ms = delay_ms;
+        let gap = group.run_until("another is primary", |group| group.primary().is_some_and(|new| new != old));
+        assert!(gap < 3500, "{gap} ms");
+        for _ in 0..30 {
+            group.run(1000);
+            assert!(group.primary() != Some(old) && !is_offered_the_lead(&mut group, old));
+        }
+        group.members[old].delay_ms = 0;
+        group.run(16_000);
+        assert!(is_offered_the_lead(&mut group, old));
+    }
+}
+
+#[test]
+fn a_network_that_is_slow_everywhere_moves_no_primary() {
+    let mut group = busy_group(3);
+    let term = group.status(0).term;
+    group.members.iter_mut().for_each(|member| member.delay_ms = 40);
+    group.run(20_000);
+    group.members.iter_mut().for_each(|member| member.delay_ms = 0);
+    group.run(20_000);
+    assert_eq!(group.status(0).term, term);
+}
+
+#[test]
+fn a_starved_primary_hands_over_and_a_busy_one_does_not() {
+    for is_working in [false, true] {
+        let mut group = busy_group(4);
+        let [old, ..] = group.roles();
+        group.replica(old).set_working(is_working);
+        for _ in 0..40 {
+            group.members[old].paused = true;
+            group.run(95);
+            group.members[old].paused = false;
+            group.run(1);
+        }
+        assert_eq!(group.primary() == Some(old), is_working);
+    }
+}
+
+#[test]
+fn only_a_primary_that_most_routers_miss_gives_way() {
+    for (direct, relayed, gives_way) in [(2, 1, false), (1, 1, false), (1, 2, true), (0, 1, true)] {
+        let mut group = busy_group(5);
+        let [primary, backups @ ..] = group.roles();
+        group.replica(primary).set_router_links(RouterLinks { direct, relayed });
+        group.run(1000);
+        assert!(!group.replica(primary).poll_request_to_give_way(), "no backup is any easier to reach");
+        group.replica(backups[1]).set_router_links(RouterLinks { direct: direct + relayed, relayed: 0 });
+        group.run(6000);
+        assert_eq!(group.replica(primary).poll_request_to_give_way(), gives_way);
+        assert!(direct == 0 || !is_offered_the_lead(&mut group, backups[0]));
+    }
+}

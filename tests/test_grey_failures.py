@@ -1,0 +1,80 @@
+"""Members and routers that are neither well nor dead. Cutting links needs nftables, and root."""
+
+import contextlib
+import time
+
+import pytest
+from harness import eventually, free_ports
+from pymongo import MongoClient
+
+from drills.cluster import Cluster, run
+
+pytestmark = pytest.mark.waybill_only
+
+PROMISED_SECONDS = 10
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with free_ports() as port, Cluster(port, groups=1, settings={"cache_mib": 64}) as running:
+        if why := running.firewall.why_unavailable():
+            pytest.skip(why)
+        yield running
+
+
+@pytest.fixture
+def clients(cluster):
+    """One for each router."""
+    cluster.wait_until_healthy()
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(MongoClient("127.0.0.1", router.port)) for router in cluster.routers()]
+        for client in clients:
+            write(client)
+        yield clients
+
+
+def write(client):
+    def move(session):
+        client.freight.counters.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True, session=session)
+
+    started = time.monotonic()
+    with client.start_session() as session:
+        session.with_transaction(move)
+    assert time.monotonic() - started < PROMISED_SECONDS
+
+
+def test_a_primary_that_no_router_reaches_hands_over(cluster, clients):
+    old = cluster.primary("g0")
+    with cluster.firewall.cut([old], cluster.routers()):
+        cut_at = time.monotonic()
+        for client in clients:
+            write(client)
+        eventually(lambda: cluster.primary("g0").name != old.name, "another member leads")
+        assert time.monotonic() - cut_at < PROMISED_SECONDS
+
+
+def test_one_routers_bad_link_moves_no_primary_and_shows_in_the_status(cluster, clients):
+    primary = cluster.primary("g0")
+    with cluster.firewall.cut([primary], cluster.routers()[:1]):
+        until = time.monotonic() + 6
+        while time.monotonic() < until:
+            for client in clients:
+                write(client)
+        assert "only through a backup: g0" in cluster.operate("status")
+        assert cluster.primary("g0").name == primary.name
+    eventually(lambda: "Every group has a primary" in cluster.operate("status"), "the direct link is used again")
+
+
+def test_drivers_leave_a_router_that_is_cut_off(cluster, clients):
+    lost = cluster.routers()[0]
+    with MongoClient(cluster.uri) as client:
+        eventually(lambda: len(client.nodes) == 2, "the driver knows both routers")
+        with cluster.firewall.cut([lost], [process for process in cluster.status() if process.kind == "node"]):
+            cut_at = time.monotonic()
+            for key in range(40):
+                client.freight.pallets.insert_one({"_id": key})
+            eventually(lambda: len(client.nodes) == 1, "the driver leaves the router")
+            assert time.monotonic() - cut_at < PROMISED_SECONDS
+            eventually(lambda: cluster.process(lost.name).state == "cut off", "the status shows it")
+            assert "NO PRIMARY" in run(cluster.binary, "cluster", "status", "--uri", f"mongodb://127.0.0.1:{lost.port}")
+    write(clients[0])
