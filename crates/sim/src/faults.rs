@@ -42,7 +42,24 @@ pub(crate) enum Fault {
     SlowDisk,
     /// A new node asks for a member's place. The old one is alive, or comes back later, and may keep a peer to itself.
     Replace,
+    /// Routers lose their links to a node that its peers still reach: all of them, or one.
+    CutFromRouters,
+    /// As that, and the member that relays for them restarts.
+    RestartRelay,
+    /// All that one node sends or is sent may be late, or lost.
+    BadLinks,
+    /// A node, or its whole zone, pauses again and again for about as long as backups wait.
+    Stutter,
 }
+
+impl Fault {
+    /// Those that leave a member neither well nor dead.
+    pub(crate) const GREY: [Fault; 5] =
+        [Self::CutFromRouters, Self::RestartRelay, Self::BadLinks, Self::Stutter, Self::SlowDisk];
+}
+
+/// After this long, a kernel gives up a link that carries nothing.
+const LINK_SILENCE_MAX: Duration = millis(2500);
 
 /// A seed's choice of faults.
 #[derive(Clone, Debug)]
@@ -73,6 +90,8 @@ enum Repair {
     Resume(Process),
     Mend(CutId),
     CalmStorm,
+    MendLinks,
+    TimeOutLinks,
     CalmClients,
     Disk(usize),
 }
@@ -254,6 +273,37 @@ impl Nemesis {
                 }
             }
             Fault::Replace => self.replace(world, router, node, death)?,
+            Fault::CutFromRouters | Fault::RestartRelay => {
+                let all = (0..world.routers.len()).map(Process::Router).collect();
+                let routers = self.dice.pick(&[all, vec![Process::Router(router)]]);
+                self.cut(world, &[Process::Node(node)], &routers);
+                self.repairs.at(world.now() + LINK_SILENCE_MAX, Repair::TimeOutLinks);
+                if fault == Fault::RestartRelay {
+                    let lead = millis(self.dice.within(1000..2000));
+                    self.pass(world, lead)?;
+                    let relay = self.dice.pick(&peers);
+                    world.stop(relay, Death::Killed);
+                    world.start(relay)?;
+                }
+            }
+            Fault::BadLinks => {
+                let (lost, late) = self.dice.pick(&[(0.0, 1.0), (0.3, 0.0), (0.1, 0.5)]);
+                let storm = Storm { lost, repeated: 0.0, late, lateness_max: millis(self.dice.pick(&[200, 600])) };
+                world.network.bad_links = Some((Process::Node(node), storm));
+                self.later(world, Repair::MendLinks);
+            }
+            Fault::Stutter => {
+                let zone = world.seats().filter(|seat| seat % MEMBERS == node % MEMBERS).map(Process::Node).collect();
+                let victims = self.dice.pick(&[zone, vec![Process::Node(node)]]);
+                for _ in 0..self.dice.within(1..=4) {
+                    let (pause, run) = (millis(self.dice.within(100..600)), self.dice.span(millis(1)..=millis(200)));
+                    for &victim in &victims {
+                        world.machine(victim).paused = true;
+                        self.repairs.at(world.now() + pause, Repair::Resume(victim));
+                    }
+                    self.pass(world, pause + run)?;
+                }
+            }
             Fault::FailSync => {
                 world.nodes[node].disk.drive().next_sync =
                     Some(self.dice.pick(&[SyncFailure::Torn, SyncFailure::PagesKept]));
@@ -373,6 +423,8 @@ impl Nemesis {
             Repair::Resume(process) => world.resume(process),
             Repair::Mend(cut) => world.mend(cut),
             Repair::CalmStorm => world.network.storm = None,
+            Repair::MendLinks => world.network.bad_links = None,
+            Repair::TimeOutLinks => world.time_out_links(),
             Repair::CalmClients => world.client_trouble = 0.0,
             // The disk may have been a predecessor's by now.
             Repair::Disk(seat) => {

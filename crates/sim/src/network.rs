@@ -19,6 +19,8 @@ pub(crate) struct Network<M> {
     dice: Dice,
     latency_max: Duration,
     pub storm: Option<Storm>,
+    /// A storm on one process's links alone.
+    pub bad_links: Option<(Process, Storm)>,
     cuts: BTreeMap<CutId, Cut<M>>,
     cuts_made: u32,
     last_arrival: FxHashMap<(Process, Process), Duration>,
@@ -44,7 +46,15 @@ struct Cut<M> {
 
 impl<M: Clone> Network<M> {
     pub(crate) fn new(dice: Dice, latency_max: Duration) -> Self {
-        Self { dice, latency_max, storm: None, cuts: BTreeMap::new(), cuts_made: 0, last_arrival: FxHashMap::default() }
+        Self {
+            dice,
+            latency_max,
+            storm: None,
+            bad_links: None,
+            cuts: BTreeMap::new(),
+            cuts_made: 0,
+            last_arrival: FxHashMap::default(),
+        }
     }
 
     pub(crate) fn latency(&mut self) -> Duration {
@@ -66,7 +76,8 @@ impl<M: Clone> Network<M> {
             }
             return;
         }
-        if let Some(Storm { lost, repeated, late, lateness_max }) = self.storm {
+        let local = self.bad_links.filter(|(process, _)| [from, to].contains(process)).map(|(_, storm)| storm);
+        if let Some(Storm { lost, repeated, late, lateness_max }) = local.or(self.storm) {
             if self.dice.chance(repeated) {
                 arrive(now + self.dice.span(micros(100)..=lateness_max), message.clone());
             }

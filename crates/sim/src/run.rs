@@ -33,6 +33,9 @@ pub const RESHAPE_SEEDS: std::ops::Range<u64> = 600_000_000..700_000_000;
 /// These also update many documents at once while their shard keys change. The even ones move ranges too.
 pub const STOCKTAKE_SEEDS: std::ops::Range<u64> = 500_000_000..600_000_000;
 
+/// These also have faults that leave a member neither well nor dead, and make them last. They spread primaries too.
+pub const GREY_SEEDS: std::ops::Range<u64> = 300_000_000..400_000_000;
+
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
 
@@ -48,7 +51,10 @@ pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
 fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
-    let mut shape = Shape { has_zones: MEMBERSHIP_SEEDS.contains(&seed), ..Shape::draw(&mut dice.fork()) };
+    let mut shape = Shape {
+        has_zones: MEMBERSHIP_SEEDS.contains(&seed) || GREY_SEEDS.contains(&seed),
+        ..Shape::draw(&mut dice.fork())
+    };
     let takes_stock = STOCKTAKE_SEEDS.contains(&seed);
     let reshapes = RESHAPE_SEEDS.contains(&seed) || takes_stock && seed.is_multiple_of(2);
     if reshapes {
@@ -61,6 +67,11 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     }
     if MEMBERSHIP_SEEDS.contains(&seed) {
         weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);
+    }
+    if GREY_SEEDS.contains(&seed) {
+        weather.faults.truncate(dice.pick(&[0, 2, 6]));
+        weather.faults.extend(dice.swarm(&Fault::GREY));
+        weather.fault_time_max = seconds(dice.pick(&[3, 8]));
     }
     let mut world = World::new(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{workload:?}\n{weather:?}", world.shape));

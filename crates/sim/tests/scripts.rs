@@ -20,5 +20,7 @@ scripts!(
     lost_locks,
     stray_transactions,
     failed_sync,
-    starved_resync
+    starved_resync,
+    silent_primary,
+    unreachable_primary
 );

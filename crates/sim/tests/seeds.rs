@@ -3,7 +3,8 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    Batch, COUNTER_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
+    Batch, COUNTER_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS,
+    run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -44,6 +45,11 @@ fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
 fn so_does_a_batch_that_moves_ranges_and_replaces_members() {
     let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(RESHAPE_SEEDS.take(120)).chain(MOVING_COUNTER_SEEDS.take(40)));
     assert_reached(&batch, RESHAPING_PATHS.into_iter());
+}
+
+#[test]
+fn so_does_a_batch_whose_members_are_neither_well_nor_dead() {
+    assert_reached(&passing(GREY_SEEDS.take(100)), [Path::Relayed, Path::EarlySuspicion, Path::Handover].into_iter());
 }
 
 #[test]

@@ -7,7 +7,8 @@
 //! |---|---|
 //! | `cluster groups=N routers=N [SETTING=VALUE]...` | Forms a cluster, perhaps with `log_retention`, `resync_rate` or `election_wait`. Document `g1/pallet` lives in group `g1`. |
 //! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
-//! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers` or the `catalog`, both ways; mends every cut. |
+//! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers`, the `routers` or the `catalog`, both ways; mends every cut. |
+//! | `time-out-links` | Closes the routers' links that are cut, as kernels do after some seconds. |
 //! | `back-up NAME`, `restore NAME`, `erase NAME` | Copies a member's data directory, puts it back, or empties it. |
 //! | `fail-sync NAME` | Fails a member's next sync, and leaves what it wrote readable. The member stops and restarts. |
 //! | `clock NAME behind=SPAN` | Sets a wall clock wrong. |
@@ -113,11 +114,13 @@ impl Story {
                 let (one, _from) = (self.process(next(arguments)?)?, next(arguments)?);
                 let others = match (one, next(arguments)?) {
                     (Process::Node(node), "peers") => World::members(node).map(Process::Node).collect(),
+                    (_, "routers") => (0..self.world.routers.len()).map(Process::Router).collect(),
                     (_, "catalog") => World::members(self.world.nodes.len() - 1).map(Process::Node).collect(),
                     (_, name) => vec![self.process(name)?],
                 };
                 self.world.network.cut(between(&[one], &others, true), false);
             }
+            "time-out-links" => self.world.time_out_links(),
             "mend" => self.world.network.cuts().into_iter().for_each(|cut| self.world.mend(cut)),
             "back-up" | "restore" | "erase" | "fail-sync" => {
                 let node = self.member(next(arguments)?)?;

@@ -171,6 +171,17 @@ impl World {
         }
     }
 
+    /// Each end gives up the links that cannot carry anything, as kernels do after some seconds of silence.
+    pub(crate) fn time_out_links(&mut self) {
+        for link in (0..self.links.len() as u64).map(LinkId) {
+            let ((router, node), state) = (self.ends(link), self.links[link.0 as usize]);
+            if !self.network.connects(router, node) || state.open_at_node != state.open_at_router {
+                self.deliver(Packet::ToRouter { link, bytes: None });
+                self.deliver(Packet::ToNode { link, bytes: None });
+            }
+        }
+    }
+
     fn hang_up_on_router(&mut self, link: LinkId) {
         let (router, node) = self.ends(link);
         self.send(node, router, Packet::ToRouter { link, bytes: None });
