@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from . import checks, faults
+from . import checks, faults, grey
 from .drill import Drill
 from .record import Record, fields_of
 from .reshaping.faults import KINDS as RESHAPING_KINDS
@@ -18,13 +18,14 @@ SHOWN_PER_RULE = 3
 
 
 def main() -> int:
-    known = {**faults.KINDS, **RESHAPING_KINDS}
+    known = {**faults.KINDS, **RESHAPING_KINDS, **grey.KINDS}
     parser = argparse.ArgumentParser(prog="python -m drills.chaos", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--seconds", type=float, default=240, help="no round of faults starts later than this")
     parser.add_argument("--port", type=int, default=30600, help="the first of three routers' ports")
     parser.add_argument("--faults", nargs="+", choices=known, metavar="FAULT")
     parser.add_argument("--reshape", action="store_true", help="also move data, and change groups and members")
+    parser.add_argument("--grey", action="store_true", help="also leave members slow, starved or half reachable")
     parser.add_argument("--backups", action="store_true", help="also take backups, and judge each as a read")
     parser.add_argument("--groups", type=int, default=3, help="from 8, reads without the shard key use sightings")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record instead of running")
@@ -34,7 +35,8 @@ def main() -> int:
 
     evidence = Path(tempfile.mkdtemp(prefix=f"waybill-chaos-{arguments.seed}-"))
     print(f"seed {arguments.seed}; if it fails, the record and the servers' logs stay in {evidence}", file=sys.stderr)
-    kinds = [known[name] for name in arguments.faults or (known if arguments.reshape else faults.KINDS)]
+    dealt = faults.KINDS | (RESHAPING_KINDS if arguments.reshape else {}) | (grey.KINDS if arguments.grey else {})
+    kinds = [known[name] for name in arguments.faults or dealt]
     drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, logs=evidence / "logs")
     drill.groups, drill.takes_backups, drill.record.reshaped = arguments.groups, arguments.backups, arguments.reshape
     drill.run()
