@@ -6,6 +6,7 @@
     $fleet status
     $fleet load --name peak -- --rate 70000 --seconds 600 --docs 5000000    # `waybill bench`; leaves logs/peak.json
     $fleet load --name go --stock ./stock-driver -- --rate 70000 --wide     # the Go job
+    $fleet kill g0-a; $fleet cut host1,host2; $fleet mend                   # for drills/fleet.py
     $fleet down
 
 The last --routers machines each hold a router and a load generator. The others are dealt to three zones. A group has one
@@ -160,7 +161,29 @@ def run_on_admin(host, port, command, value):
 
 def down(args):
     """Kills this machine's processes, and keeps their data."""
-    for pid_file in args.logs.glob("*.pid"):
+    kill_all(args.logs.glob("*.pid"))
+
+
+def kill(args):
+    """Kills one of this machine's processes, which `up` starts again."""
+    kill_all([args.logs / f"{args.name}.pid"])
+
+
+def cut(args):
+    """Drops all packets between this machine and those, until `mend`. It needs nftables, and root."""
+    own, others = socket.gethostbyname(args.hosts[args.index]), ", ".join(map(socket.gethostbyname, args.others))
+    chains = [("input", f"ip saddr {{ {others} }} ip daddr {own}"), ("output", f"ip saddr {own} ip daddr {{ {others} }}")]
+    rules = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; {match} drop; }}\n" for hook, match in chains)
+    subprocess.run(["nft", "-f", "-"], input=f"table inet waybill_fleet_{args.port} {{\n{rules}}}\n", text=True, check=True)
+
+
+def mend(args):
+    """Ends a `cut`."""
+    subprocess.run(["nft", "delete", "table", "inet", f"waybill_fleet_{args.port}"], check=True)
+
+
+def kill_all(pid_files):
+    for pid_file in pid_files:
         if pid := running_pid(pid_file):
             os.kill(pid, signal.SIGKILL)
         while running_pid(pid_file):
@@ -236,7 +259,8 @@ def main():
     parser.add_argument("--waybill", type=pathlib.Path, default="target/release/waybill")
     parser.add_argument("--logs", type=pathlib.Path, default="logs", help="also for reports and process numbers")
     steps = parser.add_subparsers(required=True)
-    parsers = {step: steps.add_parser(step.__name__, help=step.__doc__) for step in (up, status, uri, load, down, sample)}
+    functions = (up, status, uri, load, kill, cut, mend, down, sample)
+    parsers = {step: steps.add_parser(step.__name__, help=step.__doc__) for step in functions}
     for step, step_parser in parsers.items():
         step_parser.set_defaults(step=step)
     parsers[up].add_argument("--data", type=pathlib.Path, required=True)
@@ -247,10 +271,12 @@ def main():
     parsers[load].add_argument("--name", required=True, help="of the run's database, report and log")
     parsers[load].add_argument("--stock", type=pathlib.Path, help="the Go job's binary, to run in place of `waybill bench`")
     parsers[load].add_argument("flags", nargs="*", help="the generator's, after --; they describe the whole job")
+    parsers[kill].add_argument("name", help="such as g0-a, or router")
+    parsers[cut].add_argument("others", type=host_names, metavar="HOST,...")
     args = parser.parse_args()
     if args.step is not sample and not 1 <= args.routers <= len(args.hosts) - 3:
         parser.error("there must be a machine for a router, and three for nodes")
-    if args.step in (up, load) and args.index not in range(len(args.hosts)):
+    if args.step in (up, load, cut) and args.index not in range(len(args.hosts)):
         parser.error("--index must be this machine's place in --hosts")
     args.step(args)
 

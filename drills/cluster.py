@@ -12,6 +12,7 @@ Leaving the block, by an error, Ctrl-C or SIGTERM too, removes the firewall's ta
 the data.
 """
 
+import abc
 import contextlib
 import dataclasses
 import itertools
@@ -36,7 +37,38 @@ class ClusterError(Exception):
     """A command failed, or the cluster did not reach the state that was waited for."""
 
 
-class Cluster:
+class Watched(abc.ABC):
+    """What can be told of any cluster from its processes' status."""
+
+    @abc.abstractmethod
+    def status(self) -> list["Process"]: ...
+
+    def process(self, name: str) -> "Process":
+        return next(process for process in self.status() if process.name == name)
+
+    def routers(self) -> list["Process"]:
+        return [process for process in self.status() if process.kind == "router"]
+
+    def members(self, group: str) -> list["Process"]:
+        return [process for process in self.status() if process.group == group]
+
+    def backups(self, group: str) -> list["Process"]:
+        return [member for member in self.members(group) if member.state == "backup"]
+
+    def primary(self, group: str, timeout_s: float = 30) -> "Process":
+        """Waits for a primary. One that was cut off may still claim the title, so the highest term wins."""
+        claimants = wait_for(
+            lambda: [member for member in self.members(group) if member.state == "primary"],
+            f"a primary of {group}",
+            timeout_s,
+        )
+        return max(claimants, key=lambda member: member.term)
+
+    def wait_until_healthy(self, timeout_s: float = 60) -> None:
+        wait_for(lambda: not unhealthy(self.status()), "every process to be up and caught up", timeout_s)
+
+
+class Cluster(Watched):
     """`settings` are passed as `--set KEY=VALUE`. The binary is `$WAYBILL`, or else the release build."""
 
     def __init__(self, port: int, groups: int = 3, routers: int = 2, settings: dict | None = None):
@@ -89,35 +121,16 @@ class Cluster:
     def status(self) -> list["Process"]:
         return [Process.parse(entry) for entry in json.loads(self._command("status", "--json"))["processes"]]
 
-    def process(self, name: str) -> "Process":
-        return next(process for process in self.status() if process.name == name)
-
-    def routers(self) -> list["Process"]:
-        return [process for process in self.status() if process.kind == "router"]
-
-    def members(self, group: str) -> list["Process"]:
-        return [process for process in self.status() if process.group == group]
-
-    def backups(self, group: str) -> list["Process"]:
-        return [member for member in self.members(group) if member.state == "backup"]
-
-    def primary(self, group: str, timeout_s: float = 30) -> "Process":
-        """Waits for a primary. One that was cut off may still claim the title, so the highest term wins."""
-        claimants = wait_for(
-            lambda: [member for member in self.members(group) if member.state == "primary"],
-            f"a primary of {group}",
-            timeout_s,
-        )
-        return max(claimants, key=lambda member: member.term)
-
-    def wait_until_healthy(self, timeout_s: float = 60) -> None:
-        wait_for(lambda: not unhealthy(self.status()), "every process to be up and caught up", timeout_s)
+    def store_bytes(self, member: "Process") -> int:
+        return sum(file.stat().st_size for kind in ("*.sst", "*.blob") for file in Path(member.data_dir).rglob(kind))
 
     # A `Process` is a snapshot: after a restart, ask for it again before sending it a signal.
 
-    def kill(self, *processes: "Process") -> None:
-        """SIGKILL to all at once. Returns when they are gone."""
+    def kill(self, *processes: "Process") -> float:
+        """SIGKILL to all at once. Returns when they are gone, with the monotonic time of the blow."""
+        struck = time.monotonic()
         self._end(processes, signal.SIGKILL)
+        return struck
 
     def terminate(self, *processes: "Process") -> None:
         """SIGTERM to all at once. Returns when they are gone."""
@@ -156,6 +169,8 @@ class Process:
     ip: str
     pid: int | None = None
     group: str | None = None
+    # Where clients reach a router that is not on this machine.
+    host: str | None = None
     port: int | None = None
     http: str | None = None
     data_dir: str | None = None

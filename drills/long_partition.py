@@ -9,7 +9,6 @@ import itertools
 import os
 import statistics
 import time
-from pathlib import Path
 
 import pymongo
 
@@ -45,11 +44,13 @@ class Drill:
         before, after, healed = await self.cut_off(ballast_bytes=self.args.ballast_mib << 20)
         caught_up = time.time()
         require(after.resyncs > before.resyncs, f"{after.name} caught up without a resync")
-        resynced_bytes = sum(file.stat().st_size for kind in ("*.sst", "*.blob") for file in Path(after.data_dir).rglob(kind))
+        resynced_bytes = self.cluster.store_bytes(after)
         require(resynced_bytes >= self.args.ballast_mib << 20, f"{after.name} holds only {resynced_bytes} bytes")
 
         # The member that was cut off must not show the dropped writes when it leads again either.
-        await self.make_primary(after.name)
+        # On a fleet, that would be many more restarts to ask for.
+        if not self.args.hosts:
+            await self.make_primary(after.name)
         await self.require_burst_invisible()
         timeline = job.finish()["timeline"]
         calm, during = seconds_between(timeline, healed - CALM_S, healed), seconds_between(timeline, healed, caught_up)

@@ -30,8 +30,7 @@ class Drill:
 
     async def time_recovery(self) -> dict:
         transfers, commits, primary = await self.stage("timed")
-        killed = time.monotonic()
-        self.cluster.kill(primary)
+        killed = self.cluster.kill(primary)
         first_write = asyncio.create_task(self.first_write(killed))
         await self.lift_holds()
         await asyncio.gather(*commits)

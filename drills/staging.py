@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextlib
 import dataclasses
 import itertools
 import json
@@ -12,11 +13,14 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
 
 import pymongo
 from bson import Int64
 
+from benchmarks.fleet import host_names
 from drills.cluster import Cluster, Process, wait_for
+from drills.fleet import Fleet
 
 WRITES_PER_GROUP_S = 1167
 DATABASE = "drill"
@@ -46,27 +50,67 @@ def arguments(description: str) -> argparse.ArgumentParser:
     parser.add_argument("--port", type=int, default=27500, help="of the first router")
     parser.add_argument("--groups", type=int, default=5)
     parser.add_argument("--rate", type=int, help=f"of the main job [default: {WRITES_PER_GROUP_S} writes/s a group]")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for the new cluster")
+    fleet = parser.add_argument_group("against a running fleet, laid out and loaded by benchmarks/fleet.py")
+    fleet.add_argument("--hosts", type=host_names, metavar="HOST,...")
+    fleet.add_argument("--routers", type=int, default=3)
+    fleet.add_argument("--report", type=Path, help="where the main job's first generator will leave its report")
+    fleet.add_argument("--remote", help="takes a {step} of fleet.py on a {host}, which has that {index}; or do so by hand")
     return parser
 
 
 def run_drill(drill: Callable[[Cluster, "MainJob"], Awaitable[dict]], args: argparse.Namespace, **settings) -> None:
-    """Runs `drill` on a new cluster under the main job, audits, and prints the figures as JSON."""
+    """Runs `drill` on a new cluster or a fleet under the main job, audits, and prints the figures as JSON."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with Cluster(args.port, args.groups, routers=3, settings={"test_commands": True, **settings}) as cluster:
+    try:
+        with fleet_under_load(args) if args.hosts else cluster_under_load(args, settings) as (cluster, job):
+            figures = asyncio.run(drill(cluster, job))
+            say(f"before the audit: {json.dumps(figures)}")
+            report = job.finish()
+    except Broken as error:
+        print(json.dumps({"ok": False, "broken": str(error)}))
+        sys.exit(1)
+    main_job = {key: report[key] for key in ("writes_per_s", "txn_p99_ms", "longest_gap_ms", "failures", "wrong_answers")}
+    print(json.dumps({"ok": True, **figures, "main_job": main_job}))
+
+
+@contextlib.contextmanager
+def cluster_under_load(args: argparse.Namespace, settings: dict) -> Iterator[tuple[Cluster, "MainJob"]]:
+    settings = {"test_commands": True, **settings, **dict(setting.split("=", 1) for setting in args.set)}
+    with Cluster(args.port, args.groups, args.routers, settings) as cluster:
         try:
             with MainJob(cluster, args.rate or WRITES_PER_GROUP_S * args.groups) as job:
-                figures = asyncio.run(drill(cluster, job))
-                report = job.finish()
-        except Exception as error:
+                yield cluster, job
+        except Exception:
             logs = cluster.scratch.with_name(f"{cluster.scratch.name}-logs")
             cluster.save_logs(logs)
             say(f"the servers' logs are in {logs}")
-            if not isinstance(error, Broken):
-                raise
-            print(json.dumps({"ok": False, "broken": str(error)}))
-            sys.exit(1)
-    main_job = {key: report[key] for key in ("writes_per_s", "txn_p99_ms", "longest_gap_ms", "failures", "wrong_answers")}
-    print(json.dumps({"ok": True, **figures, "main_job": main_job}))
+            raise
+
+
+@contextlib.contextmanager
+def fleet_under_load(args: argparse.Namespace) -> Iterator[tuple[Fleet, "FleetJob"]]:
+    require(args.report and args.report.exists() and not args.report.read_text(), "--report must be that of a running job")
+    fleet = Fleet(args, args.remote)
+    fleet.wait_until_healthy()
+    yield fleet, FleetJob(args.report)
+
+
+class FleetJob:
+    """The main job as `fleet.py load` runs it, for a length that was chosen then."""
+
+    def __init__(self, report: Path):
+        self._report, self._needed_until = report, None
+
+    def finish(self) -> dict:
+        self._needed_until = self._needed_until or time.time()
+        say("waiting for the main job to end")
+        wait_for(lambda: self._report.read_text().endswith("\n"), "the main job's report", 7200, every_s=1)
+        report = json.loads(self._report.read_text())
+        require(report["started_unix_ms"] / 1000 + report["seconds"] >= self._needed_until, "the main job ended too soon")
+        require(not report["wrong_answers"] and not report["audit"].get("error"), f"the main job's audit: {report['audit']}")
+        require(report["failures"] == 0, f"the main job saw errors: {report['errors']}")
+        return report
 
 
 class MainJob:
@@ -104,7 +148,7 @@ class MainJob:
 
 def connect(router: Process, **options) -> pymongo.AsyncMongoClient:
     """A client of one router alone, with a connection for each of thousands of commits."""
-    return pymongo.AsyncMongoClient("127.0.0.1", router.port, maxPoolSize=None, maxConnecting=64, **options)
+    return pymongo.AsyncMongoClient(router.host or "127.0.0.1", router.port, maxPoolSize=None, maxConnecting=64, **options)
 
 
 async def hold(client: pymongo.AsyncMongoClient, point: str, collection: str | None = None) -> None:
