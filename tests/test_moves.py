@@ -4,6 +4,7 @@ import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pymongo
 import pytest
 from bson import Int64, MaxKey, MinKey
 from harness import TRANSIENT, Cluster, eventually, fails, ids, locate, shard
@@ -163,12 +164,49 @@ def test_a_move_survives_a_death_at_every_step(cluster, stock, victim):
     assert stored(stock) == pytest.approx({"g0": 1500, "g1": 1500}, abs=20)
 
 
-def test_the_copies_of_a_move_whose_router_died_are_deleted_unasked(cluster, stock):
+def test_a_move_whose_router_died_is_finished_unasked(cluster, stock):
     with held_move(cluster, stock, "holdMovePaused"), cluster.killed("router-0"):
         pass
     with cluster.router(1) as router:
-        eventually(lambda: not router.admin.command("balancerStatus")["moves"], "the move has been called off")
-        assert stored(router[stock.database.name].stock) == {"g0": 3000}
+        eventually(lambda: not router.admin.command("balancerStatus")["moves"], "the move has ended")
+        assert stored(router[stock.database.name].stock) == {"g0": 1500, "g1": 1500}
+
+
+def test_a_move_goes_on_from_where_it_was_after_its_donor_dies(cluster, client, stock):
+    def copied():
+        return [shown["bytesCopied"] for shown in client.admin.command("balancerStatus")["moves"]]
+
+    with held_move(cluster, stock, "holdMovePaused") as moving, cluster.router(0) as router:
+        (whole,) = copied()
+        stock.delete_many({"site": 15})
+        stock.update_many({"site": 16}, {"$set": {"n": 1}})
+        for each in map(cluster.router, (0, 1)):
+            fail_point(each, "holdMoveCopying", "alwaysOn")
+        try:
+            with cluster.killed(cluster.primary("g0")):
+                fail_point(router, "holdMovePaused", "off")
+                # Each leg sends the sessions afresh, so a few of its parcels count as part of the first pass.
+                eventually(lambda: fail_point(router, "holdMoveCopying", "alwaysOn") or moving.done(), "it resumes")
+                assert all(now >= whole * 0.85 for now in copied())
+        finally:
+            for each in map(cluster.router, (0, 1)):
+                fail_point(each, "holdMoveCopying", "off")
+    moving.result()
+    assert stored(stock) == {"g0": 1500, "g1": 1350}
+    assert stock.count_documents({"n": 1}) == 150
+
+
+def test_ranges_of_one_collection_move_at_once_and_outlast_other_changes(cluster, client, db, stock):
+    with held_move(cluster, stock, "holdMoveCopying") as moving, cluster.router(1) as other:
+        (before,) = client.admin.command("balancerStatus")["moves"]
+        with pymongo.timeout(10):
+            move(stock, "g1", other, min={"site": 0}, max={"site": 3})
+            move(stock, "g2", other, min={"site": 3}, max={"site": 6})
+            db.command("collMod", "stock", validationLevel="moderate")
+        (after,) = client.admin.command("balancerStatus")["moves"]
+        assert after["bytesCopied"] == before["bytesCopied"] > 0
+    moving.result()
+    assert stored(stock) == {"g0": 600, "g1": 1950, "g2": 450}
 
 
 def test_cursors_and_snapshot_sessions_keep_their_time(client, stock):

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use bson::RawBsonRef;
 use waybill_document::{Result, trusted};
-use waybill_protocol::{Document, GroupId, Sample};
+use waybill_protocol::{Document, GroupId, KeySpan, Sample};
 
 use crate::layout::{bound, place_of};
-use crate::{Layout, RangeChoice};
+use crate::{CollectionEntry, Layout, RangeChoice};
 
 /// A group may be this many hundredths above or below the mean.
 const TOLERANCE_PERCENT: u64 = 6;
@@ -66,48 +66,75 @@ impl Shift {
     }
 }
 
+/// Neighbouring ranges of one group, none of which is moving.
+#[derive(Clone, Debug)]
+pub struct Run {
+    min: Document,
+    max: Document,
+    pub keys: KeySpan,
+    /// It has been sampled only some of the way from its start.
+    pub is_clipped: bool,
+}
+
+/// A range to move, and about how much it holds.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub range: RangeChoice,
+    pub bytes: u64,
+}
+
 /// A group's samples, in order of key. Those with one key are joined, since no cut can part them.
 struct Weights(BTreeMap<Vec<u8>, (Document, u64)>);
 
+impl CollectionEntry {
+    pub fn runs_of(&self, group: GroupId) -> Result<Vec<Run>> {
+        let (ranges, starts) = (&self.layout.ranges, self.layout.encoded_starts()?);
+        let is_moving = |place: usize| self.moves.running.iter().any(|running| running.keys.contains(&starts[place]));
+        let places: Vec<_> =
+            (0..ranges.len()).filter(|&place| ranges[place].group == group && !is_moving(place)).collect();
+        let run = |places: &[usize]| {
+            let (first, last) = (places[0], places[places.len() - 1]);
+            let keys = KeySpan { start: starts[first].clone(), end: starts.get(last + 1).cloned() };
+            Ok(Run { min: ranges[first].min.clone(), max: self.layout.max_of(last)?, keys, is_clipped: false })
+        };
+        places.chunk_by(|a, b| a + 1 == *b).map(run).collect()
+    }
+}
+
 impl Layout {
-    /// The beginning or the end of a run of the donor's ranges that comes closest to the shift's size, if any helps.
-    pub fn choose(&self, shift: Shift, samples: &[Sample]) -> Result<Option<RangeChoice>> {
-        if self.shard_key.is_none() {
-            return Ok(Some(RangeChoice::Everything));
-        }
-        let (weights, starts) = (self.weigh(samples)?, self.encoded_starts()?);
-        let mut best: Option<(u64, Document, Document)> = None;
-        let mut place = 0;
-        for run in self.ranges.chunk_by(|a, b| a.group == b.group) {
-            let (first, end) = (place, place + run.len());
-            place = end;
-            if run[0].group != shift.donor {
-                continue;
-            }
-            let (min, max) = (run[0].min.clone(), self.max_of(end - 1)?);
-            let Some(wanted) = shift.bytes else { return Ok(Some(RangeChoice::Bounds { min, max: Some(max) })) };
-            let inside = weights.between(&starts[first], starts.get(end));
+    /// The beginning or the end of one of the donor's runs that comes closest to the shift's size, if any helps.
+    pub fn choose(&self, shift: Shift, runs: &[Run], samples: &[Sample]) -> Result<Option<Cut>> {
+        let (weights, mut best) = (self.weigh(samples)?, None::<Cut>);
+        let cut = |bytes, min: &Document, max: &Document| Cut {
+            range: RangeChoice::Bounds { min: min.clone(), max: Some(max.clone()) },
+            bytes,
+        };
+        for Run { min, max, keys, is_clipped } in runs {
+            let inside = weights.between(&keys.start, keys.end.as_ref());
             let total: u64 = inside.iter().map(|(_, bytes)| bytes).sum();
-            let mut consider = |bytes: u64, min: &Document, max: &Document| {
-                if best.as_ref().is_none_or(|(held, ..)| bytes.abs_diff(wanted) < held.abs_diff(wanted)) && bytes > 0 {
-                    best = Some((bytes, min.clone(), max.clone()));
+            let Some(wanted) = shift.bytes else { return Ok((!is_clipped).then(|| cut(total, min, max))) };
+            let mut consider = |bytes: u64, min: &Document, end: &Document| {
+                let is_closer = best.as_ref().is_none_or(|best| bytes.abs_diff(wanted) < best.bytes.abs_diff(wanted));
+                if is_closer && bytes > 0 && !(*is_clipped && end == max) {
+                    best = Some(cut(bytes, min, end));
                 }
             };
-            consider(total, &min, &max);
+            consider(total, min, max);
             let mut before = 0;
-            for (cut, bytes) in inside {
-                if before > 0 && self.can_start_at(cut) {
-                    consider(total - before, cut, &max);
-                    consider(before, &min, cut);
+            for (bound, bytes) in inside {
+                if before > 0 && self.can_start_at(bound) {
+                    consider(total - before, bound, max);
+                    consider(before, min, bound);
                 }
                 before += bytes;
             }
         }
         let wanted = shift.bytes.unwrap_or(0);
-        match best.filter(|(bytes, ..)| shift.draining || (wanted / 16..shift.bytes_max).contains(bytes)) {
-            Some((_, min, max)) => Ok(Some(RangeChoice::Bounds { min, max: Some(max) })),
-            None if shift.draining && shift.bytes.is_some() => self.choose(Shift { bytes: None, ..shift }, samples),
-            None => Ok(None),
+        match best.filter(|best| shift.draining || (wanted / 16..shift.bytes_max).contains(&best.bytes)) {
+            None if shift.draining && shift.bytes.is_some() => {
+                self.choose(Shift { bytes: None, ..shift }, runs, samples)
+            }
+            best => Ok(best),
         }
     }
 
@@ -177,7 +204,7 @@ mod tests {
     use waybill_protocol::{CollectionId, Timestamp};
 
     use super::*;
-    use crate::{CollectionEntry, Route};
+    use crate::Route;
 
     /// Balances a ranged collection of 6,000 keys of uneven weight, and gives the moves taken and each group's bytes.
     fn settle(entry: &mut CollectionEntry, staying: u32) -> (u64, Vec<u64>) {
@@ -195,9 +222,12 @@ mod tests {
                 assert!(leaving.is_empty());
                 return (moves, sizes.into_iter().map(|(_, bytes)| bytes).collect());
             };
-            let range = entry.layout.choose(shift, held.get(&shift.donor).map_or(&[], |it| it)).unwrap().unwrap();
-            let begun = entry.begin_move(&range, shift.recipient, None).unwrap().unwrap();
-            *entry = begun.handed_over(begun.moves.current.as_ref().unwrap(), Timestamp(entry.version)).unwrap();
+            let (runs, samples) =
+                (entry.runs_of(shift.donor).unwrap(), held.get(&shift.donor).map_or(&[][..], |it| it));
+            let cut = entry.layout.choose(shift, &runs, samples).unwrap().unwrap();
+            let proposed = entry.propose_move(&cut.range, shift.recipient).unwrap().unwrap();
+            let begun = entry.begin_move(proposed.clone(), None).unwrap().unwrap();
+            *entry = begun.handed_over(&proposed, Timestamp(entry.version)).unwrap();
         }
         panic!("it never settled");
     }

@@ -99,7 +99,11 @@ impl CollectionEntry {
             indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
             global_indexes: self.generations.iter().map(|generation| generation.definition.clone()).collect(),
             options: self.options.clone(),
-            ownership: Ownership { starts: self.layout.owners(), moves: self.moves.past.clone() },
+            ownership: Ownership {
+                starts: self.layout.owners(),
+                moves: self.moves.past.clone(),
+                begun: self.moves.begun(),
+            },
             placed_at: self.placed_at,
             dropped: matches!(self.stage, Stage::Dropping | Stage::Dropped),
         }
@@ -125,7 +129,7 @@ impl CollectionEntry {
 
     /// Whether the group is one of its `holders`, or is being sent a range.
     pub fn involves(&self, group: GroupId) -> bool {
-        self.holders().contains(&group) || self.moves.current.as_ref().is_some_and(|current| current.recipient == group)
+        self.holders().contains(&group) || self.moves.running.iter().any(|running| running.recipient == group)
     }
 
     pub(crate) fn revised(&self) -> Self {

@@ -157,12 +157,6 @@ impl Layout {
         }
     }
 
-    /// For bounds at which ranges start or end already.
-    pub(crate) fn places_between(&self, min: &Document, max: &Document) -> Result<std::ops::Range<usize>> {
-        let bounds = RangeChoice::Bounds { min: min.clone(), max: Some(max.clone()) };
-        Ok(self.isolate(if self.shard_key.is_some() { &bounds } else { &RangeChoice::Everything })?.1)
-    }
-
     pub(crate) fn can_start_at(&self, min: &[u8]) -> bool {
         min.len() <= BOUND_BYTES_MAX && self.required_pattern().is_ok_and(|key| self.end_at(&key, min).is_none())
     }

@@ -23,7 +23,7 @@ mod system;
 mod user;
 mod view;
 
-pub use balance::Shift;
+pub use balance::{Cut, Run, Shift};
 pub use collection::{CollectionEntry, Relocation, Stage};
 pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};
@@ -31,7 +31,7 @@ pub use group::{GroupEntry, Standing};
 pub use indexes::{IndexChoice, IndexEntry};
 pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;
-pub use moves::{Move, Moves};
+pub use moves::{Move, Moves, Turn};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
 pub use role::{ADMIN_DATABASE, Action, Role};

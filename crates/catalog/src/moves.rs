@@ -1,27 +1,34 @@
-//! A move of a range, or of a whole unsharded collection, as the catalog records it.
+//! Moves of ranges, or of a whole unsharded collection, as the catalog records them.
 //!
-//! The entry keeps its layout and its version while the move runs, so requests go on as before. The donor then chooses
-//! the next version, `handed_over` or `called_off`, and any router that finds it ahead of the entry stores that choice.
+//! Any number may be copying, while the entry keeps its layout and requests go on as before. One at a time takes the
+//! *turn* to hand over. Its donor then chooses the next version, with the range or without, and any router that finds
+//! the donor ahead of the entry stores that choice.
+//!
+//! Invariant: running moves have no key in common, each ends with a new version, and nothing else raises the version
+//! during a turn.
 
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Result, trusted};
-use waybill_protocol::{Collection, Document, GroupId, KeySpan, PastMove, Placement, Timestamp};
+use waybill_document::Result;
+use waybill_protocol::{Document, GroupId, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp};
 
 use crate::fields::{array_of, list, number, owned, shared};
 use crate::{CollectionEntry, Layout, RangeChoice, Stage};
 
 /// Every group is told of these. A read from before the oldest fails.
 const PAST_MOVES_MAX: usize = 256;
+/// Keeps the entry within one document.
+const RUNNING_MAX: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Moves {
-    pub current: Option<Move>,
+    pub running: Vec<Move>,
+    pub turn: Option<Turn>,
     pub past: Vec<PastMove>,
-    /// Some group other than an owner may have been sent documents.
-    pub ever_begun: bool,
-    /// The version of the last move that an operator cancelled.
-    pub cancelled: u64,
+    /// Zero if none has ever begun, and so no group but an owner can have been sent documents.
+    pub last: MoveId,
+    /// An operator cancelled whichever moves up to this one were running.
+    pub cancelled: MoveId,
     /// When an operator last moved a range, in seconds since 1970, or zero. The balancer does not undo that at once.
     pub by_hand_at: u32,
     /// Stands for the groups over which the collection was last made even. Zero while the balancer is at it.
@@ -32,27 +39,74 @@ pub struct Moves {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
+    pub id: MoveId,
+    /// Only the router that stored this number may carry the move under it.
+    pub leg: u32,
     pub donor: GroupId,
     pub recipient: GroupId,
     pub min: Document,
     pub max: Document,
-    /// The entry's, when the move began. Nothing else may raise it meanwhile.
-    pub version: u64,
+    pub keys: KeySpan,
+    /// About how much the range held when the move began.
+    pub bytes: u64,
     pub by_hand: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    pub of: MoveId,
+    /// The entry's, when the turn was taken.
+    pub version: u64,
+}
+
+impl Moves {
+    pub fn get(&self, id: MoveId) -> Option<&Move> {
+        self.running.iter().find(|running| running.id == id)
+    }
+
+    /// The move whose donor may be a version ahead of the entry.
+    pub fn handing_over(&self) -> Option<&Move> {
+        self.get(self.turn?.of)
+    }
+
+    pub fn in_the_way_of(&self, keys: &KeySpan) -> Option<&Move> {
+        self.running.iter().find(|running| running.keys.meets(keys))
+    }
+
+    pub fn begun(&self) -> MovesBegun {
+        MovesBegun { last: self.last, running: self.running.iter().map(|running| running.id).collect() }
+    }
+}
+
 impl CollectionEntry {
-    /// `None` if the range is there already. `by_hand` is the time, if an operator asked.
-    pub fn begin_move(&self, range: &RangeChoice, to: GroupId, by_hand: Option<Timestamp>) -> Result<Option<Self>> {
+    /// The move that would take the range to `to`, with no estimate of its size. `None` if the range is there already.
+    pub fn propose_move(&self, range: &RangeChoice, to: GroupId) -> Result<Option<Move>> {
         let (layout, places) = self.layout.isolate(range)?;
         let (donor, min) = (layout.ranges[places.start].group, layout.ranges[places.start].min.clone());
-        let (max, version) = (layout.max_of(places.end - 1)?, self.version);
-        let mut next = Self { layout, ..self.revised() };
-        next.moves.current = Some(Move { donor, recipient: to, min, max, version, by_hand: by_hand.is_some() });
-        next.moves.ever_begun = true;
+        let (max, keys) = (layout.max_of(places.end - 1)?, layout.keys_at(places)?);
+        let id = MoveId(self.moves.last.0 + 1);
+        Ok((donor != to).then_some(Move { id, leg: 0, donor, recipient: to, min, max, keys, bytes: 0, by_hand: false }))
+    }
+
+    /// For a move that this entry proposed. `by_hand` is the time, if an operator asked. `None` if it must wait: for
+    /// another move, or for an index to be built.
+    pub fn begin_move(&self, proposed: Move, by_hand: Option<Timestamp>) -> Result<Option<Self>> {
+        let is_full = self.moves.running.len() >= RUNNING_MAX;
+        if is_full || self.moves.in_the_way_of(&proposed.keys).is_some() || !self.building().is_empty() {
+            return Ok(None);
+        }
+        let mut next = Self { layout: self.layout.isolate(&self.layout.choice_of(&proposed))?.0, ..self.revised() };
+        next.moves.last = proposed.id;
+        next.moves.running.push(Move { by_hand: by_hand.is_some(), ..proposed });
         next.moves.even_over = by_hand.map_or(0, |_| self.moves.even_over);
         next.moves.by_hand_at = by_hand.map_or(self.moves.by_hand_at, Timestamp::seconds);
-        Ok((donor != to).then_some(next))
+        Ok(Some(next))
+    }
+
+    pub fn with_next_leg(&self, id: MoveId) -> Self {
+        let mut next = self.revised();
+        next.moves.running.iter_mut().filter(|running| running.id == id).for_each(|running| running.leg += 1);
+        next
     }
 
     pub fn was_evened_over(&self, groups: &[GroupId]) -> bool {
@@ -67,23 +121,49 @@ impl CollectionEntry {
         Self { moves: Moves { failure: Some(failure), ..self.moves.clone() }, ..self.revised() }
     }
 
-    /// A move that this entry, which is about to be stored, would pull the ground from under.
-    pub fn disturbed_move(&self) -> Option<&Move> {
-        self.moves.current.as_ref().filter(|current| current.version != self.version || self.stage != Stage::Ready)
+    /// Whether this entry, which is about to be stored, must wait for the turn that it still shows to be settled.
+    pub fn cuts_into_turn(&self) -> bool {
+        self.moves.turn.is_some_and(|turn| turn.version != self.version)
     }
 
-    pub fn cancel_move(&self) -> Self {
-        Self { moves: Moves { cancelled: self.version, ..self.moves.clone() }, ..self.revised() }
+    /// Whether the moves that this entry still shows must be called off before it is stored. An index's build passes
+    /// over the copies that are arriving, and a new shard key would leave a move of the whole collection with no range.
+    pub fn disturbs_moves(&self) -> bool {
+        let lost_its_range = |running: &Move| self.layout.shard_key.is_some() && running.min == running.max;
+        self.moves
+            .running
+            .iter()
+            .any(|it| self.stage != Stage::Ready || !self.building().is_empty() || lost_its_range(it))
     }
 
-    pub fn called_off(&self) -> Self {
-        Self { moves: Moves { current: None, ..self.moves.clone() }, ..self.redefined() }
+    pub fn without_moves(&self, is_chosen: impl Fn(&Move) -> bool) -> Self {
+        let mut next = self.redefined();
+        next.moves.running.retain(|running| !is_chosen(running));
+        next
+    }
+
+    pub fn cancel_moves(&self) -> Self {
+        let mut next = self.without_moves(|_| true);
+        next.moves.cancelled = self.moves.last;
+        next
+    }
+
+    pub fn give_turn(&self, id: MoveId) -> Self {
+        Self {
+            moves: Moves { turn: Some(Turn { of: id, version: self.version }), ..self.moves.clone() },
+            ..self.revised()
+        }
+    }
+
+    /// The next version if the donor keeps the range. The move goes on, and may take another turn.
+    pub fn turn_missed(&self) -> Self {
+        Self { moves: Moves { turn: None, ..self.moves.clone() }, ..self.redefined() }
     }
 
     pub fn handed_over(&self, current: &Move, time: Timestamp) -> Result<Self> {
-        let mut next = self.called_off();
-        (next.layout, next.moves.failure) = (self.layout.after(current)?, None);
-        next.moves.past.push(PastMove { keys: self.layout.keys_of(current)?, from: current.donor, time });
+        let mut next = self.without_moves(|running| running.id == current.id);
+        (next.layout, next.moves.turn, next.moves.failure) = (self.layout.after(current)?, None, None);
+        next.moves.past.push(PastMove { keys: current.keys.clone(), from: current.donor, time });
         if next.moves.past.len() > PAST_MOVES_MAX {
             next.placed_at = next.placed_at.max(next.moves.past.remove(0).time);
         }
@@ -91,16 +171,12 @@ impl CollectionEntry {
     }
 
     /// `chosen` is the donor's word on the next version.
-    pub fn finish_move(&self, current: &Move, chosen: &Placement) -> Result<Self> {
-        if !self.was_handed_over(&chosen.collection) {
-            return Ok(self.called_off());
+    pub fn finish_turn(&self, current: &Move, chosen: &Placement) -> Result<Self> {
+        if chosen.collection.ownership.moved_at() <= self.moved_at() {
+            return Ok(self.turn_missed());
         }
         let next = self.handed_over(current, chosen.collection.ownership.moved_at())?;
         Ok(Self { retries_after: next.retries_after.max(chosen.sessions_complete_from), ..next })
-    }
-
-    pub fn was_handed_over(&self, chosen: &Collection) -> bool {
-        chosen.ownership.moved_at() > self.moved_at()
     }
 
     pub fn moved_at(&self) -> Timestamp {
@@ -109,7 +185,8 @@ impl CollectionEntry {
 
     /// Gives `heir` the place of a group that has closed. That group had no documents, or it would not have closed.
     pub fn without_group(&self, closed: GroupId, heir: GroupId, retries_after: Timestamp) -> Self {
-        let mut next = Self { retries_after: self.retries_after.max(retries_after), ..self.redefined() };
+        let mut next = self.without_moves(|running| running.donor == closed || running.recipient == closed);
+        next.retries_after = self.retries_after.max(retries_after);
         next.replace_keeper(closed, heir);
         let Layout { ranges, receipt_groups, .. } = &mut next.layout;
         let places = ranges.iter_mut().map(|range| &mut range.group).chain(receipt_groups);
@@ -124,16 +201,21 @@ fn fingerprint(groups: &[GroupId]) -> u32 {
 }
 
 impl Layout {
-    pub fn keys_of(&self, current: &Move) -> Result<KeySpan> {
-        let places = self.places_between(&current.min, &current.max)?;
+    pub fn keys_at(&self, places: std::ops::Range<usize>) -> Result<KeySpan> {
         let starts = self.encoded_starts()?;
         Ok(KeySpan { start: starts[places.start].clone(), end: starts.get(places.end).cloned() })
     }
 
+    fn choice_of(&self, moving: &Move) -> RangeChoice {
+        match self.shard_key {
+            Some(_) => RangeChoice::Bounds { min: moving.min.clone(), max: Some(moving.max.clone()) },
+            None => RangeChoice::Everything,
+        }
+    }
+
     /// The recipient has been sent all the donor's receipts, so it can also take a share of `receipt_groups`.
-    fn after(&self, current: &Move) -> Result<Self> {
-        let mut next = self.clone();
-        let places = self.places_between(&current.min, &current.max)?;
+    pub fn after(&self, current: &Move) -> Result<Self> {
+        let (mut next, places) = self.isolate(&self.choice_of(current))?;
         next.ranges[places].iter_mut().for_each(|range| range.group = current.recipient);
         let share = |group| self.receipt_groups.iter().filter(|&&other| other == group).count();
         let given = match next.groups().contains(&current.donor) {
@@ -148,36 +230,23 @@ impl Layout {
 
 impl Moves {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        fn binary(bytes: &[u8]) -> RawBinaryRef<'_> {
-            RawBinaryRef { subtype: BinarySubtype::Generic, bytes }
-        }
         let past = self.past.iter().map(|PastMove { keys, from, time }| {
             let time = bson::Timestamp { time: time.seconds(), increment: time.increment() };
-            let mut moved = rawdoc! { "from": i64::from(from.0), "time": time };
-            moved.append(cstr!("start"), binary(&keys.start));
-            keys.end.iter().for_each(|end| moved.append(cstr!("end"), binary(end)));
-            moved
+            with_keys(rawdoc! { "from": i64::from(from.0), "time": time }, keys)
         });
         let mut document = rawdoc! {
+            "running": array_of(self.running.iter().map(Move::to_document)),
             "past": array_of(past),
-            "everBegun": self.ever_begun,
-            "cancelled": self.cancelled as i64,
+            "last": self.last.0 as i64,
+            "cancelled": self.cancelled.0 as i64,
             "byHandAt": i64::from(self.by_hand_at),
             "evenOver": i64::from(self.even_over),
         };
         if let Some(failure) = &self.failure {
             document.append(cstr!("failure"), failure.as_str());
         }
-        if let Some(current) = &self.current {
-            let current = rawdoc! {
-                "donor": i64::from(current.donor.0),
-                "recipient": i64::from(current.recipient.0),
-                "min": owned(&current.min),
-                "max": trusted(&current.max).to_owned(),
-                "version": current.version as i64,
-                "byHand": current.by_hand,
-            };
-            document.append(cstr!("current"), current);
+        if let Some(Turn { of, version }) = self.turn {
+            document.append(cstr!("turn"), rawdoc! { "of": of.0 as i64, "version": version as i64 });
         }
         document
     }
@@ -185,32 +254,67 @@ impl Moves {
     pub(crate) fn from_document(document: &RawDocument) -> Result<Self> {
         let past = |value: RawBsonRef| {
             let moved = value.as_document()?;
-            let key = |name| moved.get_binary(name).ok().map(|key| Document::copy_from_slice(key.bytes));
             let time = moved.get_timestamp("time").ok()?;
             Some(PastMove {
-                keys: KeySpan { start: key("start")?, end: key("end") },
+                keys: keys_in(moved)?,
                 from: GroupId(number(moved, "from").ok()?),
                 time: Timestamp::new(time.time, time.increment),
             })
         };
-        let current = |current: &RawDocument| -> Result<Move> {
-            Ok(Move {
-                donor: GroupId(number(current, "donor")?),
-                recipient: GroupId(number(current, "recipient")?),
-                min: shared(current.get_document("min")?),
-                max: shared(current.get_document("max")?),
-                version: number(current, "version")?,
-                by_hand: current.get_bool("byHand")?,
-            })
-        };
+        let turn =
+            |turn| -> Result<_> { Ok(Turn { of: MoveId(number(turn, "of")?), version: number(turn, "version")? }) };
         Ok(Self {
-            current: document.get_document("current").ok().map(current).transpose()?,
+            running: list(document, "running", Move::from_value)?,
+            turn: document.get_document("turn").ok().map(turn).transpose()?,
             past: list(document, "past", past)?,
-            ever_begun: document.get_bool("everBegun")?,
-            cancelled: number(document, "cancelled")?,
+            last: MoveId(number(document, "last")?),
+            cancelled: MoveId(number(document, "cancelled")?),
             by_hand_at: number(document, "byHandAt")?,
             even_over: number(document, "evenOver")?,
             failure: document.get_str("failure").ok().map(str::to_owned),
         })
     }
+}
+
+impl Move {
+    fn to_document(&self) -> RawDocumentBuf {
+        let document = rawdoc! {
+            "id": self.id.0 as i64,
+            "leg": i64::from(self.leg),
+            "donor": i64::from(self.donor.0),
+            "recipient": i64::from(self.recipient.0),
+            "min": owned(&self.min),
+            "max": owned(&self.max),
+            "bytes": self.bytes as i64,
+            "byHand": self.by_hand,
+        };
+        with_keys(document, &self.keys)
+    }
+
+    fn from_value(value: RawBsonRef) -> Option<Self> {
+        let document = value.as_document()?;
+        Some(Self {
+            id: MoveId(number(document, "id").ok()?),
+            leg: number(document, "leg").ok()?,
+            donor: GroupId(number(document, "donor").ok()?),
+            recipient: GroupId(number(document, "recipient").ok()?),
+            min: shared(document.get_document("min").ok()?),
+            max: shared(document.get_document("max").ok()?),
+            keys: keys_in(document)?,
+            bytes: number(document, "bytes").ok()?,
+            by_hand: document.get_bool("byHand").ok()?,
+        })
+    }
+}
+
+fn with_keys(mut document: RawDocumentBuf, keys: &KeySpan) -> RawDocumentBuf {
+    let binary = |bytes| RawBinaryRef { subtype: BinarySubtype::Generic, bytes };
+    document.append(cstr!("start"), binary(&keys.start));
+    keys.end.iter().for_each(|end| document.append(cstr!("end"), binary(end)));
+    document
+}
+
+fn keys_in(document: &RawDocument) -> Option<KeySpan> {
+    let key = |name| document.get_binary(name).ok().map(|key| Document::copy_from_slice(key.bytes));
+    Some(KeySpan { start: key("start")?, end: key("end") })
 }

@@ -5,7 +5,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use waybill_document::is_well_formed;
 
-use crate::{Document, IndexId};
+use crate::Document;
 
 pub fn well_formed<'de, D: Deserializer<'de>, T: Deserialize<'de> + Documents>(input: D) -> Result<T, D::Error> {
     let documents = T::deserialize(input)?;
@@ -47,9 +47,9 @@ pub(crate) fn amount<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Erro
     u64::deserialize(input).map(|amount| amount.min(AMOUNT_MAX))
 }
 
-pub(crate) fn amounts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<(IndexId, u64)>, D::Error> {
-    let amounts = Vec::<(IndexId, u64)>::deserialize(input)?;
-    Ok(amounts.into_iter().map(|(index, amount)| (index, amount.min(AMOUNT_MAX))).collect())
+pub(crate) fn amounts<'de, D: Deserializer<'de>, K: Deserialize<'de>>(input: D) -> Result<Vec<(K, u64)>, D::Error> {
+    let amounts = Vec::<(K, u64)>::deserialize(input)?;
+    Ok(amounts.into_iter().map(|(name, amount)| (name, amount.min(AMOUNT_MAX))).collect())
 }
 
 const AMOUNT_MAX: u64 = 1 << 48;

@@ -37,6 +37,8 @@ number! {
     CollectionId(u32);
     /// Never reused within its collection.
     IndexId(u32);
+    /// Counts one collection's moves as they begin, from 1.
+    MoveId(#[serde(deserialize_with = "crate::countable")] u64);
 }
 
 impl GroupId {
@@ -46,6 +48,8 @@ impl GroupId {
 impl IndexId {
     /// The index on `_id`, which is the documents themselves.
     pub const PRIMARY: IndexId = IndexId(0);
+    /// The listing of a sharded collection's documents by shard key, which groups keep for moves.
+    pub const BY_SHARD_KEY: IndexId = IndexId(u32::MAX);
 }
 
 /// A driver's `lsid`, or a session that a router made for its own use.

@@ -32,17 +32,17 @@ pub use global::{
     Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Lookup, Post, Posting, PostingDigest,
 };
 pub use ids::{
-    Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, RequestId, RouterId, SessionId, Term,
+    Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId, SessionId, Term,
     TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
-pub use ownership::{KeySpan, Ownership, PastMove};
+pub use ownership::{KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, SessionCursor, SessionPage};
-pub use transfer::{Backlog, Holding, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
+pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
 pub use write::{
     Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,
     Write, WriteScope, Written,

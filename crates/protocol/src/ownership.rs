@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Timestamp};
+use crate::{GroupId, MoveId, Timestamp};
 
 /// Keys are encoded shard keys. Those of an unsharded collection are all empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,15 @@ pub struct Ownership {
     pub starts: Vec<(Bytes, GroupId)>,
     /// Every move since `Collection::placed_at`, oldest first.
     pub moves: Vec<PastMove>,
+    pub begun: MovesBegun,
+}
+
+/// Says which moves have ended. A move begins with no new version of its collection, but ends only with one. So two
+/// definitions of one version may differ in this, and still agree on what has ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovesBegun {
+    pub last: MoveId,
+    pub running: Vec<MoveId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +64,17 @@ impl Ownership {
     }
 }
 
+impl MovesBegun {
+    pub fn has_ended(&self, id: MoveId) -> bool {
+        id <= self.last && !self.running.contains(&id)
+    }
+}
+
 impl KeySpan {
+    pub fn meets(&self, other: &KeySpan) -> bool {
+        self.contains(&other.start) || other.contains(&self.start)
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         *self.start <= *key && self.end.as_ref().is_none_or(|end| *key < **end)
     }

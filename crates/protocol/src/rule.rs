@@ -54,6 +54,10 @@ pub enum Rule {
     AbortOnlyOnRefusal,
     /// A document that changes while its range is being copied is sent again.
     CatchUp,
+    /// A donor's new primary knows which documents are still to be sent again.
+    LogChanges,
+    /// A move that resumes sends again the parcel that was on its way.
+    ResendParcel,
     /// A range is not handed over while a prepared transaction holds any of it.
     DrainPrepared,
     /// A range's receipts move with it.
@@ -103,6 +107,8 @@ impl Rule {
         Rule::DropStaleCopies,
         Rule::AbortOnlyOnRefusal,
         Rule::CatchUp,
+        Rule::LogChanges,
+        Rule::ResendParcel,
         Rule::DrainPrepared,
         Rule::CarryReceipts,
         Rule::HideOrphans,

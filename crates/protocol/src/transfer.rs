@@ -1,7 +1,7 @@
 //! Moving a range from one group to another, and taking a group out of the cluster. A router carries everything.
 //!
-//! Invariant: the donor decides a move, once. Whether it hands the range over or the move is called off, it installs
-//! the collection's next version, and so a collection's version names at most one move.
+//! Invariant: the donor decides a handover, once. A collection may have many moves copying, whatever its version, but
+//! the catalog gives only one at a time the turn to hand over. That move's donor then chooses the next version.
 
 use std::time::Duration;
 
@@ -9,36 +9,45 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, RouterId, SessionId, Term,
-    Timestamp,
+    Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, MoveId, RouterId, SessionId,
+    Term, Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Transfer {
-    /// The donor starts to note changes to these keys, in memory. Answered with `Offered`.
-    Offer { collection: CollectionRef, keys: KeySpan, mover: RouterId, recipient: GroupId },
-    /// The recipient gets ready to hold these keys unseen. Answered with `Ready`.
-    Receive { collection: CollectionRef, keys: KeySpan },
+    /// The donor starts to note changes to these keys, or goes back to the last parcel that it knows was stored.
+    /// Answered with `Offered`.
+    Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: GroupId },
+    /// The recipient gets ready to hold these keys unseen, and shuts out earlier legs. Answered with `Ready`.
+    Receive { leg: Leg, keys: KeySpan },
     /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
     /// everything is slow, so this and `Survey` say how long the last one took.
     Export { step: Step, gentle: bool, last_took: Duration },
     /// Parcels are applied once each, in order. Answered with `Imported`.
-    Import { collection: CollectionRef, sequence: u64, parcel: Parcel },
+    Import { leg: Leg, sequence: u64, parcel: Parcel },
     /// Holds the collection's new writes back for at most `lease`, and waits for transactions to let go of the keys.
     /// With `evict`, open ones that linger are aborted. Answered with `Ready`.
     Pause { step: Step, lease: Duration, evict: bool },
     /// Installs `next` and gives its last move a time above `floor`, provided that every change is in the parcels
-    /// before this step. Answered with `Reply::Placement`, or else with `Ready(false)`.
-    HandOver { step: Step, next: Box<Collection>, floor: Timestamp },
-    /// One page of a sample of the group's documents, by `key`. Answered with `Samples`.
+    /// before this step. `bytes` is the range's size. Answered with `Reply::Placement`, or else with `Ready(false)`.
+    HandOver {
+        step: Step,
+        next: Box<Collection>,
+        floor: Timestamp,
+        #[serde(deserialize_with = "crate::checked::amount")]
+        bytes: u64,
+    },
+    /// One page of a sample of the documents that have these keys. Answered with `Samples`.
     Survey {
         collection: CollectionId,
-        #[serde(deserialize_with = "crate::well_formed")]
-        key: Document,
+        keys: KeySpan,
         bytes_per_sample: u64,
         last_took: Duration,
         resume: Option<Bytes>,
     },
+    /// Checks one page of documents against the collection's coming shard key, and lists them by it. Answered with
+    /// `Listed`.
+    ListByKey { collection: CollectionRef, last_took: Duration, resume: Option<Bytes> },
     /// Answered with `Usage`.
     Usage,
     /// A group that owns nothing stops taking data and casting votes, for good. Answered with `Ready`, which is true
@@ -50,12 +59,20 @@ pub enum Transfer {
     KeepLedger { of: GroupId, rows: Vec<(Bytes, Bytes)> },
 }
 
-/// A point in one primary's export. Its successor has not seen the changes, and refuses to go on.
+/// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leg {
+    pub collection: CollectionId,
+    pub of: MoveId,
+    pub number: u32,
+}
+
+/// A point in one leg, with one primary of the donor. Its successor refuses to go on until it has a new `Offer`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Step {
-    pub collection: CollectionRef,
+    pub leg: Leg,
     pub term: Term,
-    /// How many parcels the recipient has stored.
+    /// How many of the leg's parcels the recipient has stored.
     #[serde(deserialize_with = "crate::countable")]
     pub sequence: u64,
 }
@@ -71,11 +88,21 @@ pub enum Transferred {
         left: Backlog,
         busy: bool,
     },
+    /// `bytes` is all that it holds of the range.
     Imported {
         busy: bool,
+        #[serde(deserialize_with = "crate::checked::amount")]
+        bytes: u64,
     },
+    /// `bytes` is about how much the page covered, judged by the collection's mean document.
     Samples {
         samples: Vec<Sample>,
+        #[serde(deserialize_with = "crate::checked::amount")]
+        bytes: u64,
+        busy: bool,
+        resume: Option<Bytes>,
+    },
+    Listed {
         busy: bool,
         resume: Option<Bytes>,
     },
@@ -119,34 +146,65 @@ pub struct Usage {
     /// The least of the routers that this primary hears from. The catalog's choice runs the balancer.
     pub first_router: Option<RouterId>,
     pub collections: Vec<Holding>,
+    /// Of all its moves together, if it has lately had any.
+    pub sent: Option<Pace>,
+    pub received: Option<Pace>,
+}
+
+/// How much a group has moved since it was last idle.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pace {
+    #[serde(deserialize_with = "crate::checked::amount")]
+    pub bytes: u64,
+    pub over: Duration,
 }
 
 /// What a group has of one collection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub collection: CollectionRef,
-    /// Of latest versions, hidden ones included. An election can put the count out by a little.
+    /// Of latest versions, hidden ones included.
     #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes: u64,
     #[serde(deserialize_with = "crate::checked::amount")]
     pub documents: u64,
+    /// How much of `bytes` is orphans that are being deleted.
+    #[serde(deserialize_with = "crate::checked::amount")]
+    pub orphan_bytes: u64,
     pub owns_keys: bool,
-    pub receiving: bool,
-    /// It is deleting documents that it does not own.
     pub sweeping: bool,
-    pub sending: Option<Sending>,
+    /// Each move to this group, with how much of `bytes` it has brought.
+    #[serde(deserialize_with = "crate::checked::amounts")]
+    pub receiving: Vec<(MoveId, u64)>,
+    pub sending: Vec<Sending>,
 }
 
 /// How far a donor has got.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sending {
+    pub id: MoveId,
     pub left: Backlog,
-    /// The first pass looks at all of `Holding::bytes`.
-    #[serde(deserialize_with = "crate::checked::amount")]
-    pub bytes_examined: u64,
-    #[serde(deserialize_with = "crate::checked::amount")]
-    pub bytes_sent: u64,
+    /// How long this primary has known of it.
     pub elapsed: Duration,
+    /// False if its router has gone quiet, or has not been back since an election.
+    pub is_carried: bool,
+}
+
+impl Holding {
+    pub fn owned_bytes(&self) -> u64 {
+        self.receiving
+            .iter()
+            .fold(self.bytes.saturating_sub(self.orphan_bytes), |owned, (_, it)| owned.saturating_sub(*it))
+    }
+
+    pub fn has_spare_copies(&self) -> bool {
+        self.sweeping || !self.receiving.is_empty()
+    }
+
+    /// The moves that the group takes to be running.
+    pub fn moves(&self) -> impl Iterator<Item = MoveId> {
+        self.receiving.iter().map(|(id, _)| *id).chain(self.sending.iter().map(|sending| sending.id))
+    }
 }
 
 impl crate::Documents for (Bytes, Option<Document>) {

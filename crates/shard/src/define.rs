@@ -66,7 +66,7 @@ impl Shard {
         let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
         let states = states.cloned().collect();
         let mut state = CollectionState::new(definition, states)?;
-        self.end_move(&state.definition);
+        self.end_moves(&state);
         state.custody = self.collections.known(id).map(|held| held.custody.clone()).unwrap_or_default();
 
         let is_altered = held.as_ref().is_some_and(|held| {

@@ -158,7 +158,7 @@ impl Shard {
             }
         }
         if collection.is_some() {
-            self.note_version(&key, before.body.as_ref(), after.as_ref());
+            self.note_version(&key, before.body.as_ref(), after.as_ref(), time);
         }
         let reveal_after = if secrecy == Secrecy::Decided { EntryNumber::NONE } else { self.overlay.latest() };
         self.documents.remember(key, Version { time, body: after, deltas, reveal_after });

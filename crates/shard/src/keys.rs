@@ -13,6 +13,8 @@
 //!            k, collection, generation                what a keeper knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
+//!            n, collection, move                      a range that is being sent, and how far its first pass has got
+//!            n, collection, move, document            a document of that range that must be sent again
 //!            o, collection                            the documents held here but not owned; see `moves`
 //!            p, prepare time                          a prepared transaction, then its outcome
 //!            r, session, n                            receipts beyond those in the `s` row
@@ -30,7 +32,7 @@ use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
-use waybill_protocol::{CollectionId, IndexId, SessionId, Timestamp};
+use waybill_protocol::{CollectionId, IndexId, MoveId, SessionId, Timestamp};
 
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const CLOSED: &[u8] = b"y";
@@ -38,6 +40,8 @@ pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
 pub(crate) const COLLECTIONS: [&[u8]; 2] = [b"c", b"d"];
 pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
+pub(crate) const OUTBOUND: [&[u8]; 2] = [b"n", b"o"];
+pub(crate) const OUTBOUND_BYTES: usize = 1 + COLLECTION_BYTES + 8;
 pub(crate) const SESSIONS_END: &[u8] = b"t";
 pub(crate) const SEALED_END: &[u8] = b"q";
 
@@ -202,6 +206,10 @@ pub(crate) fn lingering(id: CollectionId) -> Vec<u8> {
 
 pub(crate) fn kept(collection: CollectionId, generation: IndexId) -> Vec<u8> {
     [b"k".as_slice(), &index_prefix(collection, generation)].concat()
+}
+
+pub(crate) fn outbound(collection: CollectionId, id: MoveId) -> Vec<u8> {
+    [b"n".as_slice(), &collection.0.to_be_bytes(), &id.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn custody(id: CollectionId) -> Vec<u8> {

@@ -68,7 +68,9 @@ impl Shard {
     pub(crate) fn adopt_sessions(&mut self, store: &dyn Store, others: &[LiveSession]) -> Result<(), StoreError> {
         for other in others {
             let mut session = self.sessions.take(self.overlay.view(store), other.id)?;
-            session.adopt(store, &mut self.overlay, other)?;
+            if session.adopt(store, &mut self.overlay, other)? {
+                self.note_adoption(other.id);
+            }
             self.sessions.put_back(session);
         }
         Ok(())

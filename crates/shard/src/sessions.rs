@@ -263,12 +263,13 @@ impl Session {
         (summary, None)
     }
 
+    /// Whether there was anything new.
     pub(crate) fn adopt(
         &mut self,
         store: &dyn Store,
         overlay: &mut Overlay,
         other: &LiveSession,
-    ) -> Result<(), StoreError> {
+    ) -> Result<bool, StoreError> {
         let number = other.highest;
         // Every group may hold a "no match" for a missing collection, and the one that ran the statement knows better.
         let is_news = |(statement, result): &&(u32, StatementResult)| match self.receipt(number, *statement) {
@@ -277,7 +278,7 @@ impl Session {
         };
         let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
         if self.has_passed(number) || number == self.head.highest && news.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let committed = any_applied(&news) && self.fate(overlay.view(store), number)? == Fate::Undecided;
         self.record(store, overlay, number, news, other.used_at)?;
@@ -285,7 +286,8 @@ impl Session {
             if committed {
                 block.committed.insert(number);
             }
-        })
+        })?;
+        Ok(true)
     }
 
     /// Lets the receipts go, and takes the session off the list of live ones. Every number keeps its fate.

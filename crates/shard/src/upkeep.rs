@@ -46,7 +46,6 @@ impl Shard {
         self.routers.close_silent(now, self.config.router_silence_max);
         self.abort_abandoned();
         self.query_open();
-        self.forget_idle_movers();
         self.report_doubts();
         self.escrow.stuck = self.sealed.iter_mut().any(|sealed| sealed.doubted && !sealed.shares.is_empty());
         self.open.forget_ended(|ended| now - ended >= self.config.transaction_lifetime);

@@ -53,6 +53,8 @@ paths! {
     Relayed,
     ChangesResent,
     MoveStepPutOff,
+    MoveResumed,
+    MovesAtOnce,
     // In nodes' own counters.
     InheritedPrepare,
     Wounded,

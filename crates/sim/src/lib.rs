@@ -39,7 +39,7 @@ mod world;
 pub use batch::{Batch, run_batch};
 pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
-pub use run::{GREY_SEEDS, MEMBERSHIP_SEEDS, RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, run};
+pub use run::{CROWDED_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, run};
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};
 pub use violation::{Promise, Violation};

@@ -18,6 +18,8 @@ use crate::violation::{Promise, Violation, ensure};
 use crate::workload::{SITES, Sharding, TWIN_ID};
 use crate::world::{Shape, World};
 
+const CROWD: usize = 4;
+
 /// What a seed's operator does.
 #[derive(Clone, Debug)]
 pub(crate) struct Reshaping {
@@ -26,6 +28,8 @@ pub(crate) struct Reshaping {
     pub groups: u32,
     /// Whether groups come and go, which moves every collection.
     pub changes_groups: bool,
+    /// Whether there are several operators, who also change the collections' options.
+    pub is_crowded: bool,
 }
 
 /// Set to send the operator home.
@@ -38,9 +42,16 @@ impl Reshaping {
     }
 
     pub(crate) fn start(self, world: &mut World) -> Shift {
-        let (over, ledger, running) = (Rc::new(Cell::new(false)), world.ledger.clone(), world.shape.groups);
+        let over = Rc::new(Cell::new(false));
+        for _ in 0..if self.is_crowded { CROWD } else { 1 } {
+            self.clone().employ(world, over.clone());
+        }
+        Shift(over)
+    }
+
+    fn employ(self, world: &mut World, over: Rc<Cell<bool>>) {
+        let (ledger, running) = (world.ledger.clone(), world.shape.groups);
         let habits = Habits { timeout: seconds(1), causal: false, ..world.patient_habits() };
-        let shift = Shift(over.clone());
         world.spawn(habits, async move |mut driver| {
             let mut plan = self;
             // Left alone, the balancer would also move the collections that a run needs to stay put.
@@ -50,7 +61,8 @@ impl Reshaping {
             while !over.get() {
                 driver.start_operation();
                 let (command, path) = plan.draw_command(&mut driver.dice, running);
-                let reply = driver.call(ADMIN, command).await?;
+                let database = if command.contains_key("collMod") { DATABASE } else { ADMIN };
+                let reply = driver.call(database, command).await?;
                 if let Some(body) = reply.success() {
                     let is_done = !matches!(body.get_str("state"), Ok("started" | "ongoing"));
                     path.filter(|_| is_done).into_iter().for_each(|path| ledger.borrow_mut().coverage.count(path));
@@ -61,7 +73,6 @@ impl Reshaping {
             }
             Ok(())
         });
-        shift
     }
 
     fn draw_command(&mut self, dice: &mut Dice, running: u32) -> (Document, Option<Path>) {
@@ -87,6 +98,7 @@ impl Reshaping {
                 self.collections[place].1 = Sharding::HashedSite;
                 (doc! {"shardCollection": namespace, "key": {"site": "hashed"}}, Some(Path::ShardedWithData))
             }
+            19 if self.is_crowded => (doc! {"collMod": name, "validationLevel": "strict"}, None),
             _ if sharding == Sharding::Unsharded => (doc! {"moveCollection": namespace, "toShard": to}, None),
             6..10 => (doc! {"moveRange": namespace, "min": middle, "toShard": to}, None),
             _ => {
@@ -127,6 +139,11 @@ impl Shift {
         while let Some(SecondCopy { place, is_lingering }) = find_second_copy(world) {
             ensure!(is_lingering && world.now() < deadline, Promise::NothingLeft, "{place}");
             world.run_for(seconds(10))?;
+        }
+        for host in world.groups().flatten().filter(|host| host.status().is_some_and(|it| it.shard.is_some())) {
+            let rows = host.store().map(|store| rows_after_compaction(store.rows())).unwrap_or_default();
+            let outbound = rows.iter().find(|(table, key, _)| *table == Table::Records && key.starts_with(b"n"));
+            ensure!(outbound.is_none(), Promise::NothingLeft, "{} still has {outbound:?} to send", host.name());
         }
         Ok(())
     }

@@ -30,6 +30,9 @@ pub const MEMBERSHIP_SEEDS: std::ops::Range<u64> = 700_000_000..800_000_000;
 /// These also move ranges, and add and remove groups.
 pub const RESHAPE_SEEDS: std::ops::Range<u64> = 600_000_000..700_000_000;
 
+/// Those of them in which several operators are at work, so that a collection has many moves and versions at once.
+pub const CROWDED_SEEDS: std::ops::Range<u64> = 650_000_000..700_000_000;
+
 /// These also update many documents at once while their shard keys change. The even ones move ranges too.
 pub const STOCKTAKE_SEEDS: std::ops::Range<u64> = 500_000_000..600_000_000;
 
@@ -109,8 +112,13 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     }
     let mut collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
     collections.extend(pallets.map(|sharding| (PALLETS, sharding)));
-    let reshaping =
-        reshapes.then(|| Reshaping { collections, groups: workload.groups, changes_groups: dice.chance(0.5) });
+    let is_crowded = CROWDED_SEEDS.contains(&seed);
+    let reshaping = reshapes.then(|| Reshaping {
+        collections,
+        groups: workload.groups,
+        changes_groups: dice.chance(0.5),
+        is_crowded,
+    });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
     operator.iter().for_each(Shift::end);

@@ -1,7 +1,9 @@
 //! Shows that the simulator can fail: with any one rule switched off, a script or a seed notices.
 
 use waybill_protocol::Rule;
-use waybill_sim::{COUNTER_SEEDS, MEMBERSHIP_SEEDS, Promise, RESHAPE_SEEDS, STOCKTAKE_SEEDS, Script, run};
+use waybill_sim::{
+    COUNTER_SEEDS, CROWDED_SEEDS, MEMBERSHIP_SEEDS, Promise, RESHAPE_SEEDS, STOCKTAKE_SEEDS, Script, run,
+};
 
 /// The rarest catch comes about once in a few hundred seeds.
 const SEEDS_MAX: u64 = 3000;
@@ -28,6 +30,7 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => return catch_by_seed(rule, COUNTER_SEEDS),
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),
         Rule::FollowDocuments => return catch_by_seed(rule, STOCKTAKE_SEEDS.start),
+        Rule::LogChanges | Rule::ResendParcel => return catch_by_seed(rule, CROWDED_SEEDS.start),
         Rule::CatchUp
         | Rule::DrainPrepared
         | Rule::CarryReceipts

@@ -3,8 +3,8 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    Batch, COUNTER_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS,
-    run, run_batch,
+    Batch, COUNTER_SEEDS, CROWDED_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS,
+    STOCKTAKE_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -17,12 +17,14 @@ fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
 }
 
 /// Only a cluster that changes its shape can take these.
-const RESHAPING_PATHS: [Path; 10] = [
+const RESHAPING_PATHS: [Path; 12] = [
     Path::GroupRemoved,
     Path::ShardedWithData,
     Path::Spread,
     Path::ChangesResent,
     Path::MoveStepPutOff,
+    Path::MoveResumed,
+    Path::MovesAtOnce,
     Path::RangeHandedOver,
     Path::OrphanDeleted,
     Path::ReplacementAccepted,
@@ -43,7 +45,8 @@ fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
 
 #[test]
 fn so_does_a_batch_that_moves_ranges_and_replaces_members() {
-    let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(RESHAPE_SEEDS.take(120)).chain(MOVING_COUNTER_SEEDS.take(40)));
+    let moving = RESHAPE_SEEDS.take(120).chain(CROWDED_SEEDS.take(60)).chain(MOVING_COUNTER_SEEDS.take(40));
+    let batch = passing(MEMBERSHIP_SEEDS.take(150).chain(moving));
     assert_reached(&batch, RESHAPING_PATHS.into_iter());
 }
 

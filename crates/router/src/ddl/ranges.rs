@@ -1,11 +1,13 @@
 //! Sharding a collection, and splitting and locating its ranges.
 
+use futures::{StreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Layout, RangeChoice};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, GroupId, Request};
+use waybill_protocol::{Document, GroupId, MoveId, Request};
 
 use crate::error::Cause;
 use crate::operation::perform;
+use crate::reshape::MOVES_PER_GROUP;
 use crate::{Operation, Result, Worker};
 
 impl Operation {
@@ -27,7 +29,8 @@ impl Operation {
             if places.len() > 1 || layout != route.entry().layout {
                 return Err(Cause::new(Code::BadValue, "the bounds must be exactly those of one range"));
             }
-            let samples = worker.sample_group(route.entry(), layout.ranges[places.start].group).await?;
+            let (group, keys) = (layout.ranges[places.start].group, layout.keys_at(places.clone())?);
+            let samples = worker.sample_range(route.entry().id, group, &keys).await?;
             let uniform = || Cause::new(Code(87), "cannot split a range that does not hold two different keys");
             worker.split(namespace, &[layout.median(places.start, &samples)?.ok_or_else(uniform)?]).await
         })
@@ -73,7 +76,7 @@ impl Worker {
             let entry = route.entry();
             match entry.begin_sharding(trusted(key), unique, &groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
-                Some(_) if in_use || entry.moves.ever_begun => match &entry.coming_shard_key {
+                Some(_) if in_use || entry.moves.last != MoveId(0) => match &entry.coming_shard_key {
                     Some(coming) if coming == key => {
                         if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
                             return self.spread(&sharded, &groups).await;
@@ -102,9 +105,12 @@ impl Worker {
         unique: bool,
         groups: &[GroupId],
     ) -> Result<Option<CollectionEntry>, Cause> {
-        // From here on the group refuses to write an array where the key would be. Sampling finds those written before.
+        // From here on the group refuses to write an array where the key would be. Listing finds those written before.
         self.install_everywhere(entry).await?;
-        self.sample(entry.layout.ranges[0].group, entry.id, key, u64::MAX).await?;
+        match self.list_by_coming_key(entry).await {
+            Err(cause) if cause.code == Code::Interrupted => return self.settle_turn(entry, None).await.map(|()| None),
+            listed => listed?,
+        }
         let indexed =
             match (entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?, entry.building()) {
                 (Some(index), _) => self.create_indexes(&entry.namespace, &[index.spec]).await.map(drop),
@@ -125,14 +131,17 @@ impl Worker {
     async fn spread(&self, entry: &CollectionEntry, groups: &[GroupId]) -> Result<(), Cause> {
         self.install_everywhere(entry).await?;
         let others = groups.iter().filter(|&&group| group != entry.layout.ranges[0].group);
-        for (place, &group) in (1..entry.layout.ranges.len()).zip(others) {
+        let give = async |(place, &group): (usize, &GroupId)| {
             let (min, max) = (entry.layout.ranges[place].min.clone(), Some(entry.layout.max_of(place)?));
             match self.move_until_done(&entry.namespace, &RangeChoice::Bounds { min, max }, group, None).await {
                 // The balancer has got there first.
-                Err(cause) if cause.code == Code::BadValue => break,
-                moved => moved?,
+                Err(cause) if cause.code == Code::BadValue => Ok(()),
+                moved => moved,
             }
-        }
-        Ok(())
+        };
+        // None is dropped half way when another fails.
+        let moves =
+            stream::iter((1..entry.layout.ranges.len()).zip(others)).map(give).buffer_unordered(MOVES_PER_GROUP);
+        moves.collect::<Vec<_>>().await.into_iter().collect()
     }
 }

@@ -40,8 +40,8 @@ impl Worker {
                 return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
             }
             // The target's entry is about to be replaced, and with it the only record of who is being sent a range.
-            if target.moves.current.is_some() {
-                self.end_move(target, None).await?;
+            if !target.moves.running.is_empty() {
+                self.call_off_moves(target, &|_| true).await?;
                 continue;
             }
             // Whoever is building an index knows the collection by its name.

@@ -130,7 +130,7 @@ impl Operation {
         'pick: loop {
             let time = self.latest_time().await?;
             for entry in self.entries_at(time, rawdoc! { "stage": { "$ne": "dropped" } }).await? {
-                let donor = match (&entry.stage, &entry.moves.current) {
+                let donor = match (&entry.stage, entry.moves.handing_over()) {
                     (Stage::Relocating(relocation), _) => relocation.donor,
                     (_, Some(current)) => current.donor,
                     _ => continue,
@@ -144,7 +144,7 @@ impl Operation {
                     None => self.worker.load_route(&entry.namespace).await?.is_some_and(|now| *now.entry() == entry),
                 };
                 if !is_current {
-                    self.worker.end_move(&entry, None).await?;
+                    self.worker.settle_turn(&entry, None).await?;
                     self.worker.load_finished(&entry.namespace).await?;
                     continue 'pick;
                 }

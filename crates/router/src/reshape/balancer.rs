@@ -1,39 +1,45 @@
-//! The balancer: it evens out each collection, splits ranges that have grown, drains groups, and tidies up after
-//! routers that died in the middle of a move.
+//! The balancer: it evens out each collection, splits ranges that have grown, drains groups, and resumes the moves of
+//! routers that died.
 //!
 //! It runs on the router that the catalog's primary names, and keeps nothing that matters: two at once, or none for a
-//! while, do no harm. Each group takes part in one of its moves at a time, not counting those of small collections.
+//! while, do no harm. A round starts as many moves as the groups have room for, and the end of any starts the next round.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, GroupEntry, Shift, Stage, Standing};
-use waybill_protocol::{CollectionId, GroupId, Instant, Request, Sample};
+use waybill_catalog::{CollectionEntry, Cut, GroupEntry, Move, Shift, Stage, Standing};
+use waybill_document::Code;
+use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, MoveId, Request};
 
-use super::census::Census;
+use super::census::{Census, lags};
+use super::jobs::{Jobs, Subject};
+use super::moves::is_carried;
+use super::plan::Outlook;
+use super::survey::Survey;
 use crate::Worker;
-use crate::error::Cause;
+use crate::error::{Cause, is_outage};
 
 /// How long a range that an operator has placed is left there, at least.
 const BY_HAND_SECONDS: u32 = 30;
-/// Rounds come this much faster while there is work.
+/// Rounds come at least this much faster while there is work.
 const HURRY: u32 = 5;
+/// A large catalog makes for costly rounds, which must not take up the router. Their time is no guide, since it is
+/// mostly spent waiting whenever a group is slow.
+const REST_MIN: Duration = Duration::from_millis(20);
+const REST_PER_HOLDING: Duration = Duration::from_micros(100);
 /// In rounds at their idle pace: how long a collection must stay uneven, since a bulk load often is for a moment.
 const UNEVEN_FOR: u32 = 3;
 const REST_AFTER_FAILURE: u32 = 3;
 /// After a job that seems to have stopped a primary.
 const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
-/// Moving so little is all round trips and no load, so several such moves run at once.
+/// A collection with less than this in each group makes light jobs.
 const SMALL_BYTES: u64 = 256 << 10;
-const LIGHT_JOBS_MAX: usize = 8;
 
 #[derive(Default)]
 struct Memory {
-    /// What each job under way is about, and the groups that it keeps busy.
-    jobs: BTreeMap<Subject, Vec<GroupId>>,
-    resting_until: BTreeMap<Subject, Instant>,
     uneven_since: BTreeMap<CollectionId, Instant>,
     /// What a group held when no cut could be found in it, and the most that was then allowed. It is not searched
     /// again until one of those changes.
@@ -42,175 +48,228 @@ struct Memory {
     measured: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Subject {
-    Collection(CollectionId),
-    Group(GroupId),
-}
-
 #[derive(Clone)]
 struct Balancer {
     worker: Worker,
     period: Duration,
+    jobs: Rc<RefCell<Jobs>>,
     memory: Rc<RefCell<Memory>>,
+}
+
+/// What limits the moves of one collection that may begin now.
+#[derive(Clone, Copy)]
+struct Leeway {
+    collection: CollectionId,
+    is_light: bool,
+    /// It may only be drained.
+    is_held: bool,
 }
 
 impl Worker {
     pub(crate) async fn run_balancer(self, period: Duration) {
-        let balancer = Balancer { worker: self, period, memory: Rc::default() };
+        let balancer = Balancer { worker: self, period, jobs: Rc::default(), memory: Rc::default() };
+        let worker = &balancer.worker;
         loop {
-            let began = balancer.worker.now().instant;
-            if let Err(cause) = balancer.round().await {
-                tracing::debug!(%cause, "a round of the balancer failed");
-            }
-            let (now, mut memory) = (balancer.worker.now().instant, balancer.memory.take());
-            memory.resting_until.retain(|_, until| now < *until + period);
-            let is_idle = memory.jobs.is_empty() && memory.resting_until.is_empty();
-            balancer.memory.replace(memory);
-            // A large catalog makes for long rounds, which must not take up the router.
-            let pause = if is_idle { period } else { period / HURRY };
-            balancer.worker.sleep(pause.max((4 * (now - began)).min(4 * period))).await;
+            let job_ended = balancer.jobs.borrow_mut().set_alarm();
+            let round =
+                balancer.round().await.inspect_err(|cause| tracing::debug!(%cause, "a round of the balancer failed"));
+            let (now, holdings) = (worker.now().instant, round.unwrap_or(0));
+            let is_idle = balancer.jobs.borrow_mut().have_been_idle(now, period);
+            worker.sleep((REST_MIN + REST_PER_HOLDING * holdings).min(4 * period)).await;
+            worker.until(now + if is_idle { period } else { period / HURRY }, pin!(job_ended)).await;
         }
     }
 }
 
 impl Balancer {
-    async fn round(&self) -> Result<(), Cause> {
+    /// Returns how many entries and holdings it went through.
+    async fn round(&self) -> Result<u32, Cause> {
         let worker = &self.worker;
         if !worker.is_first_router().await? {
-            return Ok(());
+            return Ok(0);
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
         self.tell_laggards(&census);
-        {
-            let (mut memory, live) = (self.memory.borrow_mut(), census.entries.iter().map(|entry| entry.id));
-            let live: BTreeSet<_> = live.collect();
-            let uneven = census.entries.iter().filter(|entry| census.astray(entry).is_some());
-            let since = |id| (id, memory.uneven_since.get(&id).copied().unwrap_or(worker.now().instant));
-            memory.uneven_since = uneven.map(|entry| since(entry.id)).collect();
-            memory.uncuttable.retain(|(id, _), _| live.contains(id));
-            memory.measured.retain(|(id, _), _| live.contains(id));
-        }
+        self.remember(&census);
         for group in census.groups.iter().filter(|group| group.standing != Standing::Active) {
             let (id, has_data) = (group.id, census.entries.iter().any(|entry| entry.involves(group.id)));
             if group.standing == Standing::Closing || !has_data {
-                self.start(Subject::Group(id), Vec::new(), async move |this| this.worker.finish_removal(id).await);
+                self.start(Subject::Group(id), async move |this| this.worker.finish_removal(id).await);
             }
         }
         for entry in &census.entries {
-            let (subject, owned) = (Subject::Collection(entry.id), || entry.clone());
-            let holders = entry.holders();
+            let subject = Subject::Collection(entry.id);
             // No range moves during a build, so one whose router has died must not be left unfinished.
             worker.resume_index_builds(entry);
+            entry.moves.running.iter().for_each(|running| self.tend_move(&census, entry, running));
             if entry.stage != Stage::Ready {
                 let namespace = entry.namespace.clone();
-                self.start(subject, Vec::new(), async move |this| {
-                    this.worker.load_finished(&namespace).await.map(drop)
-                });
-            } else if entry.moves.current.is_some() {
-                let entry = owned();
-                self.start(subject, Vec::new(), async move |this| this.worker.end_move_if_stalled(&entry).await);
-            } else if let Some(&gone) = holders.iter().find(|&&group| worker.process().directory.is_removed(group)) {
-                self.start(subject, Vec::new(), async move |this| this.worker.replace_in_entries(gone).await);
-            } else if !settings.stopped && census.is_settled(entry) && !self.consider_move(&census, entry)? {
+                self.start(subject, async move |this| this.worker.load_finished(&namespace).await.map(drop));
+            } else if let Some(gone) = entry.holders().into_iter().find(|&it| worker.process().directory.is_removed(it))
+            {
+                self.start(subject, async move |this| this.worker.replace_in_entries(gone).await);
+            } else if !settings.stopped && census.is_current(entry) && !self.consider_moves(&census, entry)? {
                 self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
             }
+        }
+        Ok((census.entries.len() + census.holdings.all().count()) as u32)
+    }
+
+    fn remember(&self, census: &Census) {
+        let (mut memory, now) = (self.memory.borrow_mut(), self.worker.now().instant);
+        let live: BTreeSet<_> = census.entries.iter().map(|entry| entry.id).collect();
+        let uneven = census.entries.iter().filter(|entry| census.astray(entry).is_some());
+        let since = |id| (id, memory.uneven_since.get(&id).copied().unwrap_or(now));
+        memory.uneven_since = uneven.map(|entry| since(entry.id)).collect();
+        memory.uncuttable.retain(|(id, _), _| live.contains(id));
+        memory.measured.retain(|(id, _), _| live.contains(id));
+    }
+
+    fn tell_laggards(&self, census: &Census) {
+        let entries: BTreeMap<_, _> = census.entries.iter().map(|entry| (entry.id, entry)).collect();
+        for (group, held) in census.holdings.all() {
+            let install = match entries.get(&held.collection.id) {
+                Some(entry) if lags(held, entry, entry.layout.ranges.iter().any(|it| it.group == group)) => {
+                    entry.install()
+                }
+                None if held.moves().next().is_some() => CollectionEntry::gone(held.collection),
+                _ => continue,
+            };
+            self.worker.call(group, Request::Install(install), None).detach();
+        }
+    }
+
+    /// Resumes a move that has lost its router.
+    fn tend_move(&self, census: &Census, entry: &CollectionEntry, running: &Move) {
+        if census.holdings.get(running.donor, entry.id).is_some_and(|held| is_carried(held, running.id)) {
+            return;
+        }
+        let (subject, entry, running) = (Subject::Move(entry.id, running.id), entry.clone(), running.clone());
+        let groups = vec![running.donor, running.recipient];
+        let resume = async move |this: &Self| match this.worker.take_over_if_stalled(&entry, &running).await? {
+            Some(resumed) => this.carry(&resumed, running.id).await,
+            None => Ok(()),
+        };
+        if self.start(subject, resume) {
+            self.jobs.borrow_mut().occupy(subject, groups);
+        }
+    }
+
+    /// Whether the collection has moves to make, or is being marked as even.
+    fn consider_moves(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let (subject, now, staying) = (Subject::Collection(entry.id), self.worker.now(), census.staying());
+        let outlook = census
+            .outlook(entry)?
+            .filter(|it| it.next_shift(|group| self.may_give(entry.id, it, group), |_| true).is_some());
+        let Some(outlook) = outlook else {
+            let is_moving = !entry.moves.running.is_empty();
+            let is_newly_even = !is_moving && entry.layout.shard_key.is_some() && !entry.was_evened_over(&staying);
+            if is_newly_even {
+                let next = entry.evened_over(&staying);
+                self.start(subject, async move |this| this.worker.store_entry(&next).await.map(drop));
+            }
+            return Ok(is_moving || is_newly_even);
+        };
+        let uneven_for = self.memory.borrow().uneven_since.get(&entry.id).map(|&since| now.instant - since);
+        let leeway = Leeway {
+            collection: entry.id,
+            is_light: entry.layout.groups().iter().all(|&group| census.holdings.bytes(group, entry.id) < SMALL_BYTES),
+            is_held: now.wall.seconds().abs_diff(entry.moves.by_hand_at) < BY_HAND_SECONDS
+                || uneven_for.is_none_or(|time| time < UNEVEN_FOR * self.period),
+        };
+        if self.next_shift(&outlook, leeway).is_some() {
+            let entry = entry.clone();
+            self.start(subject, async move |this| this.begin_moves(entry, outlook, leeway).await);
+        }
+        Ok(!leeway.is_held)
+    }
+
+    fn may_give(&self, collection: CollectionId, outlook: &Outlook, group: GroupId) -> bool {
+        outlook.is_leaving(group)
+            || self.memory.borrow().uncuttable.get(&(collection, group)).is_none_or(|&(then, allowed)| {
+                outlook.size_of(group).abs_diff(then) > then / 16 || outlook.lead_of(group) * 3 / 4 > allowed
+            })
+    }
+
+    fn next_shift(&self, outlook: &Outlook, Leeway { collection, is_light, is_held }: Leeway) -> Option<Shift> {
+        let has_room = |group| self.jobs.borrow().has_room_in(group, is_light, Subject::Collection(collection));
+        let may_give = |group| has_room(group) && self.may_give(collection, outlook, group);
+        outlook.next_shift(may_give, has_room).filter(|shift| shift.draining || !is_held)
+    }
+
+    /// As many as there is room for. Each is carried by a job of its own.
+    async fn begin_moves(&self, mut entry: CollectionEntry, mut outlook: Outlook, leeway: Leeway) -> Result<(), Cause> {
+        while let Some(shift) = self.next_shift(&outlook, leeway) {
+            let groups = if leeway.is_light { Vec::new() } else { vec![shift.donor, shift.recipient] };
+            self.jobs.borrow_mut().occupy(Subject::Collection(entry.id), groups.clone());
+            let cut = outlook.cut(&self.worker, &entry, shift).await;
+            let Some(cut) = self.noting_failure(&entry, shift.donor, shift.recipient, cut).await? else {
+                let tried = (outlook.size_of(shift.donor), shift.bytes_max);
+                self.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), tried);
+                return Ok(());
+            };
+            let Some(begun) = self.begin_move(&entry, shift, &cut, outlook.bytes_in(&cut)).await? else {
+                return Ok(());
+            };
+            outlook.note_begun(&begun, shift, &cut)?;
+            let (subject, id) = (Subject::Move(begun.id, begun.moves.last), begun.moves.last);
+            entry = begun.clone();
+            self.start(subject, async move |this| this.carry(&begun, id).await);
+            self.jobs.borrow_mut().occupy(subject, groups);
         }
         Ok(())
     }
 
-    /// A group that missed the end of a move would keep its copies for ever, or seem to have the wrong ranges.
-    fn tell_laggards(&self, census: &Census) {
-        let entries: BTreeMap<_, _> = census.entries.iter().map(|entry| (entry.id, entry)).collect();
-        for (&group, holdings) in &census.holdings.0 {
-            for held in holdings.values() {
-                let install = match entries.get(&held.collection.id) {
-                    Some(entry) if entry.version <= held.collection.version => continue,
-                    Some(entry) if held.receiving || held.owns_keys != entry.layout.groups().contains(&group) => {
-                        entry.install()
-                    }
-                    None if held.receiving => CollectionEntry::gone(held.collection),
-                    _ => continue,
-                };
-                self.worker.call(group, Request::Install(install), None).detach();
-            }
-        }
-    }
-
-    /// Whether there was anything to do.
-    fn consider_move(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
-        let (memory, wall) = (self.memory.borrow(), self.worker.now().wall);
-        let is_small = entry.layout.groups().iter().all(|&group| census.holdings.bytes(group, entry.id) < SMALL_BYTES);
-        let light_jobs = memory.jobs.values().filter(|groups| groups.is_empty()).count();
-        let is_busy = |group| memory.jobs.values().flatten().any(|&busy| busy == group);
-        let is_free = |group| if is_small { light_jobs < LIGHT_JOBS_MAX } else { !is_busy(group) };
-        let staying = census.staying();
-        let least = staying.iter().map(|&group| census.holdings.bytes(group, entry.id)).min().unwrap_or(0);
-        let is_cuttable = |group| {
-            let (tried, now) = (memory.uncuttable.get(&(entry.id, group)), census.holdings.bytes(group, entry.id));
-            tried.is_none_or(|&(then, allowed)| {
-                now.abs_diff(then) > then / 16 || now.saturating_sub(least) * 3 / 4 > allowed
-            })
-        };
-        let may_give = |group| is_cuttable(group) || !staying.contains(&group);
-        let is_done = census.plan(entry, may_give, |_| true)?.is_none();
-        let planned =
-            if is_done { None } else { census.plan(entry, |group| is_free(group) && may_give(group), is_free)? };
-        let uneven_for = memory.uneven_since.get(&entry.id).map(|&since| self.worker.now().instant - since);
-        drop(memory);
-        if is_done && entry.layout.shard_key.is_some() && !entry.was_evened_over(&staying) {
-            let next = entry.evened_over(&staying);
-            self.start(Subject::Collection(entry.id), Vec::new(), async move |this| {
-                this.worker.store_entry(&next).await.map(drop)
-            });
-            return Ok(true);
-        }
-        let is_held = wall.seconds().abs_diff(entry.moves.by_hand_at) < BY_HAND_SECONDS
-            || uneven_for.is_none_or(|time| time < UNEVEN_FOR * self.period);
-        let Some((shift, samples)) = planned.filter(|(shift, _)| shift.draining || !is_held) else { return Ok(false) };
-        let (entry, bytes) = (entry.clone(), census.holdings.bytes(shift.donor, entry.id));
-        let groups = if is_small { Vec::new() } else { vec![shift.donor, shift.recipient] };
-        self.start(Subject::Collection(entry.id), groups, async move |this| {
-            let shifted = this.shift(&entry, shift, samples).await;
-            if let (true, Err(cause)) = (shift.draining, &shifted) {
-                this.worker.record_failure(&entry.namespace, shift, cause).await?;
-            }
-            if !shifted? {
-                this.memory.borrow_mut().uncuttable.insert((entry.id, shift.donor), (bytes, shift.bytes_max));
-            }
-            Ok(())
-        });
-        Ok(true)
-    }
-
-    /// Whether there was a range to move.
-    async fn shift(
+    /// `None` if the cut, which was made by `planned`, no longer suits the entry.
+    async fn begin_move(
         &self,
         planned: &CollectionEntry,
         shift: Shift,
-        samples: Option<Vec<Sample>>,
-    ) -> Result<bool, Cause> {
-        let worker = &self.worker;
-        let samples = match samples {
-            None if shift.bytes.is_some() => worker.sample_group(planned, shift.donor).await?,
-            samples => samples.unwrap_or_default(),
-        };
-        let Some(range) = planned.layout.choose(shift, &samples)? else { return Ok(false) };
-        // This fails if anything has changed the entry since the plan was made.
-        if let Some(next) = planned.begin_move(&range, shift.recipient, None)?
-            && worker.store_entry(&next).await?
+        cut: &Cut,
+        bytes: u64,
+    ) -> Result<Option<CollectionEntry>, Cause> {
+        while let Some(route) = self.worker.load_ready(&planned.namespace).await?
+            && let entry = route.entry()
+            && entry.id == planned.id
+            // Another balancer's plan, or an operator, would put this one's sizes out.
+            && (shift.draining || entry.moves.last == planned.moves.last)
+            && let Ok(Some(proposed)) = entry.propose_move(&cut.range, shift.recipient)
+            && proposed.donor == shift.donor
+            && let Some(next) = entry.begin_move(Move { bytes, ..proposed }, None)?
         {
-            let takes_data = |group: &GroupEntry| group.id == shift.recipient && group.takes_data();
-            if worker.balancer_settings().await?.stopped || !worker.load_groups().await?.iter().any(takes_data) {
-                worker.end_move(&next, None).await?;
-            } else {
-                worker.run_move(&next).await?;
+            if self.worker.store_entry(&next).await? {
+                return Ok(Some(next));
             }
         }
-        Ok(true)
+        Ok(None)
     }
 
-    /// Measuring reads all that a group has of the collection, so it waits for that to grow by a tenth.
+    /// The setting and the groups are read after the move is recorded, so that whoever changes them sees one or the other.
+    async fn carry(&self, entry: &CollectionEntry, id: MoveId) -> Result<(), Cause> {
+        let (worker, Some(running)) = (&self.worker, entry.moves.get(id)) else { return Ok(()) };
+        let takes_data = |group: &GroupEntry| group.id == running.recipient && group.takes_data();
+        if !running.by_hand && worker.balancer_settings().await?.stopped
+            || !worker.load_groups().await?.iter().any(takes_data)
+        {
+            return worker.call_off_moves(entry, &|running| running.id == id).await;
+        }
+        self.noting_failure(entry, running.donor, running.recipient, worker.run_move(entry, id).await).await
+    }
+
+    async fn noting_failure<T>(
+        &self,
+        entry: &CollectionEntry,
+        donor: GroupId,
+        recipient: GroupId,
+        outcome: Result<T, Cause>,
+    ) -> Result<T, Cause> {
+        if let Err(cause) = &outcome {
+            self.worker.record_failure(&entry.namespace, donor, recipient, cause).await?;
+        }
+        outcome
+    }
+
+    /// Measuring reads a group's whole listing of the collection, so it waits for that to grow by a tenth.
     fn consider_split(&self, census: &Census, entry: &CollectionEntry, bytes_max: u64) {
         if !entry.layout.is_ranged() {
             return;
@@ -225,8 +284,13 @@ impl Balancer {
         };
         let Some(group) = entry.layout.groups().into_iter().find(has_grown) else { return };
         let (entry, bytes) = (entry.clone(), census.holdings.bytes(group, entry.id));
-        self.start(Subject::Collection(entry.id), vec![group], async move |this| {
-            let samples = this.worker.sample_group(&entry, group).await?;
+        let subject = Subject::Collection(entry.id);
+        if !self.jobs.borrow().has_room_in(group, false, subject) {
+            return;
+        }
+        self.start(subject, async move |this| {
+            this.jobs.borrow_mut().occupy(subject, vec![group]);
+            let samples = Survey::new(&this.worker, entry.id, group, bytes).of_keys(&KeySpan::default()).await?;
             let points = entry.layout.split_points(group, &samples, bytes_max)?;
             if points.is_empty()
                 || !this.worker.balancer_settings().await?.stopped
@@ -238,31 +302,28 @@ impl Balancer {
         });
     }
 
-    /// Does nothing if the subject has a job under way, or is resting after one.
-    fn start(
-        &self,
-        subject: Subject,
-        groups: Vec<GroupId>,
-        job: impl AsyncFnOnce(&Self) -> Result<(), Cause> + 'static,
-    ) {
-        let (this, mut memory, now) = (self.clone(), self.memory.borrow_mut(), self.worker.now().instant);
-        if memory.jobs.contains_key(&subject) || memory.resting_until.get(&subject).is_some_and(|until| now < *until) {
-            return;
+    /// False if the subject has a job under way, or is resting after one.
+    fn start(&self, subject: Subject, job: impl AsyncFnOnce(&Self) -> Result<(), Cause> + 'static) -> bool {
+        let (this, began) = (self.clone(), self.worker.now().instant);
+        if !self.jobs.borrow_mut().begin(subject, began) {
+            return false;
         }
-        memory.jobs.insert(subject, groups);
         self.worker.spawn(async move {
-            let began = this.worker.now().instant;
-            let failed = job(&this).await.inspect_err(|cause| tracing::warn!(%cause, "the balancer will try again"));
-            let (mut memory, now) = (this.memory.borrow_mut(), this.worker.now().instant);
-            // A move that can never finish, as when its recipient's disks are full, must not be copied without end.
-            let rest = match failed {
-                Ok(()) => this.period / 2,
-                Err(cause) if cause.code == waybill_document::Code::Interrupted => this.period,
-                Err(cause) if cause.code == waybill_document::Code::RequestStoppedPrimary => REST_AFTER_HARM,
-                Err(_) => REST_AFTER_FAILURE * (this.period + (now - began).min(20 * this.period)),
+            let outcome = job(&this).await.inspect_err(|cause| tracing::warn!(%cause, "the balancer will try again"));
+            let (mut jobs, now, period) = (this.jobs.borrow_mut(), this.worker.now().instant, this.period);
+            let rest = match outcome.map_err(|cause| cause.code) {
+                Ok(()) => Duration::ZERO,
+                Err(code) if code == Code::Interrupted || is_outage(code) => period / HURRY,
+                Err(Code::RequestStoppedPrimary) => REST_AFTER_HARM,
+                // A move that can never finish, as when its recipient's disks are full, must not be copied without end.
+                Err(_) => REST_AFTER_FAILURE * (period + (now - began).min(20 * period)),
             };
-            memory.jobs.remove(&subject);
-            memory.resting_until.insert(subject, now + rest);
+            jobs.end(subject);
+            jobs.rest(subject, now + rest);
+            if let Subject::Move(collection, _) = subject {
+                jobs.rest(Subject::Collection(collection), now + rest);
+            }
         });
+        true
     }
 }

@@ -1,10 +1,12 @@
-//! Carrying one range from its donor to its recipient, up to the moment that the donor hands it over.
+//! Carrying one leg of a move: from wherever the donor has got to, up to the moment that it hands the range over.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, Move};
-use waybill_protocol::{Backlog, Instant, Placement, Reply, Request, Step, Timestamp, Transfer, Transferred};
+use waybill_catalog::{CollectionEntry, Move, Route, Turn};
+use waybill_protocol::{Backlog, Instant, Leg, Placement, Reply, Request, Step, Timestamp, Transfer, Transferred};
 
+use super::called_off;
 use crate::error::{Cause, unexpected_reply};
 use crate::{HoldPoint, Worker};
 
@@ -16,76 +18,136 @@ const LEASE_MAX: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// If writes outrun this many parcels of changes, they are paused all the same.
 const CATCH_UP_PARCELS_MAX: u32 = 100;
+const TURN_PAUSE: Duration = Duration::from_millis(20);
+/// Another move's turn is ended after this long. It doubles each time, so that slow handovers do not starve each other.
+const FIRST_TURN_MAX: Duration = Duration::from_secs(3);
 
 struct Carrier<'a> {
     worker: &'a Worker,
-    entry: &'a CollectionEntry,
+    namespace: &'a String,
     current: &'a Move,
     step: Step,
     imported: u64,
+    /// How much of the range the recipient holds, once it has said.
+    bytes: u64,
     recipient_is_busy: bool,
     last_took: Duration,
 }
 
+/// The donor's word that it has handed a range over.
+pub(super) struct Handover {
+    /// Its entry gives the move the turn.
+    pub(super) route: Arc<Route>,
+    pub(super) chosen: Placement,
+    pub(super) paused_at: Instant,
+}
+
 impl Worker {
-    /// Gives the donor's word, and when writes were paused. After an error, only the donor knows whether it handed over.
-    pub(super) async fn carry(&self, entry: &CollectionEntry, current: &Move) -> Result<(Placement, Instant), Cause> {
-        let (collection, keys) = (entry.definition().reference(), entry.layout.keys_of(current)?);
-        self.call(current.donor, Request::Install(entry.install()), None).await.reply()?;
+    /// After an error in the move's turn, only the donor knows whether it handed over.
+    pub(super) async fn carry(&self, entry: &CollectionEntry, current: &Move) -> Result<Handover, Cause> {
+        let leg = Leg { collection: entry.id, of: current.id, number: current.leg };
+        let Move { donor, recipient, ref keys, .. } = *current;
+        self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
         let term = loop {
-            let offer = Transfer::Offer {
-                collection,
-                keys: keys.clone(),
-                mover: self.process().id,
-                recipient: current.recipient,
-            };
-            let Transferred::Offered(term) = self.transfer(current.donor, offer).await? else {
-                return Err(unexpected_reply());
-            };
-            self.call(current.recipient, Request::Install(entry.install()), None).await.reply()?;
-            if self.is_ready(current.recipient, Transfer::Receive { collection, keys: keys.clone() }).await? {
+            let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient };
+            let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
+            if self.is_ready(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
                 break term;
             }
             self.sleep(RECIPIENT_PAUSE).await;
         };
-        let step = Step { collection, term, sequence: 0 };
-        Carrier { worker: self, entry, current, step, imported: 0, recipient_is_busy: true, last_took: Duration::ZERO }
-            .run()
-            .await
+        let carrier = Carrier {
+            worker: self,
+            namespace: &entry.namespace,
+            current,
+            step: Step { leg, term, sequence: 0 },
+            imported: 0,
+            bytes: current.bytes,
+            recipient_is_busy: true,
+            last_took: Duration::ZERO,
+        };
+        carrier.run().await
     }
 }
 
 impl Carrier<'_> {
-    async fn run(mut self) -> Result<(Placement, Instant), Cause> {
+    async fn run(mut self) -> Result<Handover, Cause> {
         while self.carry_parcel().await? == Backlog::FirstPass {
             self.park(HoldPoint::MoveCopying).await;
         }
         let (copied_at, mut lease) = (self.now(), FIRST_LEASE);
         loop {
-            for _ in 0..CATCH_UP_PARCELS_MAX {
-                if self.carry_parcel().await? == Backlog::Changes(0) {
-                    break;
-                }
-            }
+            self.catch_up().await?;
+            let route = self.take_turn().await?;
             let paused_at = self.now();
-            if let Some(placement) = self.try_handover(lease, paused_at - copied_at > PATIENCE).await? {
-                return Ok((placement, paused_at));
+            if let Some(chosen) = self.try_handover(route.entry(), lease, paused_at - copied_at > PATIENCE).await? {
+                return Ok(Handover { route, chosen, paused_at });
             }
             self.worker.sleep((2 * lease).min(LEASE_MAX)).await;
             lease = (lease * 5 / 4).min(LEASE_MAX);
         }
     }
 
-    async fn try_handover(&mut self, lease: Duration, evict: bool) -> Result<Option<Placement>, Cause> {
+    async fn catch_up(&mut self) -> Result<(), Cause> {
+        for _ in 0..CATCH_UP_PARCELS_MAX {
+            if self.carry_parcel().await? == Backlog::Changes(0) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the catalog gives this move the turn, and the donor holds that version.
+    async fn take_turn(&mut self) -> Result<Arc<Route>, Cause> {
+        let (worker, leg, mut turn_max) = (self.worker, self.step.leg, FIRST_TURN_MAX);
+        let mut awaited: Option<(Turn, Instant)> = None;
+        loop {
+            let route = worker.load_route(self.namespace).await?.ok_or_else(called_off)?;
+            let entry = route.entry();
+            if entry.id != leg.collection || entry.moves.get(leg.of).is_none_or(|it| it.leg != leg.number) {
+                return Err(called_off());
+            }
+            let route = match entry.moves.turn {
+                Some(turn) if turn.of == leg.of => route,
+                Some(turn) => {
+                    let (_, since) = *awaited.insert(awaited.filter(|it| it.0 == turn).unwrap_or((turn, self.now())));
+                    if self.now() - since > turn_max {
+                        worker.settle_turn(entry, None).await?;
+                        turn_max *= 2;
+                    }
+                    worker.sleep(TURN_PAUSE).await;
+                    self.catch_up().await?;
+                    continue;
+                }
+                None => {
+                    let next = entry.give_turn(leg.of);
+                    if !worker.store_entry(&next).await? {
+                        continue;
+                    }
+                    Arc::new(Route::new(next)?)
+                }
+            };
+            worker.call(self.current.donor, Request::Install(route.entry().install()), None).await.reply()?;
+            return Ok(route);
+        }
+    }
+
+    async fn try_handover(
+        &mut self,
+        entry: &CollectionEntry,
+        lease: Duration,
+        evict: bool,
+    ) -> Result<Option<Placement>, Cause> {
         let (worker, donor, until) = (self.worker, self.current.donor, self.now() + lease);
-        let next = self.entry.handed_over(self.current, Timestamp::MAX)?.definition();
+        let next = entry.handed_over(self.current, Timestamp::MAX)?.definition();
         if !worker.is_ready(donor, Transfer::Pause { step: self.step, lease, evict }).await? {
             return Ok(None);
         }
         self.park(HoldPoint::MovePaused).await;
         loop {
             if self.carry_parcel().await? == Backlog::Changes(0) {
-                let handover = Transfer::HandOver { step: self.step, next: next.clone().into(), floor: worker.floor() };
+                let (step, next, floor, bytes) = (self.step, next.clone().into(), worker.floor(), self.bytes);
+                let handover = Transfer::HandOver { step, next, floor, bytes };
                 if let Reply::Placement(placement) = worker.transfer_reply(donor, handover).await? {
                     return Ok(Some(placement));
                 }
@@ -103,11 +165,11 @@ impl Carrier<'_> {
             return Err(unexpected_reply());
         };
         if !(parcel.documents.is_empty() && parcel.departed.is_empty() && parcel.sessions.is_empty()) {
-            let import = Transfer::Import { collection: self.step.collection, sequence: self.imported, parcel };
-            let Transferred::Imported { busy } = worker.transfer(self.current.recipient, import).await? else {
+            let import = Transfer::Import { leg: self.step.leg, sequence: self.imported, parcel };
+            let Transferred::Imported { busy, bytes } = worker.transfer(self.current.recipient, import).await? else {
                 return Err(unexpected_reply());
             };
-            (self.imported, self.recipient_is_busy) = (self.imported + 1, busy);
+            (self.imported, self.bytes, self.recipient_is_busy) = (self.imported + 1, bytes, busy);
         }
         (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
         if left == Backlog::FirstPass && (busy || self.recipient_is_busy) {
@@ -117,7 +179,7 @@ impl Carrier<'_> {
     }
 
     async fn park(&self, point: HoldPoint) {
-        self.worker.park(point, std::slice::from_ref(&self.entry.namespace)).await;
+        self.worker.park(point, std::slice::from_ref(self.namespace)).await;
     }
 
     fn now(&self) -> Instant {

@@ -3,17 +3,14 @@
 //! A collection is evened out closely once after each change to the cluster's groups. Otherwise it is left where its
 //! hash or its owner put it, unless it grows far from even; it is then evened out closely again.
 
-use waybill_catalog::{CollectionEntry, GroupEntry, Shift};
-use waybill_protocol::{GroupId, Sample};
+use waybill_catalog::{CollectionEntry, GroupEntry, Move};
+use waybill_protocol::{GroupId, Holding};
 
+use super::plan::Outlook;
 use super::usage::Holdings;
 use crate::Worker;
 use crate::error::Cause;
 
-/// Less than this is not worth a pause in writes.
-const MOVE_BYTES_MIN: u64 = 1 << 10;
-/// A smaller collection's sizes say little about its future.
-const COLLECTION_BYTES_MIN: u64 = 32 << 10;
 /// Between the fullest group and the emptiest, to be far from even: this much of the mean, and one of the two below.
 const GAP_PERCENT: u64 = 15;
 const GAP_BYTES: u64 = 32 << 20;
@@ -26,9 +23,6 @@ pub(super) struct Census {
     pub(super) entries: Vec<CollectionEntry>,
     pub(super) date: bson::DateTime,
 }
-
-/// With the donor's samples, if they need not be asked for.
-type Plan = (Shift, Option<Vec<Sample>>);
 
 impl Worker {
     /// Groups are asked first, so that any collection they speak of is among the entries unless it has been dropped.
@@ -44,51 +38,33 @@ impl Census {
         self.groups.iter().filter(|group| group.takes_data()).map(|group| group.id).collect()
     }
 
-    /// Whether every group's count is known, is of the entry's ranges, and has no spare copies in it.
-    pub(super) fn is_settled(&self, entry: &CollectionEntry) -> bool {
+    /// Whether every group's count is known, and is of the entry's ranges.
+    pub(super) fn is_current(&self, entry: &CollectionEntry) -> bool {
         let owners = entry.layout.groups();
         let is_current = |group: &GroupEntry| match self.holdings.get(group.id, entry.id) {
-            Some(held) => !held.receiving && !held.sweeping && held.owns_keys == owners.contains(&group.id),
-            None => self.holdings.0.contains_key(&group.id),
+            Some(held) => held.collection.version <= entry.version && !lags(held, entry, owners.contains(&group.id)),
+            None => self.holdings.has_answered(group.id),
         };
         entry.building().is_empty() && self.groups.iter().filter(|group| !group.joining).all(is_current)
     }
 
-    /// The next move for a collection.
-    pub(super) fn plan(
-        &self,
-        entry: &CollectionEntry,
-        may_give: impl Fn(GroupId) -> bool,
-        may_take: impl Fn(GroupId) -> bool,
-    ) -> Result<Option<Plan>, Cause> {
-        let (mut staying, bytes) = (self.staying(), |group| self.holdings.bytes(group, entry.id));
-        let leaving: Vec<_> = entry.layout.groups().into_iter().filter(|group| !staying.contains(group)).collect();
-        let is_sharded = entry.layout.shard_key.is_some();
-        if leaving.is_empty() && (!is_sharded || entry.was_evened_over(&staying) && !self.is_far_from_even(entry)) {
+    /// `None` if the collection is to be left as it is.
+    pub(super) fn outlook(&self, entry: &CollectionEntry) -> Result<Option<Outlook>, Cause> {
+        let mut staying = self.staying();
+        let is_even = || entry.was_evened_over(&staying) && !self.is_far_from_even(entry);
+        if entry.layout.groups().iter().all(|group| staying.contains(group))
+            && (entry.layout.shard_key.is_none() || is_even())
+        {
             return Ok(None);
         }
-        staying.sort_by_cached_key(|group| -> u64 {
-            self.holdings.0.get(group).map_or(0, |all| all.values().map(|held| held.bytes).sum())
-        });
-        if !is_sharded {
-            let ends = leaving.first().zip(staying.first()).filter(|&(&from, &to)| may_give(from) && may_take(to));
-            let whole = |(&donor, &recipient)| Shift { donor, recipient, bytes: None, draining: true, bytes_max: 0 };
-            return Ok(ends.map(|ends| (whole(ends), None)));
-        }
-        let weigh = |groups: &[GroupId], weight: &dyn Fn(GroupId) -> u64| -> Vec<_> {
-            groups.iter().map(|&group| (group, weight(group))).collect()
-        };
-        let is_small = staying.iter().chain(&leaving).map(|&group| bytes(group)).sum::<u64>() < COLLECTION_BYTES_MIN;
-        if is_small && !entry.layout.is_ranged() {
-            // There is too little to go by, but a hash says where data will go.
-            let expected = entry.layout.expected_samples()?;
-            let of = |group| expected.iter().filter(move |(owner, _)| *owner == group).map(|(_, sample)| sample);
-            let share = |group| of(group).count() as u64;
-            let shift = Shift::plan(&weigh(&staying, &share), &weigh(&leaving, &share), 1, may_give, may_take);
-            return Ok(shift.map(|shift| (shift, Some(of(shift.donor).cloned().collect()))));
-        }
-        let shift = Shift::plan(&weigh(&staying, &bytes), &weigh(&leaving, &bytes), MOVE_BYTES_MIN, may_give, may_take);
-        Ok(shift.map(|shift| (shift, None)))
+        staying.sort_by_cached_key(|&group| self.holdings.total_bytes(group));
+        Outlook::new(entry, &staying, |group| self.holdings.bytes(group, entry.id)).map(Some)
+    }
+
+    /// How much of a running move its recipient has.
+    pub(super) fn copied(&self, entry: &CollectionEntry, running: &Move) -> u64 {
+        let receiving = self.holdings.get(running.recipient, entry.id).into_iter().flat_map(|held| &held.receiving);
+        receiving.filter(|(id, _)| *id == running.id).map(|(_, bytes)| bytes).sum()
     }
 
     fn is_far_from_even(&self, entry: &CollectionEntry) -> bool {
@@ -101,10 +77,21 @@ impl Census {
 
     /// About how many bytes must move, if the collection is not as the balancer wants it.
     pub(super) fn astray(&self, entry: &CollectionEntry) -> Option<u64> {
-        let is_even = entry.moves.current.is_none() && matches!(self.plan(entry, |_| true, |_| true), Ok(None));
+        let has_next = |outlook: Outlook| outlook.next_shift(|_| true, |_| true).is_some();
+        if entry.moves.running.is_empty() && self.outlook(entry).is_ok_and(|outlook| !outlook.is_some_and(has_next)) {
+            let mut held = self.groups.iter().filter_map(|group| self.holdings.get(group.id, entry.id));
+            return (!self.is_current(entry) || held.any(Holding::has_spare_copies)).then_some(0);
+        }
         let bytes = |group: &GroupEntry| self.holdings.bytes(group.id, entry.id);
         let mean = self.groups.iter().map(bytes).sum::<u64>() / self.staying().len().max(1) as u64;
         let excess = |group: &GroupEntry| bytes(group).saturating_sub(if group.takes_data() { mean } else { 0 });
-        (!is_even || !self.is_settled(entry)).then(|| if is_even { 0 } else { self.groups.iter().map(excess).sum() })
+        let copied = entry.moves.running.iter().map(|running| self.copied(entry, running)).sum();
+        Some(self.groups.iter().map(excess).sum::<u64>().saturating_sub(copied))
     }
+}
+
+/// Whether the group has missed the end of a move. It would keep its copies for ever, or seem to have the wrong ranges.
+pub(super) fn lags(held: &Holding, entry: &CollectionEntry, is_owner: bool) -> bool {
+    held.collection.version < entry.version
+        && (held.owns_keys != is_owner || held.moves().any(|id| entry.moves.get(id).is_none()))
 }

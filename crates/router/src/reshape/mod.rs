@@ -1,15 +1,18 @@
 //! Growing and shrinking a live cluster: moving ranges, choosing which to move, and removing groups.
 //!
 //! Invariant: as for every change to the catalog, a router may die at any step. A move that has lost its router holds
-//! up no request, and is called off by the next that wants to change its collection, or by the balancer.
+//! up no request, and is resumed by the balancer, or by whoever wants to move the same keys.
 
 mod balancer;
 mod carry;
 mod census;
+mod jobs;
 mod moves;
+mod plan;
 mod progress;
 mod removal;
 mod settings;
+mod survey;
 mod usage;
 
 use std::time::Duration;
@@ -24,6 +27,8 @@ pub use self::usage::Share;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
 
+/// How many of the balancer's moves a group takes part in at once, not counting those of small collections.
+pub(crate) const MOVES_PER_GROUP: usize = 4;
 const REST_FACTOR: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(10);
 
@@ -36,7 +41,7 @@ impl Worker {
     async fn transfer_reply(&self, group: GroupId, transfer: Transfer) -> Result<Reply, Cause> {
         self.call(group, Request::Transfer(Box::new(transfer)), None).await.result.map_err(|failure| match failure {
             Failure::Error(cause) => cause,
-            _ => Cause::new(Code::Interrupted, "the move was called off"),
+            _ => called_off(),
         })
     }
 
@@ -53,4 +58,8 @@ impl Worker {
             _ => Err(unexpected_reply()),
         }
     }
+}
+
+fn called_off() -> Cause {
+    Cause::new(Code::Interrupted, "the move was called off")
 }

@@ -1,26 +1,26 @@
-//! Beginning and ending moves in the catalog. A collection has one at a time.
+//! Beginning, resuming and ending moves in the catalog.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Standing};
+use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Route};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Placement, Reply, Request, Timestamp};
+use waybill_protocol::{GroupId, Holding, MoveId, Placement, Reply, Request, Timestamp};
 
-use crate::error::{Cause, unexpected_reply};
+use super::called_off;
+use crate::error::{Cause, is_outage, unexpected_reply};
 use crate::{HoldPoint, Operation, Result, Worker};
 
-const TURN_PAUSE: Duration = Duration::from_millis(50);
-/// A router that has recorded a move tells its donor well within this.
+const WAIT_PAUSE: Duration = Duration::from_millis(50);
+/// A router that has recorded a leg tells its donor well within this.
 const START_WITHIN: Duration = Duration::from_secs(1);
-/// How long a move waits for a drain of its collection to end, before it is refused.
-const GIVE_WAY_MAX: Duration = Duration::from_secs(60);
-/// Each is an election in the donor, or a change to the collection's indexes or options.
+/// Each is an election in the donor, or a change to the collection that its moves cannot survive.
 const INTERRUPTIONS_MAX: u32 = 20;
 
 impl Operation {
-    /// `moveChunk`, `moveRange` and `moveCollection`. `to` is a group's name. Waits for any earlier move to end.
+    /// `moveChunk`, `moveRange` and `moveCollection`. `to` is a group's name. Waits for any move of the same keys.
     pub async fn move_range(&mut self, namespace: &str, range: RangeChoice, to: &str) -> Result<()> {
         let to = to.to_owned();
         self.change(namespace, async move |worker, namespace| {
@@ -52,7 +52,7 @@ impl Operation {
             let id = worker.load_existing(namespace).await?.entry().id;
             for group in worker.load_groups().await? {
                 while worker.holding(group.id, id).await?.is_some_and(|holding| holding.sweeping) {
-                    worker.sleep(TURN_PAUSE).await;
+                    worker.sleep(WAIT_PAUSE).await;
                 }
             }
             Ok(())
@@ -60,16 +60,15 @@ impl Operation {
         .await
     }
 
-    /// Whether there was a move, and it was stopped before its handover.
+    /// Whether any move was stopped before its handover.
     pub async fn abort_move(&mut self, namespace: &str) -> Result<bool> {
         self.change(namespace, async |worker, namespace| {
             loop {
                 let route = worker.load_existing(namespace).await?;
-                let cancelled = route.entry().cancel_move();
-                if cancelled.moves.current.is_none() {
+                if route.entry().moves.running.is_empty() {
                     return Ok(false);
-                } else if worker.store_entry(&cancelled).await? {
-                    return Ok(!worker.end_move(&cancelled, None).await?);
+                } else if worker.store_without_moves(route.entry(), &route.entry().cancel_moves()).await? {
+                    return Ok(true);
                 }
             }
         })
@@ -85,35 +84,39 @@ impl Worker {
         to: GroupId,
         by_hand: Option<Timestamp>,
     ) -> Result<(), Cause> {
-        let (mut interruptions, mut tried) = (0, None);
-        let give_way_until = self.now().instant + GIVE_WAY_MAX;
+        let (mut interruptions, mut tried, mut size) = (0, None, None);
         loop {
             self.check_recipient(to).await?;
             let route = self.load_existing(namespace).await?;
             let entry = route.entry();
-            if tried == Some((entry.id, entry.moves.cancelled)) {
-                return Err(Cause::new(Code::Interrupted, "the move was stopped by abortMove"));
-            }
-            let next = entry.begin_move(range, to, by_hand)?;
-            if entry.moves.current.is_some() || !entry.building().is_empty() {
-                self.resume_index_builds(entry);
-                self.end_move_if_stalled(entry).await?;
-                self.sleep(TURN_PAUSE).await;
-                continue;
-            }
-            let Some(next) = next else { return Ok(()) };
-            if self.would_hold_up_a_drain(&next).await? {
-                if self.now().instant >= give_way_until {
-                    let message =
-                        format!("{namespace} is being drained from a group: move it afterwards, or stop the balancer");
-                    return Err(Cause::new(Code::IllegalOperation, message));
+            let proposed = entry.propose_move(range, to)?;
+            let Some(proposed) = proposed else {
+                // The range may have left already, if its donor is ahead of the entry.
+                let keys = entry.layout.isolate(range).and_then(|(layout, places)| layout.keys_at(places))?;
+                match entry.moves.in_the_way_of(&keys) {
+                    Some(other) => self.wait_for_move(entry, other).await?,
+                    None => return Ok(()),
                 }
-                self.sleep(TURN_PAUSE).await;
+                continue;
+            };
+            if tried.is_some_and(|(collection, id)| collection == entry.id && id <= entry.moves.cancelled) {
+                return Err(Cause::new(Code::Interrupted, "the move was stopped by abortMove"));
+            } else if let Some(other) = entry.moves.in_the_way_of(&proposed.keys) {
+                self.wait_for_move(entry, other).await?;
                 continue;
             }
+            let bytes = match size {
+                Some(bytes) => bytes,
+                None => *size.insert(self.weigh(entry, proposed.donor, &proposed.keys).await?),
+            };
+            let Some(next) = entry.begin_move(Move { bytes, ..proposed }, by_hand)? else {
+                self.resume_index_builds(entry);
+                self.sleep(WAIT_PAUSE).await;
+                continue;
+            };
             if self.store_entry(&next).await? {
-                tried = Some((next.id, next.version));
-                match self.run_move(&next).await {
+                tried = Some((next.id, next.moves.last));
+                match self.run_move(&next, next.moves.last).await {
                     Err(cause) if cause.code == Code::Interrupted && interruptions < INTERRUPTIONS_MAX => {
                         interruptions += 1;
                     }
@@ -123,12 +126,14 @@ impl Worker {
         }
     }
 
-    /// A collection has one move at a time, and a stream of an operator's would otherwise take every turn.
-    async fn would_hold_up_a_drain(&self, begun: &CollectionEntry) -> Result<bool, Cause> {
-        let (owners, groups) = (begun.layout.groups(), self.load_groups().await?);
-        let is_leaving = |id| groups.iter().any(|group| group.id == id && group.standing == Standing::Draining);
-        let helps = begun.moves.current.as_ref().is_some_and(|current| is_leaving(current.donor));
-        Ok(!helps && owners.into_iter().any(is_leaving) && !self.balancer_settings().await?.stopped)
+    /// Waits a little. If the move has lost its router, sees it to its end.
+    async fn wait_for_move(&self, entry: &CollectionEntry, other: &Move) -> Result<(), Cause> {
+        if let Some(resumed) = self.take_over_if_stalled(entry, other).await? {
+            // How somebody else's move ends is no concern of the caller's.
+            self.run_move(&resumed, other.id).await.ok();
+        }
+        self.sleep(WAIT_PAUSE).await;
+        Ok(())
     }
 
     async fn check_recipient(&self, group: GroupId) -> Result<(), Cause> {
@@ -140,83 +145,165 @@ impl Worker {
         }
     }
 
-    /// Only for the router that stored `entry`, and only once: two could not both know what the recipient has.
-    pub(super) async fn run_move(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        let (current, namespace) = (entry.moves.current.as_ref().ok_or_else(unexpected_reply)?, &entry.namespace);
-        let (from, to) = (GroupEntry::name_of(current.donor), GroupEntry::name_of(current.recipient));
-        tracing::info!(namespace, from, to, "a move has begun");
-        self.park(HoldPoint::MoveBegun, std::slice::from_ref(namespace)).await;
-        let carried = self.carry(entry, current).await;
-        if carried.is_ok() {
-            self.park(HoldPoint::MoveHandedOver, std::slice::from_ref(namespace)).await;
+    /// Only for the router that stored `entry`, and with it the move's latest leg. After an outage, a move of the
+    /// balancer's is left for it to resume.
+    pub(super) async fn run_move(&self, entry: &CollectionEntry, id: MoveId) -> Result<(), Cause> {
+        let (mut entry, mut interruptions) = (entry.clone(), 0);
+        loop {
+            let current = entry.moves.get(id).ok_or_else(unexpected_reply)?.clone();
+            let (from, to) = (GroupEntry::name_of(current.donor), GroupEntry::name_of(current.recipient));
+            let (namespace, verb) = (&entry.namespace, if current.leg == 0 { "begun" } else { "resumed" });
+            tracing::info!(namespace, from, to, id = id.0, bytes = current.bytes, "a move has {verb}");
+            self.park(HoldPoint::MoveBegun, std::slice::from_ref(namespace)).await;
+            let cause = match self.carry(&entry, &current).await {
+                Ok(handover) => {
+                    self.park(HoldPoint::MoveHandedOver, std::slice::from_ref(namespace)).await;
+                    self.settle_turn(handover.route.entry(), Some(handover.chosen)).await?;
+                    let paused_ms = (self.now().instant - handover.paused_at).as_millis() as u64;
+                    tracing::info!(namespace, from, to, id = id.0, paused_ms, "a move has finished");
+                    return Ok(());
+                }
+                Err(cause) => cause,
+            };
+            tracing::warn!(namespace, from, to, id = id.0, %cause, "a move was cut short");
+            interruptions += 1;
+            let resumes = cause.code == Code::Interrupted && interruptions <= INTERRUPTIONS_MAX;
+            entry = loop {
+                let Some(route) = self.load_after_turn_of(&entry, id).await? else { return Err(called_off()) };
+                let now = route.entry();
+                match now.moves.get(id) {
+                    None if route.owner_of_key(&current.keys.start) == current.recipient => return Ok(()),
+                    Some(running) if running.leg == current.leg && resumes => {
+                        let next = now.with_next_leg(id);
+                        if self.store_entry(&next).await? {
+                            break next;
+                        }
+                    }
+                    Some(running) if running.leg == current.leg => {
+                        if current.by_hand || !is_outage(cause.code) {
+                            self.call_off_moves(now, &|running| running.id == id).await?;
+                        }
+                        return Err(cause);
+                    }
+                    _ => return Err(called_off()),
+                }
+            };
         }
-        if self.end_move(entry, carried.as_ref().ok().map(|(placement, _)| placement.clone())).await? {
-            let paused_ms = carried.ok().map(|(_, paused_at)| (self.now().instant - paused_at).as_millis() as u64);
-            tracing::info!(namespace, from, to, paused_ms, "a move has finished");
-            return Ok(());
-        }
-        let cause = carried.err().unwrap_or_else(unexpected_reply);
-        tracing::warn!(namespace, from, to, %cause, "a move was called off");
-        Err(cause)
     }
 
-    /// Has the donor choose, unless `chosen` says that it has, and stores its choice. Whether it handed the range over.
+    /// The same collection's latest route, in which the move does not have the turn.
+    async fn load_after_turn_of(&self, entry: &CollectionEntry, id: MoveId) -> Result<Option<Arc<Route>>, Cause> {
+        loop {
+            match self.load_route(&entry.namespace).await?.filter(|route| route.entry().id == entry.id) {
+                Some(route) if route.entry().moves.turn.is_some_and(|turn| turn.of == id) => {
+                    self.settle_turn(route.entry(), None).await?;
+                }
+                route => return Ok(route),
+            }
+        }
+    }
+
+    /// Has the donor whose turn it is choose, unless `chosen` says that it has, and stores its choice.
     ///
     /// Boxed, since `store_entry` calls it.
-    pub(crate) fn end_move<'a>(
+    pub(crate) fn settle_turn<'a>(
         &'a self,
         entry: &'a CollectionEntry,
         chosen: Option<Placement>,
-    ) -> LocalBoxFuture<'a, Result<bool, Cause>> {
+    ) -> LocalBoxFuture<'a, Result<(), Cause>> {
         async move {
-            let Some(current) = &entry.moves.current else { return Ok(false) };
+            let Some(current) = entry.moves.handing_over() else { return Ok(()) };
             let chosen = match chosen {
                 Some(chosen) => chosen,
                 None => self.ask_donor(entry, current).await?,
             };
-            let mut next = entry.finish_move(current, &chosen)?;
-            let handed_over = next.moves.past.last() != entry.moves.past.last();
+            let mut next = entry.finish_turn(current, &chosen)?;
             if chosen.collection.version != next.version || chosen.collection.dropped {
-                // Somebody stored the choice long ago. The donor's history still tells which it was.
-                let keys = entry.layout.keys_of(current)?;
-                let moved = chosen.collection.ownership.moves_after(entry.moved_at()).first();
-                return Ok(moved.is_some_and(|moved| moved.keys == keys && moved.from == current.donor));
+                // Somebody stored the choice long ago.
+                return Ok(());
             }
             // The recipient need not wait for the catalog: no request can name this version until that has it.
             self.call(current.recipient, Request::Install(next.install()), None).detach();
             while !self.store_entry(&next).await? {
-                // A split may have come between.
+                // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
                 match route.filter(|route| route.entry().id == entry.id && route.entry().version == entry.version) {
-                    Some(route) => next = route.entry().finish_move(current, &chosen)?,
-                    None => return Ok(handed_over),
+                    Some(route) => next = route.entry().finish_turn(current, &chosen)?,
+                    None => return Ok(()),
                 }
             }
             self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace)).await;
-            self.call_each(&next.layout.groups(), |_| Request::Install(next.install())).detach();
-            Ok(handed_over)
+            self.call_each(&next.holders(), |_| Request::Install(next.install())).detach();
+            Ok(())
         }
         .boxed_local()
     }
 
     async fn ask_donor(&self, entry: &CollectionEntry, current: &Move) -> Result<Placement, Cause> {
-        match self.call(current.donor, Request::Install(entry.called_off().install()), None).await.reply()? {
+        match self.call(current.donor, Request::Install(entry.turn_missed().install()), None).await.reply()? {
             Reply::Placement(chosen) => Ok(chosen),
             _ => Err(unexpected_reply()),
         }
     }
 
-    /// A donor forgets a move whose router has gone quiet.
-    pub(super) async fn end_move_if_stalled(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        let Some(current) = &entry.moves.current else { return Ok(()) };
-        for pause in [Duration::ZERO, START_WITHIN] {
-            self.sleep(pause).await;
-            match self.holding(current.donor, entry.id).await? {
-                Some(holding) if holding.collection.version > entry.version => break,
-                Some(holding) if holding.sending.is_some() => return Ok(()),
-                _ => {}
+    /// Returns once none of those that `entry` shows is running. The one that has the turn may be handed over instead.
+    pub(crate) fn call_off_moves<'a>(
+        &'a self,
+        entry: &'a CollectionEntry,
+        is_chosen: &'a dyn Fn(&Move) -> bool,
+    ) -> LocalBoxFuture<'a, Result<(), Cause>> {
+        async move {
+            let is_chosen = |running: &Move| running.id <= entry.moves.last && is_chosen(running);
+            let mut latest = entry.clone();
+            while latest.id == entry.id
+                && latest.moves.running.iter().any(is_chosen)
+                && !self.store_without_moves(&latest, &latest.without_moves(is_chosen)).await?
+                && let Some(route) = self.load_route(&entry.namespace).await?
+            {
+                latest = route.entry().clone();
             }
+            Ok(())
         }
-        self.end_move(entry, None).await.map(drop)
+        .boxed_local()
     }
+
+    /// As `store_entry`, and tells the groups of the moves that `entry` had.
+    async fn store_without_moves(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
+        let is_stored = self.store_entry(next).await?;
+        for ended in entry.moves.running.iter().filter(|running| is_stored && next.moves.get(running.id).is_none()) {
+            self.call_each(&[ended.donor, ended.recipient], |_| Request::Install(next.install())).detach();
+        }
+        Ok(is_stored)
+    }
+
+    /// If the move's router has gone quiet, gives this one the next leg, in the entry that is returned.
+    pub(super) async fn take_over_if_stalled(
+        &self,
+        entry: &CollectionEntry,
+        stalled: &Move,
+    ) -> Result<Option<CollectionEntry>, Cause> {
+        let deadline = self.now().instant + START_WITHIN;
+        loop {
+            if self.holding(stalled.donor, entry.id).await?.is_some_and(|held| is_carried(&held, stalled.id)) {
+                return Ok(None);
+            }
+            let is_overdue = self.now().instant >= deadline;
+            let route = match is_overdue {
+                true => self.load_after_turn_of(entry, stalled.id).await?,
+                false => self.load_route(&entry.namespace).await?.filter(|route| route.entry().id == entry.id),
+            };
+            let Some(route) = route.filter(|route| route.entry().moves.get(stalled.id) == Some(stalled)) else {
+                return Ok(None);
+            };
+            let next = route.entry().with_next_leg(stalled.id);
+            if is_overdue && self.store_entry(&next).await? {
+                return Ok(Some(next));
+            }
+            self.sleep(WAIT_PAUSE).await;
+        }
+    }
+}
+
+pub(super) fn is_carried(donor: &Holding, id: MoveId) -> bool {
+    donor.sending.iter().any(|sending| sending.id == id && sending.is_carried)
 }

@@ -1,13 +1,12 @@
-//! What moves are under way and how far they have got. The donors know, so any router can tell.
+//! What moves are under way and how far they have got. Their groups know, so any router can tell.
 
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, GroupEntry};
+use waybill_catalog::{CollectionEntry, GroupEntry, Move};
 use waybill_protocol::{Backlog, Document};
 
 use super::BalancerSettings;
 use super::census::Census;
-use super::usage::Holdings;
 use crate::operation::perform;
 use crate::{Operation, Result};
 
@@ -19,7 +18,7 @@ pub struct BalancerStatus {
     pub uneven: Vec<(String, u64)>,
     /// How many groups are deleting orphans, counted once for each collection.
     pub sweeps: usize,
-    /// For all of `uneven`, at the pace of the moves under way.
+    /// For all of `uneven`, at the pace that the groups have kept up since they were last idle.
     pub time_left: Option<Duration>,
 }
 
@@ -45,8 +44,8 @@ impl Operation {
             let uneven =
                 census.entries.iter().filter_map(|entry| Some((entry.namespace.clone(), census.astray(entry)?)));
             let (moves, uneven): (_, Vec<_>) = (census.moves(), uneven.collect());
-            let time_left = time_to_move(uneven.iter().map(|(_, bytes)| bytes).sum(), &moves);
-            let sweeps = census.holdings.0.values().flat_map(|held| held.values()).filter(|held| held.sweeping).count();
+            let time_left = time_to_move(uneven.iter().map(|(_, bytes)| bytes).sum(), census.holdings.pace());
+            let sweeps = census.holdings.all().filter(|(_, held)| held.sweeping).count();
             Ok(BalancerStatus { settings, moves, uneven, sweeps, time_left })
         })
     }
@@ -54,39 +53,40 @@ impl Operation {
 
 impl Census {
     pub(super) fn moves(&self) -> Vec<MoveProgress> {
-        self.entries.iter().filter_map(|entry| progress(entry, &self.holdings, self.date)).collect()
+        let running = self.entries.iter().flat_map(|entry| entry.moves.running.iter().map(move |it| (entry, it)));
+        running.map(|(entry, running)| self.progress(entry, running)).collect()
+    }
+
+    fn progress(&self, entry: &CollectionEntry, running: &Move) -> MoveProgress {
+        let (held, bytes_copied) = (self.holdings.get(running.donor, entry.id), self.copied(entry, running));
+        let sending = held.and_then(|held| held.sending.iter().find(|sending| sending.id == running.id));
+        // The range's size is an estimate, which the copy may pass.
+        let fraction = (bytes_copied as f64 / running.bytes.max(1) as f64).min(0.99);
+        let (phase, fraction) = match sending {
+            Some(sending) if !sending.is_carried => ("waiting", fraction),
+            Some(sending) if sending.left == Backlog::FirstPass => ("copying", fraction),
+            Some(_) => ("catching up", 1.0),
+            None if entry.moves.turn.is_some_and(|turn| turn.of == running.id) => ("ending", 1.0),
+            None => ("waiting", 0.0),
+        };
+        let elapsed = sending.map_or(Duration::ZERO, |sending| sending.elapsed);
+        let share = self.holdings.pace_of(running.donor) / self.holdings.sendings_of(running.donor).max(1) as f64;
+        MoveProgress {
+            namespace: entry.namespace.clone(),
+            from: GroupEntry::name_of(running.donor),
+            to: GroupEntry::name_of(running.recipient),
+            min: running.min.clone(),
+            max: running.max.clone(),
+            phase,
+            bytes_copied,
+            fraction,
+            elapsed,
+            began: bson::DateTime::from_millis(self.date.timestamp_millis() - elapsed.as_millis() as i64),
+            time_left: time_to_move((running.bytes as f64 * (1.0 - fraction)) as u64, share),
+        }
     }
 }
 
-pub(super) fn time_to_move(bytes: u64, moves: &[MoveProgress]) -> Option<Duration> {
-    let pace: f64 = moves.iter().map(|it| it.bytes_copied as f64 / it.elapsed.as_secs_f64().max(0.001)).sum();
-    Duration::try_from_secs_f64(bytes as f64 / pace).ok()
-}
-
-fn progress(entry: &CollectionEntry, holdings: &Holdings, now: bson::DateTime) -> Option<MoveProgress> {
-    let current = entry.moves.current.as_ref()?;
-    let held = holdings.get(current.donor, entry.id);
-    let sending = held.and_then(|held| held.sending);
-    let (phase, fraction) = match held.zip(sending) {
-        Some((held, sending)) if sending.left == Backlog::FirstPass => {
-            ("copying", (sending.bytes_examined as f64 / held.bytes.max(1) as f64).min(1.0))
-        }
-        Some(_) => ("catching up", 1.0),
-        None if held.is_some_and(|held| held.collection.version > entry.version) => ("ending", 1.0),
-        None => ("waiting", 0.0),
-    };
-    let elapsed = sending.map_or(Duration::ZERO, |sending| sending.elapsed);
-    Some(MoveProgress {
-        namespace: entry.namespace.clone(),
-        from: GroupEntry::name_of(current.donor),
-        to: GroupEntry::name_of(current.recipient),
-        min: current.min.clone(),
-        max: current.max.clone(),
-        phase,
-        bytes_copied: sending.map_or(0, |sending| sending.bytes_sent),
-        fraction,
-        elapsed,
-        began: bson::DateTime::from_millis(now.timestamp_millis() - elapsed.as_millis() as i64),
-        time_left: Duration::try_from_secs_f64(elapsed.as_secs_f64() * (1.0 - fraction) / fraction).ok(),
-    })
+pub(super) fn time_to_move(bytes: u64, bytes_per_second: f64) -> Option<Duration> {
+    Duration::try_from_secs_f64(bytes as f64 / bytes_per_second).ok()
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, GroupEntry, Shift, Stage, Standing, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{GroupId, Transfer, Transferred};
 
@@ -76,7 +76,7 @@ impl Census {
             return Some("the balancer is stopped, so nothing will move until balancerStart".into());
         }
         let mut members = self.groups.iter().filter(|other| !other.joining && other.standing != Standing::Removed);
-        if let Some(silent) = members.find(|other| !self.holdings.0.contains_key(&other.id)) {
+        if let Some(silent) = members.find(|other| !self.holdings.has_answered(other.id)) {
             return Some(format!("group {} does not answer, and the removal needs it", GroupEntry::name_of(silent.id)));
         }
         if self.groups.iter().any(|other| other.id == group && other.standing == Standing::Closing) {
@@ -121,22 +121,32 @@ impl Worker {
         let (settings, census) = (self.balancer_settings().await?, self.census().await?);
         let held = || census.entries.iter().filter(|entry| entry.layout.groups().contains(&group));
         let sharded = held().filter(|entry| entry.layout.shard_key.is_some());
-        let bytes = held().map(|entry| census.holdings.bytes(group, entry.id)).sum();
+        let bytes: u64 = held().map(|entry| census.holdings.bytes(group, entry.id)).sum();
         let mut moves = census.moves();
         moves.retain(|it| it.from == GroupEntry::name_of(group));
+        let bytes = bytes.saturating_sub(moves.iter().map(|it| it.bytes_copied).sum());
         Ok(Removal {
             state,
             ranges: sharded.flat_map(|entry| &entry.layout.ranges).filter(|range| range.group == group).count(),
             unsharded: held().filter(|it| it.layout.shard_key.is_none()).count(),
             bytes,
-            time_left: time_to_move(bytes.saturating_sub(moves.iter().map(|it| it.bytes_copied).sum()), &moves),
+            time_left: time_to_move(bytes, census.holdings.pace_of(group)),
             obstacle: census.obstacle_to_removing(group, settings.stopped),
         })
     }
 
     /// Leaves word for `removeShard`, which any router may be answering, of why a move out of a draining group failed.
-    pub(super) async fn record_failure(&self, namespace: &str, shift: Shift, cause: &Cause) -> Result<(), Cause> {
-        let (from, to) = (GroupEntry::name_of(shift.donor), GroupEntry::name_of(shift.recipient));
+    pub(super) async fn record_failure(
+        &self,
+        namespace: &str,
+        donor: GroupId,
+        recipient: GroupId,
+        cause: &Cause,
+    ) -> Result<(), Cause> {
+        if self.standing(donor).await? != Standing::Draining {
+            return Ok(());
+        }
+        let (from, to) = (GroupEntry::name_of(donor), GroupEntry::name_of(recipient));
         let failure = format!("from {from} to {to}: {:.FAILURE_CHARS_MAX$}", cause.message);
         let route = self.load_route(namespace).await?;
         if let Some(route) = route.filter(|route| route.entry().moves.failure.as_ref() != Some(&failure)) {

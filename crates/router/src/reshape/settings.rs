@@ -29,9 +29,7 @@ impl Operation {
             worker.change_settings(rawdoc! { "stopped": stopped }).await?;
             // The balancer reads the setting again after it records a move, so one of the two sees the other.
             for entry in worker.list_entries(None).await?.iter().filter(|_| stopped) {
-                if entry.moves.current.as_ref().is_some_and(|current| !current.by_hand) {
-                    worker.end_move(entry, None).await?;
-                }
+                worker.call_off_moves(entry, &|running| !running.by_hand).await?;
             }
             Ok(())
         })

@@ -1,19 +1,17 @@
-//! Asking groups how much they hold, and under which keys.
+//! Asking groups how much they hold.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join_all;
-use waybill_catalog::{CollectionEntry, GroupEntry};
-use waybill_protocol::{CollectionId, Document, GroupId, Holding, Sample, Transfer, Transferred, Usage};
+use waybill_catalog::GroupEntry;
+use waybill_protocol::{CollectionId, GroupId, Holding, Pace, Transfer, Transferred, Usage};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
 
-/// Enough to place a cut within about a fiftieth of what a group holds.
-const SAMPLES_WANTED: u64 = 8192;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// What one group holds of one collection.
@@ -28,16 +26,52 @@ pub struct Share {
 }
 
 /// The holdings of those groups that answered.
-pub(super) struct Holdings(pub(super) BTreeMap<GroupId, BTreeMap<CollectionId, Holding>>);
+#[derive(Default)]
+pub(super) struct Holdings {
+    groups: BTreeMap<GroupId, BTreeMap<CollectionId, Holding>>,
+    sent: BTreeMap<GroupId, Pace>,
+    received: BTreeMap<GroupId, Pace>,
+}
 
 impl Holdings {
-    pub(super) fn get(&self, group: GroupId, collection: CollectionId) -> Option<&Holding> {
-        self.0.get(&group)?.get(&collection)
+    pub(super) fn has_answered(&self, group: GroupId) -> bool {
+        self.groups.contains_key(&group)
     }
 
-    pub(super) fn bytes(&self, group: GroupId, collection: CollectionId) -> u64 {
-        self.get(group, collection).map_or(0, |holding| holding.bytes)
+    pub(super) fn get(&self, group: GroupId, collection: CollectionId) -> Option<&Holding> {
+        self.groups.get(&group)?.get(&collection)
     }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (GroupId, &Holding)> {
+        self.groups.iter().flat_map(|(&group, held)| held.values().map(move |held| (group, held)))
+    }
+
+    /// Without spare copies.
+    pub(super) fn bytes(&self, group: GroupId, collection: CollectionId) -> u64 {
+        self.get(group, collection).map_or(0, Holding::owned_bytes)
+    }
+
+    pub(super) fn total_bytes(&self, group: GroupId) -> u64 {
+        self.groups.get(&group).map_or(0, |all| all.values().map(Holding::owned_bytes).sum())
+    }
+
+    pub(super) fn sendings_of(&self, donor: GroupId) -> usize {
+        self.groups.get(&donor).map_or(0, |all| all.values().map(|held| held.sending.len()).sum())
+    }
+
+    /// Bytes a second out of one group.
+    pub(super) fn pace_of(&self, donor: GroupId) -> f64 {
+        self.sent.get(&donor).map_or(0.0, per_second)
+    }
+
+    /// Bytes a second over the whole cluster. Whichever are fewer, donors or recipients, are the ones that never rest.
+    pub(super) fn pace(&self) -> f64 {
+        if self.sent.len() < self.received.len() { &self.sent } else { &self.received }.values().map(per_second).sum()
+    }
+}
+
+fn per_second(pace: &Pace) -> f64 {
+    pace.bytes as f64 / pace.over.as_secs_f64().max(0.001)
 }
 
 impl Operation {
@@ -48,12 +82,12 @@ impl Operation {
             let mut shares = Vec::new();
             for entry in self.worker.list_entries(None).await? {
                 let owners = entry.layout.groups();
-                shares.extend(holdings.0.keys().filter_map(|&group| {
+                shares.extend(holdings.groups.keys().filter_map(|&group| {
                     let held = holdings.get(group, entry.id)?;
-                    let settled = !held.receiving && !held.sweeping;
+                    let settled = !held.has_spare_copies();
                     let (namespace, name) = (entry.namespace.clone(), GroupEntry::name_of(group));
                     let share = Share { namespace, group: name, bytes: held.bytes, documents: held.documents, settled };
-                    (owners.contains(&group) || !settled).then_some(share)
+                    (owners.contains(&group) || !settled || held.documents > 0).then_some(share)
                 }));
             }
             Ok(shares)
@@ -80,42 +114,16 @@ impl Worker {
 
     pub(super) async fn holdings(&self, groups: &[GroupEntry]) -> Holdings {
         let deadline = self.now().instant + ANSWER_WITHIN;
-        let ask = async |group: &GroupEntry| {
-            let usage = self.until(deadline, pin!(self.usage(group.id))).await?.ok()?;
-            Some((group.id, usage.collections.into_iter().map(|held| (held.collection.id, held)).collect()))
-        };
-        Holdings(join_all(groups.iter().map(ask)).await.into_iter().flatten().collect())
-    }
-
-    /// Reads all that the group has of a sharded collection.
-    pub(crate) async fn sample_group(&self, entry: &CollectionEntry, group: GroupId) -> Result<Vec<Sample>, Cause> {
-        let key = entry.layout.shard_key.as_ref().ok_or_else(unexpected_reply)?;
-        let bytes = self.holding(group, entry.id).await?.map_or(0, |holding| holding.bytes);
-        self.sample(group, entry.id, key, bytes / SAMPLES_WANTED).await
-    }
-
-    pub(crate) async fn sample(
-        &self,
-        group: GroupId,
-        collection: CollectionId,
-        key: &Document,
-        bytes_per_sample: u64,
-    ) -> Result<Vec<Sample>, Cause> {
-        let (mut all, mut next, mut last_took) = (Vec::new(), None, Duration::ZERO);
-        loop {
-            let began = self.now().instant;
-            let survey = Transfer::Survey { collection, key: key.clone(), bytes_per_sample, last_took, resume: next };
-            let Transferred::Samples { samples, resume, busy } = self.transfer(group, survey).await? else {
-                return Err(unexpected_reply());
-            };
-            all.extend(samples);
-            last_took = self.now().instant - began;
-            if resume.is_none() {
-                return Ok(all);
-            } else if busy {
-                self.rest_after(began).await;
-            }
-            next = resume;
+        let ask =
+            async |group: &GroupEntry| Some((group.id, self.until(deadline, pin!(self.usage(group.id))).await?.ok()?));
+        let mut holdings = Holdings::default();
+        for (group, usage) in join_all(groups.iter().map(ask)).await.into_iter().flatten() {
+            holdings
+                .groups
+                .insert(group, usage.collections.into_iter().map(|held| (held.collection.id, held)).collect());
+            holdings.sent.extend(usage.sent.map(|pace| (group, pace)));
+            holdings.received.extend(usage.received.map(|pace| (group, pace)));
         }
+        holdings
     }
 }

@@ -122,10 +122,14 @@ impl Worker {
     pub(crate) async fn store_entry(&self, next: &CollectionEntry) -> Result<bool, Cause> {
         let collections = SystemCollection::Collections;
         next.check_size()?;
-        if next.disturbed_move().is_some() {
-            // An operator waits for this change, and whoever wanted the move will try again.
+        if next.cuts_into_turn() || next.disturbs_moves() {
+            // An operator waits for this change, and whoever wanted the moves will go on, or try again.
             if let Some(route) = self.load_route(&next.namespace).await? {
-                self.end_move(route.entry(), None).await?;
+                if next.disturbs_moves() {
+                    self.call_off_moves(route.entry(), &|_| true).await?;
+                } else {
+                    self.settle_turn(route.entry(), None).await?;
+                }
             }
             return Ok(false);
         }

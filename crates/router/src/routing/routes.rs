@@ -172,8 +172,8 @@ impl Worker {
         let route = match self.load_route(namespace).await? {
             Some(route) if is_served(&route) && good_enough(&route) => Some(route),
             // Some group is ahead of the entry, so the donor has made its choice.
-            Some(route) if route.entry().moves.current.is_some() => {
-                self.end_move(route.entry(), None).await?;
+            Some(route) if route.entry().moves.turn.is_some() => {
+                self.settle_turn(route.entry(), None).await?;
                 self.load_finished(namespace).await?
             }
             _ if create => Some(self.create_collection(namespace).await?.0),

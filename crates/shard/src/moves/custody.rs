@@ -2,12 +2,13 @@
 //!
 //! Invariant: a request at some time is shown a document only if this group owned its shard key at that time.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Filter, trusted};
-use waybill_protocol::{Change, Collection, CollectionId, GroupId, KeySpan, Rule, Timestamp};
+use waybill_protocol::{Change, CollectionId, GroupId, KeySpan, MoveId, Rule, Timestamp};
 use waybill_storage::{Mutation, Table};
 
+use super::moves_of;
+use super::walk::{Walk, remove_listing};
 use crate::collections::CollectionState;
 use crate::documents::Version;
 use crate::halt::{Result, fail};
@@ -23,9 +24,9 @@ const ARRIVAL_PAUSE: std::time::Duration = std::time::Duration::from_millis(20);
 pub(crate) struct Custody {
     /// This group. Absent until it first takes part in a move, and so hides nothing.
     keeper: Option<GroupId>,
-    pub(super) inbound: Option<Inbound>,
-    /// Documents from this key on may be orphans, which are still to be deleted.
-    pub(super) sweep: Option<Bytes>,
+    /// No two of these, nor one of these and one of `sweeps`, have a key in common.
+    pub(super) inbound: Vec<Inbound>,
+    pub(super) sweeps: Vec<Sweep>,
     /// Earlier times may have spare copies too.
     pub(super) tidy_since: Timestamp,
     pub(crate) twinned: TwinnedIds,
@@ -33,14 +34,31 @@ pub(crate) struct Custody {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Inbound {
+    pub(super) id: MoveId,
     pub(super) keys: KeySpan,
-    /// How many parcels have been stored.
+    /// The latest leg, and how many of its parcels have been stored.
+    pub(super) leg: u32,
     pub(super) parcels: u64,
+    pub(super) bytes: u64,
+}
+
+/// A range whose documents are orphans, which are still to be deleted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Sweep {
+    pub(super) keys: KeySpan,
+    pub(super) rest: Walk,
+    pub(super) bytes: u64,
 }
 
 impl Custody {
     pub(super) fn is_tidy(&self) -> bool {
-        self.inbound.is_none() && self.sweep.is_none()
+        self.inbound.is_empty() && self.sweeps.is_empty()
+    }
+}
+
+impl Sweep {
+    pub(super) fn new(collection: &CollectionState, keys: KeySpan, bytes: u64) -> Self {
+        Self { rest: Walk::over(collection, &keys), keys, bytes }
     }
 }
 
@@ -58,13 +76,13 @@ impl CollectionState {
         moved.map_or(Timestamp::ZERO, |moved| moved.time).max(self.definition.placed_at)
     }
 
-    /// A document that has no valid key counts as having the least. Its range never moves; see `export`.
+    /// Empty if the collection is not sharded.
     pub(crate) fn shard_key_of(&self, body: &[u8]) -> Vec<u8> {
         self.shard_key.as_ref().and_then(|key| key.shard_key(trusted(body)).ok()).unwrap_or_default()
     }
 
     pub(super) fn is_arriving(&self, body: &[u8]) -> bool {
-        self.custody.inbound.as_ref().is_some_and(|inbound| inbound.keys.contains(&self.shard_key_of(body)))
+        self.custody.inbound.iter().any(|inbound| inbound.keys.contains(&self.shard_key_of(body)))
     }
 
     /// Whether a range that the statement could touch has moved since `snapshot`. Its versions of that time are not here.
@@ -113,36 +131,44 @@ impl Shard {
         let Some(mut custody) = self.collections.known(id).map(|held| held.custody.clone()) else { return };
         custody.keeper = Some(self.group);
         change(&mut custody);
-        if custody.sweep.is_some() {
+        if !custody.sweeps.is_empty() {
             self.moves.sweeps.insert(id);
         }
         self.collections.save_custody(&mut self.overlay, id, custody);
     }
 
-    /// A collection's next version ends any move that was under way, one way or the other.
-    pub(crate) fn end_move(&mut self, next: &Collection) {
-        self.moves.outbound.remove(&next.id);
+    /// Winds up the moves that the collection's next definition says have ended, one way or the other.
+    pub(crate) fn end_moves(&mut self, next: &CollectionState) {
+        let (required_key, next) = (next.required_key(), &next.definition);
+        let has_ended = |id| next.dropped || next.ownership.begun.has_ended(id);
+        for (_, outbound) in self.moves.outbound.extract_if(moves_of(next.id), |&(_, id), _| has_ended(id)) {
+            outbound.end(&mut self.overlay);
+        }
         let moved_at = next.ownership.moved_at();
         if moved_at != Timestamp::ZERO {
             // The donor served reads up to that time.
             self.timeline.observe(moved_at);
             self.timeline.cover(&mut self.overlay, self.now, moved_at);
         }
-        let Some(custody) = self.collections.known(next.id).map(|held| held.custody.clone()) else { return };
+        let Some(held) = self.collections.known(next.id).cloned() else { return };
+        if held.required_key().is_some_and(|key| next.dropped || Some(key) != required_key) {
+            remove_listing(&mut self.overlay, next.id);
+        }
         if next.dropped {
             self.moves.sizes.forget(&mut self.overlay, next.id);
-            if custody != Custody::default() {
+            if held.custody != Custody::default() {
                 self.overlay.log(Mutation::Delete { table: Table::Records, key: &keys::custody(next.id) });
             }
-        } else if let Some(inbound) = custody.inbound {
-            let arrived = next.ownership.owner(&inbound.keys.start, Timestamp::MAX) == Some(self.group);
+        } else if !held.custody.is_tidy() {
+            let group = Some(self.group);
             self.change_custody(next.id, |custody| {
-                custody.inbound = None;
+                for Inbound { keys, bytes, .. } in custody.inbound.extract_if(.., |inbound| has_ended(inbound.id)) {
+                    if next.ownership.owner(&keys.start, Timestamp::MAX) != group {
+                        custody.sweeps.push(Sweep::new(&held, keys, bytes));
+                    }
+                }
                 custody.tidy_since = custody.tidy_since.max(moved_at);
-                custody.sweep = (!arrived).then(Bytes::new);
             });
-        } else if custody.sweep.is_some() {
-            self.moves.sweeps.insert(next.id);
         }
     }
 }

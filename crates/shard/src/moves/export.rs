@@ -1,206 +1,151 @@
-//! The donor's side of the copy: one pass over the collection and the live sessions, then whatever has changed since.
+//! The donor's side of the copy: one pass over the range and the live sessions, then whatever has changed since.
 //!
-//! Invariant: each document in the range is ahead of the pass, or listed as changed, or was sent as it now is. Changes
-//! are noted where every write ends up, in `stage_edit`, so shared increments and inherited prepares are among them.
-//! None of this is logged: if the primary changes, the move starts again.
+//! Changes are noted where every write ends up, in `stage_edit`, so shared increments and inherited prepares are among them.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
-use bytes::Bytes;
-use waybill_document::{Code, trusted};
+use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, CollectionRef, Document, GroupId, Instant, KeySpan, Parcel, RouterId, Rule, Sending,
-    SessionCursor, SessionId, Step, Transferred,
+    Backlog, CollectionId, Document, GroupId, KeySpan, Leg, Parcel, RouterId, Rule, SessionId, Step, Timestamp,
+    Transferred,
 };
 use waybill_storage::Store;
 
+use super::outbound::{Carrier, Outbound};
+use super::walk::{Limits, Walk, relist};
 use crate::collections::CollectionState;
-use crate::halt::{Result, fail};
+use crate::halt::{Halt, Result, fail};
 use crate::keys::DocumentKey;
 use crate::live_sessions::PAGE_BYTES;
-use crate::passed_on::ChangeCount;
 use crate::shard::Shard;
 use crate::statement::key_of;
 use crate::twins::Places;
 
-/// A mover that has asked for nothing in this long has given up.
-const IDLE_MAX: Duration = Duration::from_secs(15);
 /// During the first pass, one parcel in this many carries changes. More would send busy documents over and over.
 const CHANGES_EVERY: u64 = 8;
-const PARCEL_BYTES_PER_ROW: usize = 2 << 10;
-
-pub(super) struct Outbound {
-    pub(super) keys: KeySpan,
-    mover: RouterId,
-    pub(super) recipient: GroupId,
-    pub(super) offered_at: ChangeCount,
-    began: Instant,
-    asked_at: Instant,
-    /// Where the first pass has got to, until it is over.
-    next_document: Option<Bytes>,
-    next_session: Option<SessionCursor>,
-    /// Each by the first place of its `_id`, and its shard key.
-    changed_documents: BTreeSet<(DocumentKey, Vec<u8>)>,
-    changed_sessions: BTreeSet<SessionId>,
-    /// The rest of a changed session whose receipts did not fit in the last parcel.
-    unfinished_session: Option<SessionCursor>,
-    /// How many parcels have been made, and the last, for a repeated request.
-    pub(super) parcels: u64,
-    last: Option<Transferred>,
-    bytes_examined: u64,
-    bytes_sent: u64,
-    /// From when, and until when.
-    pub(super) pause: Option<(Instant, Instant)>,
-}
-
-impl Outbound {
-    pub(super) fn left(&self) -> Backlog {
-        if self.next_document.is_some() || self.next_session.is_some() {
-            Backlog::FirstPass
-        } else {
-            let sessions = self.changed_sessions.len() + usize::from(self.unfinished_session.is_some());
-            Backlog::Changes(self.changed_documents.len() + sessions)
-        }
-    }
-
-    fn next_changed_session(&mut self) -> Option<SessionCursor> {
-        self.unfinished_session.take().or_else(|| self.changed_sessions.pop_first().map(SessionCursor::start_of))
-    }
-
-    pub(super) fn progress(&self, now: Instant) -> Sending {
-        let Self { bytes_examined, bytes_sent, .. } = *self;
-        Sending { left: self.left(), bytes_examined, bytes_sent, elapsed: now - self.began }
-    }
-}
+/// Beyond this many changes every other parcel does, since a new primary must read them all before it serves.
+const CHANGES_AMPLE: usize = 10_000;
+const PARCEL_BYTES_PER_ROW: usize = 4 << 10;
 
 impl Shard {
     pub(super) fn offer_range(
         &mut self,
-        collection: CollectionRef,
+        leg: Leg,
         keys: &KeySpan,
         mover: RouterId,
         recipient: GroupId,
     ) -> Result<Transferred> {
-        self.collections.routed(&self.overlay, collection)?;
-        let now = self.now.instant;
-        let outbound = self.moves.outbound.entry(collection.id).or_insert_with(|| {
-            let (offered_at, news) = self.sessions.passed_on.begin(recipient);
-            Outbound {
-                keys: keys.clone(),
-                mover,
-                recipient,
-                offered_at,
-                began: now,
-                asked_at: now,
-                next_document: Some(Bytes::new()),
-                next_session: news.is_none().then_some(SessionCursor::FIRST),
-                changed_documents: BTreeSet::new(),
-                changed_sessions: news.unwrap_or_default(),
-                unfinished_session: None,
-                parcels: 0,
-                last: None,
-                bytes_examined: 0,
-                bytes_sent: 0,
-                pause: None,
-            }
+        let (collection, name, now) = (self.moving(leg)?, (leg.collection, leg.of), self.now.instant);
+        let outbound = self.moves.outbound.entry(name).or_insert_with(|| {
+            Outbound::begin(&mut self.overlay, name, keys.clone(), Walk::over(&collection, keys), now)
         });
-        outbound.asked_at = now;
+        match &mut outbound.carrier {
+            Some(carrier) if carrier.leg > leg.number => return Err(cut_short()),
+            Some(carrier) if carrier.leg == leg.number => carrier.asked_at = now,
+            _ => {
+                let sessions = self.sessions.passed_on.begin(recipient);
+                outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, sessions, now)));
+            }
+        }
         Ok(Transferred::Offered(self.term))
     }
 
     /// Called for every new version of a document.
-    pub(crate) fn note_version(&mut self, key: &DocumentKey, before: Option<&Document>, after: Option<&Document>) {
+    pub(crate) fn note_version(
+        &mut self,
+        key: &DocumentKey,
+        before: Option<&Document>,
+        after: Option<&Document>,
+        time: Timestamp,
+    ) {
         self.moves.sizes.note(&mut self.overlay, key.collection(), before, after);
-        if let Some(outbound) = self.moves.outbound.get_mut(&key.collection())
-            && let Some(collection) = self.collections.known(key.collection())
-            && outbound.next_document.as_ref().is_none_or(|next| key.bytes() < next)
-            && Rule::CatchUp.holds()
-        {
-            outbound.changed_documents.extend(before.iter().chain(&after).filter_map(|body| {
-                let shard_key = Some(collection.shard_key_of(body)).filter(|key| outbound.keys.contains(key))?;
-                Some((key_of(collection, body).ok()?, shard_key))
-            }));
+        let Some(collection) = self.collections.known(key.collection()) else { return };
+        if let Some(shard_key) = collection.required_key() {
+            relist(&mut self.overlay, shard_key, key, [before, after], time);
+        }
+        if self.moves.outbound_of(key.collection()).next().is_none() || !Rule::CatchUp.holds() {
+            return;
+        }
+        for body in before.into_iter().chain(after) {
+            let shard_key = collection.shard_key_of(body);
+            let outbound = self.moves.outbound_of(key.collection()).find(|it| it.keys().contains(&shard_key));
+            if let Some(outbound) = outbound
+                && let Ok(first) = key_of(collection, body)
+            {
+                outbound.note_change(&mut self.overlay, (first, shard_key));
+            }
         }
     }
 
     /// Called whenever a write to the collection leaves a receipt.
     pub(crate) fn note_receipt(&mut self, collection: CollectionId, session: SessionId) {
-        if let Some(outbound) = self.moves.outbound.get_mut(&collection) {
-            outbound.changed_sessions.insert(session);
+        for carrier in self.moves.outbound_of(collection).filter_map(|outbound| outbound.carrier.as_mut()) {
+            carrier.changed_sessions.insert(session);
         }
     }
 
-    pub(crate) fn forget_idle_movers(&mut self) {
-        if !self.moves.outbound.is_empty() {
-            let (now, alive) = (self.now.instant, self.routers.alive());
-            self.moves
-                .outbound
-                .retain(|_, outbound| alive.contains(&outbound.mover) && now - outbound.asked_at < IDLE_MAX);
+    /// A move to this group may bring it a share of the keyless writes, which a move from it then passes on.
+    pub(crate) fn note_adoption(&mut self, session: SessionId) {
+        for carrier in self.moves.outbound.values_mut().filter_map(|outbound| outbound.carrier.as_mut()) {
+            carrier.changed_sessions.insert(session);
         }
     }
 
-    /// The export that `step` belongs to, if this primary has had it from its start.
+    /// The export that `step` belongs to, if this primary has had its leg from the start.
     pub(super) fn outbound(&mut self, step: Step) -> Result<&mut Outbound> {
-        self.collections.routed(&self.overlay, step.collection)?;
-        let outbound = self.moves.outbound.get_mut(&step.collection.id);
-        let outbound = outbound.filter(|outbound| step.term == self.term && step.sequence <= outbound.parcels);
-        let outbound = outbound.ok_or_else(|| fail(Code::Interrupted, "the donor changed primary or lost touch"))?;
-        outbound.asked_at = self.now.instant;
+        let outbound = self.moves.outbound.get_mut(&(step.leg.collection, step.leg.of)).ok_or_else(cut_short)?;
+        let is_current = |it: &&mut Carrier| it.leg == step.leg.number && step.sequence <= it.parcels;
+        let carrier = outbound.carrier.as_mut().filter(is_current).filter(|_| step.term == self.term);
+        carrier.ok_or_else(cut_short)?.asked_at = self.now.instant;
         Ok(outbound)
     }
 
     pub(super) fn export(&mut self, store: &dyn Store, step: Step, first_pass_rows: usize) -> Result<Transferred> {
-        let outbound = self.outbound(step)?;
-        if step.sequence < outbound.parcels {
-            let repeat = outbound.last.clone().filter(|_| step.sequence + 1 == outbound.parcels);
-            return repeat.ok_or_else(|| fail(Code::Interrupted, "a request for a parcel came out of turn"));
+        let collection = self.moving(step.leg)?;
+        if let Some(carrier) = self.outbound(step)?.carrier.as_ref().filter(|it| step.sequence < it.parcels) {
+            return carrier.last.clone().filter(|_| step.sequence + 1 == carrier.parcels).ok_or_else(cut_short);
         }
-        let collection = self.collections.routed(&self.overlay, step.collection)?;
-        // Taken out, so that an error loses the whole export and never a part of it.
-        let mut outbound = self.moves.outbound.remove(&collection.id()).expect("it was just found");
-        let is_first_pass = outbound.left() == Backlog::FirstPass;
-        let rows = if is_first_pass { first_pass_rows } else { self.config.rows_per_turn as usize };
-        let mut parcel = Parcel::default();
-        if !is_first_pass || outbound.parcels % CHANGES_EVERY == CHANGES_EVERY - 1 {
-            self.pack_changes(store, &collection, &mut outbound, rows.max(1), &mut parcel)?;
-        } else if let Some(start) = outbound.next_document.take() {
-            self.pack_documents(store, &collection, &mut outbound, &start, rows.max(1), &mut parcel)?;
-        } else if let Some(from) = outbound.next_session {
-            let page = self.session_page(store, from)?;
-            (parcel.sessions, outbound.next_session) = (page.sessions, page.next);
+        let name = (step.leg.collection, step.leg.of);
+        let mut outbound = self.moves.outbound.remove(&name).expect("it was just found");
+        outbound.acknowledge(&mut self.overlay);
+        let packed = self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows);
+        let answer = packed.map(|parcel| Transferred::Parcel { parcel, left: outbound.left(), busy: self.is_busy() });
+        match (&answer, &mut outbound.carrier) {
+            (Ok(answer), Some(carrier)) => (carrier.parcels, carrier.last) = (step.sequence + 1, Some(answer.clone())),
+            _ => outbound.change_carrier(None),
         }
-        if !Rule::CarryReceipts.holds() {
-            parcel.sessions.clear();
-        }
-        outbound.bytes_sent += parcel.documents.iter().map(|it| it.len() as u64).sum::<u64>();
-        outbound.parcels += 1;
-        let answer = Transferred::Parcel { parcel, left: outbound.left(), busy: self.is_busy() };
-        outbound.last = Some(answer.clone());
-        self.moves.outbound.insert(collection.id(), outbound);
-        Ok(answer)
+        self.moves.outbound.insert(name, outbound);
+        answer
     }
 
-    fn pack_documents(
+    fn pack(
         &mut self,
         store: &dyn Store,
         collection: &CollectionState,
         outbound: &mut Outbound,
-        start: &[u8],
-        rows: usize,
-        parcel: &mut Parcel,
-    ) -> Result<()> {
-        let stretch = self.stretch(store, collection.id(), start, rows, rows * PARCEL_BYTES_PER_ROW)?;
-        outbound.next_document = stretch.next.map(|key| key.bytes().clone());
-        for (_, body) in stretch.documents {
-            outbound.bytes_examined += body.len() as u64;
-            // One written just before its collection was sharded may have no key, and then no range could hold it.
-            let shard_key = collection.shard_key.as_ref().map(|key| key.shard_key(trusted(&body))).transpose()?;
-            if outbound.keys.contains(&shard_key.unwrap_or_default()) {
-                parcel.documents.push(body);
-            }
+        sequence: u64,
+        first_pass_rows: usize,
+    ) -> Result<Parcel> {
+        let is_first_pass = outbound.left() == Backlog::FirstPass;
+        let rows = if is_first_pass { first_pass_rows } else { self.config.rows_per_turn as usize }.max(1);
+        let limits = Limits { rows, bytes: (rows * PARCEL_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
+        let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
+        let mut parcel = Parcel::default();
+        if !is_first_pass || sequence % changes_every == changes_every - 1 && outbound.changes() >= rows {
+            self.pack_changes(store, collection, outbound, limits, &mut parcel)?;
+        } else if let Some(walk) = outbound.first_pass() {
+            let stretch = self.stretch(store, walk, limits, |_| true)?;
+            outbound.send_up_to(stretch.rest);
+            parcel.documents = stretch.documents.into_iter().map(|visit| visit.body).collect();
         }
-        Ok(())
+        if outbound.first_pass().is_none()
+            && let Some(carrier) = &mut outbound.carrier
+        {
+            self.pack_sessions(store, carrier, rows, &mut parcel)?;
+        }
+        if !Rule::CarryReceipts.holds() {
+            parcel.sessions.clear();
+        }
+        self.moves.sent.note(self.now.instant, parcel.documents.iter().map(Document::len).sum());
+        Ok(parcel)
     }
 
     fn pack_changes(
@@ -208,38 +153,58 @@ impl Shard {
         store: &dyn Store,
         collection: &CollectionState,
         outbound: &mut Outbound,
-        rows: usize,
+        limits: Limits,
         parcel: &mut Parcel,
     ) -> Result<()> {
-        let (mut bytes, bytes_max) = (0, rows * PARCEL_BYTES_PER_ROW);
-        while parcel.documents.len() + parcel.departed.len() < rows
-            && bytes < bytes_max
-            && let Some((first, shard_key)) = outbound.changed_documents.pop_first()
+        let mut bytes = 0;
+        while parcel.documents.len() + parcel.departed.len() < limits.rows
+            && bytes < limits.bytes
+            && let Some((first, shard_key)) = outbound.send_change()
         {
             let places = Places::load(self.overlay.view(store), &mut self.documents, collection, first.clone())?;
-            match places.holding(collection, &shard_key).and_then(|(_, latest)| latest.body) {
+            match places.holding(collection, shard_key).and_then(|(_, latest)| latest.body) {
                 Some(body) => {
                     bytes += body.len();
                     parcel.documents.push(body);
                 }
                 None => {
                     bytes += first.bytes().len() + shard_key.len();
-                    parcel.departed.push((first.bytes().clone(), shard_key.into()));
+                    parcel.departed.push((first.bytes().clone(), shard_key.clone().into()));
                 }
             }
+        }
+        self.effort += parcel.documents.len() + parcel.departed.len();
+        Ok(())
+    }
+
+    fn pack_sessions(
+        &mut self,
+        store: &dyn Store,
+        carrier: &mut Carrier,
+        rows: usize,
+        parcel: &mut Parcel,
+    ) -> Result<()> {
+        if let Some(from) = carrier.next_session {
+            let page = self.session_page(store, from)?;
+            (parcel.sessions, carrier.next_session) = (page.sessions, page.next);
+            return Ok(());
         }
         let mut room = PAGE_BYTES;
         while parcel.sessions.len() < rows
             && room > 0
-            && let Some(from) = outbound.next_changed_session()
+            && let Some(from) = carrier.next_changed_session()
         {
             let session = self.sessions.take(self.overlay.view(store), from.session)?;
             let (summary, rest) = session.summary(from, &mut room);
             parcel.sessions.push(summary);
-            outbound.unfinished_session = rest;
+            carrier.unfinished_session = rest;
             self.sessions.put_back(session);
         }
-        self.effort += parcel.documents.len() + parcel.departed.len() + parcel.sessions.len();
+        self.effort += parcel.sessions.len();
         Ok(())
     }
+}
+
+pub(super) fn cut_short() -> Halt {
+    fail(Code::Interrupted, "the move has ended, or has changed its router or its donor's primary")
 }

@@ -12,6 +12,9 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
+use super::custody::Sweep;
+use super::export::cut_short;
+use super::moves_of;
 use crate::collections::CollectionState;
 use crate::effort::rows_in;
 use crate::halt::Result;
@@ -50,8 +53,8 @@ impl Shard {
     }
 
     fn is_paused(&self, collection: CollectionId) -> bool {
-        let pause = self.moves.outbound.get(&collection).and_then(|outbound| outbound.pause);
-        pause.is_some_and(|(_, until)| self.now.instant < until)
+        let mut pauses = self.moves.outbound.range(moves_of(collection)).filter_map(|(_, outbound)| outbound.pause);
+        pauses.any(|(_, until)| self.now.instant < until)
     }
 
     fn has_locks_in(&self, collection: CollectionId, attempt: Option<Attempt>) -> bool {
@@ -62,9 +65,8 @@ impl Shard {
     /// Whether the range is free of transactions. If it is not, writes go on.
     pub(super) fn pause(&mut self, store: &dyn Store, step: Step, lease: Duration, evict: bool) -> Result<bool> {
         let (now, grace) = (self.now.instant, lease / 2);
-        let paused = self.is_paused(step.collection.id);
-        let keys = self.outbound(step)?.keys.clone();
-        let collection = self.collections.routed(&self.overlay, step.collection)?;
+        let (collection, outbound) = (self.moving(step.leg)?, self.outbound(step)?);
+        let (keys, paused) = (outbound.keys().clone(), outbound.pause.is_some_and(|(_, until)| now < until));
         let mut holders = self.holders(store, &collection, &keys)?;
         for holder in holders.extract_if(.., |holder| evict && !holder.prepared && now - holder.since >= grace / 2) {
             self.abort_open(holder.attempt, MOVED);
@@ -92,13 +94,18 @@ impl Shard {
         step: Step,
         next: &Collection,
         floor: Timestamp,
+        bytes: u64,
     ) -> Result<Option<Placement>> {
-        let outbound = self.outbound(step)?;
-        if outbound.parcels != step.sequence || outbound.left() != Backlog::Changes(0) {
-            return Ok(None);
+        let (collection, outbound) = (self.moving(step.leg)?, self.outbound(step)?);
+        // Another router has ended this move's turn.
+        if next.id != collection.id() || next.version.checked_sub(1) != Some(collection.definition.version) {
+            return Err(cut_short());
         }
-        let (keys, recipient, offered_at) = (outbound.keys.clone(), outbound.recipient, outbound.offered_at);
-        let collection = self.collections.routed(&self.overlay, step.collection)?;
+        let is_sent = outbound.left() == Backlog::Changes(0);
+        let Some(carrier) = outbound.carrier.as_ref().filter(|it| is_sent && it.parcels == step.sequence) else {
+            return Ok(None);
+        };
+        let (keys, recipient, offered_at) = (outbound.keys().clone(), carrier.recipient, carrier.offered_at);
         if !self.holders(store, &collection, &keys)?.is_empty() {
             return Ok(None);
         }
@@ -107,7 +114,7 @@ impl Shard {
         let (mut next, time) = (next.clone(), self.tick());
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;
-        self.change_custody(next.id, |custody| custody.sweep = Some(Bytes::new()));
+        self.change_custody(next.id, |custody| custody.sweeps.push(Sweep::new(&collection, keys, bytes)));
         self.sessions.passed_on.note_sent(recipient, offered_at);
         self.counters.ranges_handed_over += 1;
         Ok(Some(self.placement(next)))

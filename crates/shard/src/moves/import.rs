@@ -1,16 +1,19 @@
 //! The recipient's side of the copy.
 //!
-//! Invariant: parcels are stored once each and in order, on a range that holds nothing else. Their count is logged with
-//! them, so the copy goes on across an election here. Unique keys are not checked: a copy made over time may break
-//! them for a while, but ends as the donor's, and each begins with the shard key, so none can clash with another range.
+//! Invariant: a leg's parcels are stored once each and in order, on a range that holds nothing else, and none after the
+//! next leg has begun. Their count is logged with them, so the copy goes on across an election here.
+//!
+//! Unique keys are not checked: a copy made over time may break them for a while, but ends as the donor's, and each
+//! begins with the shard key, so none can clash with another range.
 
 use std::time::Duration;
 
 use waybill_document::{Code, WorkMeter};
-use waybill_protocol::{CollectionRef, Document, KeySpan, Parcel, Transferred};
+use waybill_protocol::{Document, KeySpan, Leg, Parcel, Transferred};
 use waybill_storage::Store;
 
 use super::custody::Inbound;
+use super::export::cut_short;
 use crate::collections::{Build, CollectionState};
 use crate::documents::Version;
 use crate::effort::STEP_WORK_MAX;
@@ -26,17 +29,22 @@ use crate::waiting::Wait;
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 impl Shard {
-    /// False until the last move's orphans are gone, and every index is built.
-    pub(super) fn receive(&mut self, collection: CollectionRef, keys: &KeySpan) -> Result<bool> {
+    /// False until any orphans among these keys are gone, and every index is built.
+    pub(super) fn receive(&mut self, leg: Leg, keys: &KeySpan) -> Result<bool> {
         self.check_not_closed()?;
-        let held = self.collections.routed(&self.overlay, collection)?;
-        let building = held.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }));
-        if held.custody.inbound.is_none() {
-            if building || held.custody.sweep.is_some() {
-                return Ok(false);
+        let held = self.moving(leg)?;
+        match held.custody.inbound.iter().find(|inbound| inbound.id == leg.of) {
+            Some(inbound) if inbound.leg > leg.number => return Err(cut_short()),
+            Some(inbound) if inbound.leg == leg.number => {}
+            Some(_) => self.change_inbound(leg, |inbound| (inbound.leg, inbound.parcels) = (leg.number, 0)),
+            None => {
+                let building = held.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }));
+                if building || held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
+                    return Ok(false);
+                }
+                let inbound = Inbound { id: leg.of, keys: keys.clone(), leg: leg.number, parcels: 0, bytes: 0 };
+                self.change_custody(leg.collection, |custody| custody.inbound.push(inbound));
             }
-            let inbound = Inbound { keys: keys.clone(), parcels: 0 };
-            self.change_custody(collection.id, |custody| custody.inbound = Some(inbound));
         }
         Ok(true)
     }
@@ -44,42 +52,57 @@ impl Shard {
     pub(super) fn import(
         &mut self,
         store: &dyn Store,
-        collection: CollectionRef,
+        leg: Leg,
         sequence: u64,
         parcel: &Parcel,
     ) -> Result<Transferred> {
-        let held = self.collections.routed(&self.overlay, collection)?;
-        let inbound = held.custody.inbound.as_ref().filter(|inbound| sequence <= inbound.parcels);
-        let inbound = inbound.ok_or_else(|| fail(Code::Interrupted, "a parcel came out of turn"))?;
+        let held = self.moving(leg)?;
+        let is_due = |it: &&Inbound| it.id == leg.of && it.leg == leg.number && sequence <= it.parcels;
+        let inbound = held.custody.inbound.iter().find(is_due).ok_or_else(cut_short)?;
+        let mut bytes = inbound.bytes;
         if sequence == inbound.parcels {
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
             } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4 {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
-            let meter = WorkMeter::start();
-            let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
-            // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
-            for (first, shard_key) in &parcel.departed {
-                let first = DocumentKey::from_row(first).filter(|key| key.collection() == collection.id);
-                let first = first.filter(|_| inbound.keys.contains(shard_key)).ok_or_else(misnamed)?;
-                self.import_document(store, first, shard_key, None, &meter)?;
-            }
-            for body in &parcel.documents {
-                let shard_key = Some(held.shard_key_of(body)).filter(|key| inbound.keys.contains(key));
-                self.import_document(
-                    store,
-                    key_of(&held, body)?,
-                    &shard_key.ok_or_else(misnamed)?,
-                    Some(body),
-                    &meter,
-                )?;
-            }
-            self.adopt_sessions(store, &parcel.sessions)?;
-            let inbound = Inbound { keys: inbound.keys.clone(), parcels: sequence + 1 };
-            self.change_custody(collection.id, |custody| custody.inbound = Some(inbound));
+            let size_before = self.moves.sizes.of(leg.collection).bytes;
+            let stored = self.store_parcel(store, &held, &inbound.keys, parcel);
+            bytes = bytes.saturating_add(self.moves.sizes.of(leg.collection).bytes).saturating_sub(size_before);
+            let parcels = sequence + u64::from(stored.is_ok());
+            self.change_inbound(leg, |inbound| (inbound.parcels, inbound.bytes) = (parcels, bytes));
+            self.moves.received.note(self.now.instant, bytes.saturating_sub(inbound.bytes) as usize);
+            stored?;
         }
-        Ok(Transferred::Imported { busy: self.is_busy() })
+        Ok(Transferred::Imported { busy: self.is_busy(), bytes })
+    }
+
+    fn change_inbound(&mut self, leg: Leg, change: impl FnOnce(&mut Inbound)) {
+        self.change_custody(leg.collection, |custody| {
+            change(custody.inbound.iter_mut().find(|inbound| inbound.id == leg.of).expect("the caller found it"));
+        });
+    }
+
+    fn store_parcel(
+        &mut self,
+        store: &dyn Store,
+        held: &CollectionState,
+        keys: &KeySpan,
+        parcel: &Parcel,
+    ) -> Result<()> {
+        let meter = WorkMeter::start();
+        let misnamed = || fail(Code::BadValue, "a parcel has a document from outside its range");
+        // Departures go first, so that a document whose shard key has changed is not taken for its own twin.
+        for (first, shard_key) in &parcel.departed {
+            let first = DocumentKey::from_row(first).filter(|key| key.collection() == held.id());
+            let first = first.filter(|_| keys.contains(shard_key)).ok_or_else(misnamed)?;
+            self.import_document(store, first, shard_key, None, &meter)?;
+        }
+        for body in &parcel.documents {
+            let shard_key = Some(held.shard_key_of(body)).filter(|key| keys.contains(key)).ok_or_else(misnamed)?;
+            self.import_document(store, key_of(held, body)?, &shard_key, Some(body), &meter)?;
+        }
+        Ok(self.adopt_sessions(store, &parcel.sessions)?)
     }
 
     /// Safe to repeat, as it is when a later document of the parcel has had to wait.

@@ -8,25 +8,28 @@ mod custody;
 mod export;
 mod handover;
 mod import;
+mod meter;
+mod outbound;
 mod sizes;
 mod survey;
 mod sweep;
+mod walk;
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_protocol::{CollectionId, Holding, Instant, Reply, Transfer, Transferred, Usage};
+use waybill_protocol::{CollectionId, Holding, Instant, Leg, MoveId, Reply, Transfer, Transferred, Usage};
 use waybill_storage::{Store, StoreError, Table};
 
 pub(crate) use self::custody::Custody;
-use self::export::Outbound;
+use self::meter::Meter;
+use self::outbound::{Outbound, Outbounds};
 pub(crate) use self::sizes::SizeChanges;
 use self::sizes::Sizes;
-use crate::collections::Collections;
-use crate::documents::DocumentScan;
-use crate::effort::rows_in;
+use self::walk::{Limits, Stretch, Walk};
+use crate::collections::{CollectionState, Collections};
 use crate::halt::Result;
-use crate::keys::{self, DocumentKey, collection_prefix, prefix_end};
+use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
 use crate::shard::Shard;
@@ -38,27 +41,28 @@ const GENTLE_STEPS_IN_ONE: usize = 32;
 const MICROS_PER_ROW: u128 = 150;
 
 pub(crate) struct Moves {
-    outbound: BTreeMap<CollectionId, Outbound>,
+    outbound: Outbounds,
     sweeps: Rota<CollectionId>,
     sweep_due: Instant,
     primary_since: Instant,
     sizes: Sizes,
+    sent: Meter,
+    received: Meter,
     /// The group is leaving the cluster; see `closing`.
     pub(crate) closed: bool,
-}
-
-/// Some of a collection's latest documents, in order.
-struct Stretch {
-    documents: Vec<(DocumentKey, waybill_protocol::Document)>,
-    /// Where the rest begin, if there are any.
-    next: Option<DocumentKey>,
 }
 
 impl Moves {
     pub(crate) fn load(store: &dyn Store, collections: &Collections, now: Instant) -> Result<Self, StoreError> {
         Ok(Self {
-            outbound: BTreeMap::new(),
-            sweeps: collections.all_live().filter(|held| held.custody.sweep.is_some()).map(|held| held.id()).collect(),
+            outbound: Outbound::load_all(store, now)?,
+            sent: Meter::default(),
+            received: Meter::default(),
+            sweeps: collections
+                .all_live()
+                .filter(|held| !held.custody.sweeps.is_empty())
+                .map(|held| held.id())
+                .collect(),
             sweep_due: now,
             primary_since: now,
             sizes: Sizes::load(store, collections)?,
@@ -69,31 +73,42 @@ impl Moves {
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         (!self.sweeps.is_empty()).then_some(self.sweep_due)
     }
+
+    fn outbound_of(&mut self, collection: CollectionId) -> impl Iterator<Item = &mut Outbound> {
+        self.outbound.range_mut(moves_of(collection)).map(|(_, outbound)| outbound)
+    }
+}
+
+fn moves_of(collection: CollectionId) -> std::ops::RangeInclusive<(CollectionId, MoveId)> {
+    (collection, MoveId(0))..=(collection, MoveId(u64::MAX))
 }
 
 impl Shard {
     pub(crate) fn transfer(&mut self, store: &dyn Store, transfer: &Transfer) -> Result<(Reply, Gate)> {
         let answer = match transfer {
-            Transfer::Offer { collection, keys, mover, recipient } => {
-                self.offer_range(*collection, keys, *mover, *recipient)?
-            }
-            Transfer::Receive { collection, keys } => Transferred::Ready(self.receive(*collection, keys)?),
+            Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
+            Transfer::Receive { leg, keys } => Transferred::Ready(self.receive(*leg, keys)?),
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
             }
-            Transfer::Import { collection, sequence, parcel } => self.import(store, *collection, *sequence, parcel)?,
+            Transfer::Import { leg, sequence, parcel } => self.import(store, *leg, *sequence, parcel)?,
             Transfer::Pause { step, lease, evict } => {
                 let drained = self.pause(store, *step, *lease, *evict)?;
                 return Ok((Reply::Transferred(Transferred::Ready(drained)), Gate::default()));
             }
-            Transfer::HandOver { step, next, floor } => match self.hand_over(store, *step, next, *floor)? {
-                Some(placement) => return Ok((Reply::Placement(placement), self.gate_on_all())),
-                None => Transferred::Ready(false),
-            },
-            Transfer::Survey { collection, key, bytes_per_sample, last_took, resume } => {
+            Transfer::HandOver { step, next, floor, bytes } => {
+                match self.hand_over(store, *step, next, *floor, *bytes)? {
+                    Some(placement) => return Ok((Reply::Placement(placement), self.gate_on_all())),
+                    None => Transferred::Ready(false),
+                }
+            }
+            Transfer::Survey { collection, keys, bytes_per_sample, last_took, resume } => {
                 let rows = self.rows_per_step(false, *last_took);
-                let samples = self.survey(store, *collection, key, *bytes_per_sample, rows, resume.as_deref())?;
+                let samples = self.survey(store, *collection, keys, *bytes_per_sample, rows, resume.as_ref())?;
                 return Ok((Reply::Transferred(samples), Gate::default()));
+            }
+            Transfer::ListByKey { collection, last_took, resume } => {
+                self.list_by_key(store, *collection, self.rows_per_step(false, *last_took), resume.as_ref())?
             }
             Transfer::Usage => return Ok((Reply::Transferred(Transferred::Usage(self.usage())), Gate::default())),
             Transfer::Close { await_readers } => Transferred::Ready(self.close(*await_readers)),
@@ -103,7 +118,14 @@ impl Shard {
         Ok((Reply::Transferred(answer), self.gate_on_all()))
     }
 
+    /// The collection, unless the move has ended. The leg's router has brought the group up to the version that it saw.
+    fn moving(&self, leg: Leg) -> Result<Arc<CollectionState>> {
+        let held = self.collections.live(leg.collection);
+        held.filter(|held| !held.definition.ownership.begun.has_ended(leg.of)).cloned().ok_or_else(export::cut_short)
+    }
+
     fn usage(&self) -> Usage {
+        let (now, alive) = (self.now.instant, self.routers.alive());
         let holdings = self.collections.all_live().map(|held| {
             let size = self.moves.sizes.of(held.id());
             Holding {
@@ -111,17 +133,24 @@ impl Shard {
                 bytes: size.bytes,
                 documents: size.documents,
                 owns_keys: held.definition.ownership.includes(self.group),
-                receiving: held.custody.inbound.is_some(),
-                sweeping: held.custody.sweep.is_some(),
-                sending: self.moves.outbound.get(&held.id()).map(|outbound| outbound.progress(self.now.instant)),
+                orphan_bytes: held.custody.sweeps.iter().map(|sweep| sweep.bytes).sum(),
+                sweeping: !held.custody.sweeps.is_empty(),
+                receiving: held.custody.inbound.iter().map(|inbound| (inbound.id, inbound.bytes)).collect(),
+                sending: self
+                    .moves
+                    .outbound
+                    .range(moves_of(held.id()))
+                    .map(|(_, it)| it.progress(now, &alive))
+                    .collect(),
             }
         });
-        Usage { first_router: self.routers.alive().first().copied(), collections: holdings.collect() }
+        let (sent, received) = (self.moves.sent.read(now), self.moves.received.read(now));
+        Usage { first_router: alive.first().copied(), collections: holdings.collect(), sent, received }
     }
 
     pub(crate) fn tally(&self, held: &crate::collections::CollectionState) -> waybill_protocol::Tally {
         let size = self.moves.sizes.of(held.id());
-        let has_orphans = held.custody.inbound.is_some() || held.custody.sweep.is_some();
+        let has_orphans = !held.custody.is_tidy();
         waybill_protocol::Tally { documents: size.documents, bytes: size.bytes, has_orphans }
     }
 
@@ -139,29 +168,15 @@ impl Shard {
         }
     }
 
-    /// From the key `start`, or from the beginning if that is empty.
     fn stretch(
         &mut self,
         store: &dyn Store,
-        collection: CollectionId,
-        start: &[u8],
-        rows_max: usize,
-        bytes_max: usize,
+        walk: &Walk,
+        limits: Limits,
+        chosen: impl Fn(&DocumentKey) -> bool,
     ) -> Result<Stretch, StoreError> {
-        let prefix = collection_prefix(collection);
-        let (start, latest) = (start.max(&prefix).to_vec(), waybill_protocol::Timestamp::MAX);
-        let mut scan = DocumentScan::new(self.overlay.view(store), start, prefix_end(&prefix), false, latest);
-        let (mut stretch, mut rows, mut bytes) = (Stretch { documents: Vec::new(), next: None }, 0, 0);
-        while let Some((key, version)) = scan.next()? {
-            if rows >= rows_max.max(1) || bytes >= bytes_max {
-                stretch.next = Some(key);
-                break;
-            }
-            rows += 1;
-            bytes += version.body.as_ref().map_or(0, |body| body.len());
-            stretch.documents.extend(version.body.map(|body| (key, body)));
-        }
-        self.effort += rows + rows_in(bytes);
+        let stretch = walk.stretch(self.overlay.view(store), &mut self.documents, limits, chosen)?;
+        self.effort += stretch.effort;
         Ok(stretch)
     }
 }

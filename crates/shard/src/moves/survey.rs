@@ -1,48 +1,70 @@
-//! Sampling a collection's shard keys, weighted by size, to find where to cut it.
+//! Sampling a range's shard keys to find where to cut it, and listing a collection by the key that it is about to have.
 
 use std::hash::BuildHasher;
 
+use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
-use waybill_document::{KeyPattern, trusted};
-use waybill_protocol::{CollectionId, Document, Sample, Timestamp, Transferred};
+use waybill_document::trusted;
+use waybill_protocol::{CollectionId, CollectionRef, KeySpan, Sample, Timestamp, Transferred};
 use waybill_storage::Store;
 
+use super::walk::{Limits, Walk, relist};
 use crate::halt::Result;
 use crate::shard::Shard;
 
 const PAGE_BYTES_MAX: usize = 4 << 20;
 
 impl Shard {
-    /// Fails on a document that cannot have such a key.
+    /// Each sample stands for as many documents as were passed over for it, so the weights are right on average.
     pub(super) fn survey(
         &mut self,
         store: &dyn Store,
         collection: CollectionId,
-        key: &Document,
+        keys: &KeySpan,
         bytes_per_sample: u64,
         rows: usize,
-        resume: Option<&[u8]>,
+        resume: Option<&Bytes>,
     ) -> Result<Transferred> {
-        let Some(collection) = self.collections.live(collection).cloned() else {
-            return Ok(Transferred::Samples { samples: Vec::new(), resume: None, busy: false });
+        let (held, size) = (self.collections.live(collection).cloned(), self.moves.sizes.of(collection));
+        let Some((held, key)) = held.as_ref().and_then(|held| Some((held, held.shard_key.as_ref()?))) else {
+            return Ok(Transferred::Samples { samples: Vec::new(), bytes: 0, resume: None, busy: false });
         };
-        let key = KeyPattern::parse(trusted(key))?;
+        let mean_bytes = (size.bytes / size.documents.max(1)).max(1);
+        let one_in = (bytes_per_sample / mean_bytes).max(1);
+        let walk = Walk::over(held, keys).resumed_at(resume.unwrap_or(&Bytes::new()));
+        let stretch = self.stretch(store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |id| {
+            scramble(FxBuildHasher.hash_one(id)).is_multiple_of(one_in)
+        })?;
+        let mut samples = Vec::new();
+        for visit in &stretch.documents {
+            let bound = key.bound_of(trusted(&visit.body))?.into_bytes().into();
+            samples.push(Sample { bound, bytes: one_in.saturating_mul(visit.body.len() as u64) });
+        }
+        let (bytes, resume) = (stretch.passed.saturating_mul(mean_bytes), stretch.rest.map(Walk::position));
+        Ok(Transferred::Samples { samples, bytes, resume, busy: self.is_busy() })
+    }
+
+    /// Fails on a document that cannot have the key.
+    pub(super) fn list_by_key(
+        &mut self,
+        store: &dyn Store,
+        collection: CollectionRef,
+        rows: usize,
+        resume: Option<&Bytes>,
+    ) -> Result<Transferred> {
+        let held = self.collections.routed(&self.overlay, collection)?;
+        let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
         // A transaction that was prepared before the key was announced may still commit.
-        for (edit, _) in self.sealed.edits_in(collection.id()).filter(|_| resume.is_none()) {
+        for (edit, _) in self.sealed.edits_in(collection.id).filter(|_| resume.is_none()) {
             edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;
         }
-        let stretch = self.stretch(store, collection.id(), resume.unwrap_or_default(), rows, PAGE_BYTES_MAX)?;
-        let mut samples = Vec::new();
-        for (id, body) in stretch.documents.iter().filter(|(_, body)| collection.shows(body, Timestamp::MAX)) {
-            key.shard_key(trusted(body))?;
-            // Every so many bytes would not do: keys often repeat in step with `_id`.
-            let (lot, bytes) = (scramble(FxBuildHasher.hash_one(id)) % bytes_per_sample.max(1), body.len() as u64);
-            if lot < bytes {
-                let bound = key.bound_of(trusted(body))?.into_bytes().into();
-                samples.push(Sample { bound, bytes: bytes.max(bytes_per_sample) });
-            }
+        let walk = Walk::over_all(collection.id).resumed_at(resume.unwrap_or(&Bytes::new()));
+        let stretch = self.stretch(store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |_| true)?;
+        for visit in &stretch.documents {
+            key.shard_key(trusted(&visit.body))?;
+            relist(&mut self.overlay, key, &visit.key, [None, Some(&visit.body)], Timestamp::ZERO);
         }
-        Ok(Transferred::Samples { samples, resume: stretch.next.map(|key| key.bytes().clone()), busy: self.is_busy() })
+        Ok(Transferred::Listed { resume: stretch.rest.map(Walk::position), busy: self.is_busy() })
     }
 }
 

@@ -8,11 +8,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use waybill_document::WorkMeter;
 use waybill_protocol::{Failure, Timestamp};
 use waybill_storage::{Store, StoreError};
 
+use super::custody::Sweep;
+use super::walk::{Limits, Visit, Walk};
 use crate::collections::CollectionState;
 use crate::effort::STEP_WORK_MAX;
 use crate::halt::{Halt, Result};
@@ -41,9 +42,10 @@ impl Shard {
             }
             self.moves.sweeps.take(id);
             let Some(collection) = self.collections.live(id).cloned() else { continue };
-            let Some(start) = &collection.custody.sweep else { continue };
+            let Some(sweep) = collection.custody.sweeps.first() else { continue };
+            let size_before = self.moves.sizes.of(id).bytes;
             self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
-            let next = self.sweep_step(store, &collection, start);
+            let next = self.sweep_step(store, &collection, sweep);
             self.config.activity.end();
             let next = match next {
                 Ok(next) => next,
@@ -54,34 +56,41 @@ impl Shard {
                     tracing::error!(namespace, code, "an orphan cannot be deleted, so its sweep has stopped");
                     continue;
                 }
-                Err(Halt::Wait(_) | Halt::Fail(_)) => Some(start.clone()),
+                Err(Halt::Wait(_) | Halt::Fail(_)) => Some(sweep.rest.clone()),
             };
-            let time = self.tick();
-            self.change_custody(id, |custody| (custody.sweep, custody.tidy_since) = (next, time));
+            let (time, freed) = (self.tick(), size_before.saturating_sub(self.moves.sizes.of(id).bytes));
+            let next = next.map(|rest| Sweep { rest, bytes: sweep.bytes.saturating_sub(freed), ..sweep.clone() });
+            // They take turns, so that a small range need not wait for a large one before it can come back.
+            self.change_custody(id, |custody| {
+                custody.sweeps.remove(0);
+                custody.sweeps.extend(next);
+                custody.tidy_since = time;
+            });
         }
         Ok(())
     }
 
-    /// Returns where the next step starts, if there is one.
-    fn sweep_step(&mut self, store: &dyn Store, collection: &CollectionState, start: &[u8]) -> Result<Option<Bytes>> {
+    /// Returns what is left, if anything is.
+    fn sweep_step(&mut self, store: &dyn Store, collection: &CollectionState, sweep: &Sweep) -> Result<Option<Walk>> {
+        let walk = &sweep.rest;
         let rows = self.rows_per_step(false, Duration::ZERO).min(self.config.rows_per_turn as usize / 4);
-        let stretch = self.stretch(store, collection.id(), start, rows, STEP_BYTES_MAX)?;
+        let stretch = self.stretch(store, walk, Limits { rows, bytes: STEP_BYTES_MAX }, |_| true)?;
         let meter = WorkMeter::start();
-        for (key, body) in stretch.documents {
-            if collection.shows(&body, Timestamp::MAX) {
+        for Visit { key, body, position } in stretch.documents {
+            if collection.shows(&body, Timestamp::MAX) || !sweep.keys.contains(&collection.shard_key_of(&body)) {
                 continue;
             }
             // A transaction may be writing another document under this `_id`.
             if !self.locks.holders(&LockKey::Document(key.clone())).is_empty() {
-                return Ok(Some(key.bytes().clone()));
+                return Ok(Some(walk.resumed_at(&position)));
             }
             let before = crate::documents::Version { body: Some(body), ..Default::default() };
-            self.write_unseen(collection, key.clone(), before, None)?;
+            self.write_unseen(collection, key, before, None)?;
             self.counters.orphans_deleted += 1;
             if meter.read() >= STEP_WORK_MAX {
-                return Ok(Some(key.bytes().clone()));
+                return Ok(Some(walk.resumed_at(&position)));
             }
         }
-        Ok(stretch.next.map(|key| key.bytes().clone()))
+        Ok(stretch.rest)
     }
 }

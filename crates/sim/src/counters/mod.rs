@@ -113,8 +113,12 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
         clients.push(cast.spawn(&mut world, habits, Client::work));
     }
     // Receipts stay where they are: their versions' times are the record of commits.
-    let reshaping =
-        Reshaping { collections: vec![(model::COUNTERS, plan.sharding)], groups: plan.groups, changes_groups: false };
+    let reshaping = Reshaping {
+        collections: vec![(model::COUNTERS, plan.sharding)],
+        groups: plan.groups,
+        changes_groups: false,
+        is_crowded: false,
+    };
     let operator = reshapes.then(|| reshaping.start(&mut world));
     Nemesis::new(weather, dice.fork()).rage(&mut world)?;
     operator.iter().for_each(Shift::end);

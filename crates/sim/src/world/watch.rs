@@ -75,8 +75,11 @@ impl World {
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
                 Transfer::Import { .. } => (Some(Stage::Import), None),
+                Transfer::Offer { leg, .. } => (None, (leg.number > 0).then_some(Path::MoveResumed)),
                 Transfer::Pause { .. } => (Some(Stage::Pause), None),
-                Transfer::HandOver { .. } => (Some(Stage::HandOver), None),
+                Transfer::HandOver { ref next, .. } => {
+                    (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce))
+                }
                 Transfer::Close { .. } => (Some(Stage::Close), None),
                 _ => (None, None),
             },

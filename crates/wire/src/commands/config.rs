@@ -60,8 +60,9 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
         "config.databases" => databases(operation.list_collections(None).await?),
         // Where shells look for the collections that are being moved.
         "config.locks" => {
-            let moves = operation.balancer_status().await?.moves.into_iter();
-            moves.map(|it| rawdoc! { "_id": it.namespace, "state": 2, "when": it.began }).collect()
+            let mut moves = operation.balancer_status().await?.moves;
+            moves.dedup_by(|later, first| later.namespace == first.namespace);
+            moves.into_iter().map(|it| rawdoc! { "_id": it.namespace, "state": 2, "when": it.began }).collect()
         }
         "config.collections" => operation.list_collections(None).await?.iter().filter_map(collection).collect(),
         "config.changelog" => operation.list_collections(None).await?.iter().flat_map(changes).collect(),

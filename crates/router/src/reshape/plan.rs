@@ -1,0 +1,152 @@
+//! Choosing one collection's next moves, while earlier ones are still running.
+
+use std::collections::BTreeMap;
+
+use waybill_catalog::{CollectionEntry, Cut, RangeChoice, Shift};
+use waybill_protocol::{GroupId, Sample};
+
+use super::survey::Survey;
+use crate::Worker;
+use crate::error::Cause;
+
+/// Less than this is not worth a pause in writes.
+const MOVE_BYTES_MIN: u64 = 1 << 10;
+/// A smaller collection's sizes say little about its future.
+const COLLECTION_BYTES_MIN: u64 = 32 << 10;
+/// A donor is surveyed for twice what is to move, or for this much, which lets a small one's best cut be found.
+const SURVEY_BYTES_MIN: u64 = 64 << 20;
+
+/// What each group will hold of a collection once its running moves have ended.
+pub(super) struct Outlook {
+    /// The groups that hold least of all collections come first.
+    staying: Vec<(GroupId, u64)>,
+    /// Those that have ranges which have not begun to move.
+    leaving: Vec<(GroupId, u64)>,
+    measure: Measure,
+    /// Of the donors whose runs have been surveyed to their ends.
+    samples: BTreeMap<GroupId, Vec<Sample>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Measure {
+    /// An unsharded collection moves whole, and only to drain its group.
+    Whole,
+    /// There is too little data to go by, but a hash says where it will go.
+    Hashes,
+    Bytes,
+}
+
+impl Outlook {
+    pub(super) fn new(
+        entry: &CollectionEntry,
+        staying: &[GroupId],
+        bytes: impl Fn(GroupId) -> u64,
+    ) -> Result<Self, Cause> {
+        let owners = entry.layout.groups();
+        let is_small = owners.iter().map(|&group| bytes(group)).sum::<u64>() < COLLECTION_BYTES_MIN;
+        let measure = match entry.layout.shard_key {
+            None => Measure::Whole,
+            Some(_) if is_small && !entry.layout.is_ranged() => Measure::Hashes,
+            Some(_) => Measure::Bytes,
+        };
+        let mut samples = BTreeMap::<_, Vec<_>>::new();
+        if measure == Measure::Hashes {
+            let ahead = entry.moves.running.iter().try_fold(entry.layout.clone(), |layout, it| layout.after(it))?;
+            ahead.expected_samples()?.into_iter().for_each(|(owner, it)| samples.entry(owner).or_default().push(it));
+        }
+        let weigh = |group| match measure {
+            Measure::Hashes => (group, samples.get(&group).map_or(0, |samples| samples.len() as u64)),
+            Measure::Whole | Measure::Bytes => (group, bytes(group)),
+        };
+        let mut leaving = Vec::new();
+        for group in owners.into_iter().filter(|group| !staying.contains(group)) {
+            leaving.extend((!entry.runs_of(group)?.is_empty()).then(|| weigh(group)));
+        }
+        let mut outlook = Self { staying: staying.iter().copied().map(weigh).collect(), leaving, measure, samples };
+        for running in entry.moves.running.iter().filter(|_| measure != Measure::Hashes) {
+            outlook.transfer(running.donor, running.recipient, running.bytes);
+        }
+        Ok(outlook)
+    }
+
+    pub(super) fn next_shift(
+        &self,
+        may_give: impl Fn(GroupId) -> bool,
+        may_take: impl Fn(GroupId) -> bool,
+    ) -> Option<Shift> {
+        match self.measure {
+            Measure::Whole => {
+                let (&(donor, _), &(recipient, _)) = self.leaving.first().zip(self.staying.first())?;
+                let whole = Shift { donor, recipient, bytes: None, draining: true, bytes_max: 0 };
+                (may_give(donor) && may_take(recipient)).then_some(whole)
+            }
+            Measure::Hashes => Shift::plan(&self.staying, &self.leaving, 1, may_give, may_take),
+            Measure::Bytes => Shift::plan(&self.staying, &self.leaving, MOVE_BYTES_MIN, may_give, may_take),
+        }
+    }
+
+    pub(super) fn size_of(&self, group: GroupId) -> u64 {
+        self.staying.iter().chain(&self.leaving).find(|(other, _)| *other == group).map_or(0, |(_, size)| *size)
+    }
+
+    pub(super) fn is_leaving(&self, group: GroupId) -> bool {
+        self.leaving.iter().any(|(other, _)| *other == group)
+    }
+
+    /// How far the group is ahead of the emptiest.
+    pub(super) fn lead_of(&self, group: GroupId) -> u64 {
+        self.size_of(group).saturating_sub(self.staying.iter().map(|(_, size)| *size).min().unwrap_or(0))
+    }
+
+    /// The range that best makes the shift, if any helps. It reads about as much of the donor's listing as is to move.
+    pub(super) async fn cut(
+        &mut self,
+        worker: &Worker,
+        entry: &CollectionEntry,
+        shift: Shift,
+    ) -> Result<Option<Cut>, Cause> {
+        let (runs, held) = (entry.runs_of(shift.donor)?, self.size_of(shift.donor));
+        if self.measure == Measure::Whole {
+            return Ok(runs.first().map(|_| Cut { range: RangeChoice::Everything, bytes: held }));
+        } else if self.measure == Measure::Bytes && !self.samples.contains_key(&shift.donor) {
+            let enough = shift.bytes.map_or(u64::MAX, |wanted| wanted.saturating_mul(2).max(SURVEY_BYTES_MIN));
+            // The start of a run may be one large key.
+            for bytes_max in [enough, u64::MAX] {
+                let (mut surveyed, survey) =
+                    (runs.clone(), Survey::new(worker, entry.id, shift.donor, held.min(bytes_max)));
+                let samples = survey.of_runs(&mut surveyed, bytes_max).await?;
+                if !surveyed.iter().any(|run| run.is_clipped) {
+                    self.samples.insert(shift.donor, samples);
+                    break;
+                } else if let Some(cut) = entry.layout.choose(shift, &surveyed, &samples)? {
+                    return Ok(Some(cut));
+                }
+            }
+        }
+        entry.layout.choose(shift, &runs, self.samples.get(&shift.donor).map_or(&[], Vec::as_slice))
+    }
+
+    /// How many bytes a cut stands for.
+    pub(super) fn bytes_in(&self, cut: &Cut) -> u64 {
+        if self.measure == Measure::Hashes { 0 } else { cut.bytes }
+    }
+
+    /// `entry` shows the move.
+    pub(super) fn note_begun(&mut self, entry: &CollectionEntry, shift: Shift, cut: &Cut) -> Result<(), Cause> {
+        self.transfer(shift.donor, shift.recipient, cut.bytes);
+        if entry.runs_of(shift.donor)?.is_empty() {
+            self.leaving.retain(|(group, _)| *group != shift.donor);
+        }
+        Ok(())
+    }
+
+    fn transfer(&mut self, donor: GroupId, recipient: GroupId, amount: u64) {
+        for (group, size) in self.staying.iter_mut().chain(&mut self.leaving) {
+            if *group == donor {
+                *size = size.saturating_sub(amount);
+            } else if *group == recipient {
+                *size = size.saturating_add(amount);
+            }
+        }
+    }
+}
