@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import Binary, Int64
+from bson import Timestamp
 from harness import fails, ids, locate, shard
 from pymongo import ReturnDocument, UpdateOne
 
@@ -179,3 +180,8 @@ def test_writes_to_many_reach_every_document_while_keys_change(pallets):
             done.set()
         for mover in movers:
             mover.result()
+
+
+def test_an_empty_timestamp_is_no_shard_key_to_insert(db):
+    with fails(2):
+        shard(db.events, {"at": "hashed"}).insert_one({"at": Timestamp(0, 0)})

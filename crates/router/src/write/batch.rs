@@ -52,7 +52,7 @@ impl Operation {
     async fn write_batch(
         &mut self,
         namespace: &str,
-        mut writes: Vec<WriteOp>,
+        writes: Vec<WriteOp>,
         ordered: bool,
     ) -> Result<Vec<WriteOutcome>, Cause> {
         if let Scope::Snapshot(_) = self.scope {
@@ -63,9 +63,6 @@ impl Operation {
                 Code::OperationNotSupportedInTransaction,
                 "allowTwins cannot be used in a transaction",
             ));
-        }
-        if self.fills_timestamps {
-            writes.iter_mut().for_each(|write| write.fill_timestamps(&self.worker));
         }
         let create = writes.iter().any(WriteOp::may_insert);
         if let Some(transaction) = self.transaction_mut() {
@@ -178,12 +175,17 @@ impl Operation {
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
                 transaction.watched_reads.note_write(route.entry().id, query);
             }
-            if let Some(applied) = self.defer(route, &round, write) {
+            let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
+            if filled.is_ok()
+                && let Some(applied) = self.defer(route, &round, write)
+            {
                 batch.take(index);
                 batch.record(index, Ok(applied))?;
                 continue;
             }
-            let path = if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) };
+            let path = filled.and_then(|()| {
+                if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) }
+            });
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
                     if let WriteOp::Insert(document) = write {

@@ -81,7 +81,7 @@ impl WriteOp {
     }
 
     /// In a document that is inserted, or that replaces another. An update's operators are never timestamps.
-    pub(super) fn fill_timestamps(&mut self, worker: &Worker) {
+    pub(super) fn fill_timestamps(&mut self, worker: &Worker, route: &Route) -> Result<(), Cause> {
         let now = || {
             let time = worker.tick();
             bson::Timestamp { time: time.seconds(), increment: time.increment() }
@@ -89,6 +89,10 @@ impl WriteOp {
         match self {
             WriteOp::Insert(document) => {
                 if let Some(filled) = fill_timestamps(trusted(document), now) {
+                    // A retry would get another time, and might look for its receipt in another group.
+                    if route.shard_key().is_some_and(|key| key.shard_key(trusted(document)) != key.shard_key(&filled)) {
+                        return Err(Cause::new(Code::BadValue, "a shard key cannot be inserted as Timestamp(0, 0)"));
+                    }
                     *document = filled.into_bytes().into();
                 }
             }
@@ -100,6 +104,7 @@ impl WriteOp {
             }
             WriteOp::Delete { .. } => {}
         }
+        Ok(())
     }
 
     /// For when no group will look at it: a malformed write is an error even if nothing matches.
