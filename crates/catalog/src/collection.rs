@@ -13,8 +13,10 @@ use crate::fields::{array_of, list, malformed, number, owned, shared};
 use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
-const DEFINITION_BYTES_MAX: usize = 4 << 20;
-const RANGES_BYTES_MAX: usize = 8 << 20;
+/// Each has its own limit, so that the order in which a restore makes them does not matter.
+const OPTIONS_BYTES_MAX: usize = 4 << 20;
+const INDEXES_BYTES_MAX: usize = 2 << 20;
+const RANGES_BYTES_MAX: usize = 7 << 20;
 const RANGE_OVERHEAD_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -190,11 +192,13 @@ impl CollectionEntry {
     }
 
     pub fn check_size(&self) -> Result<()> {
-        let definition = self.options.len() + self.indexes.iter().map(|index| index.spec.len()).sum::<usize>();
+        let indexes = self.indexes.iter().map(|index| index.spec.len()).sum();
         let ranges = self.layout.ranges.iter().map(|range| RANGE_OVERHEAD_BYTES + range.min.len()).sum();
-        for (what, bytes, limit) in
-            [("options and indexes", definition, DEFINITION_BYTES_MAX), ("ranges' bounds", ranges, RANGES_BYTES_MAX)]
-        {
+        for (what, bytes, limit) in [
+            ("options", self.options.len(), OPTIONS_BYTES_MAX),
+            ("indexes", indexes, INDEXES_BYTES_MAX),
+            ("ranges' bounds", ranges, RANGES_BYTES_MAX),
+        ] {
             if bytes > limit {
                 let message = format!("a collection's {what} may take {} MiB", limit >> 20);
                 return Err(Error::new(Code::BSONObjectTooLarge, message));
