@@ -29,7 +29,7 @@ pub struct IndexSpec {
     partial: Option<(RawDocumentBuf, Filter)>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub struct IndexKeys {
     /// Sorted and distinct. There are none if a sparse or partial index leaves the document out.
     pub keys: SmallVec<[Vec<u8>; 1]>,
@@ -37,6 +37,12 @@ pub struct IndexKeys {
     pub multikey: bool,
     /// What listing them took. It is the same every time.
     pub work: usize,
+}
+
+impl PartialEq for IndexKeys {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.keys, self.multikey) == (&other.keys, other.multikey)
+    }
 }
 
 /// Bounds one document's keys, which a long string beside a long array would otherwise multiply.
