@@ -6,8 +6,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from bson import Binary, Int64
-from bson import Timestamp
+from bson import Binary, Int64, Timestamp
 from harness import fails, ids, locate, shard
 from pymongo import ReturnDocument, UpdateOne
 
