@@ -83,4 +83,5 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Checking the query language against MongoDB](checking-against-mongodb.md)
 - [Answers that were silently different](same-answers.md)
 - [An independent review](independent-review.md)
+- [A second hunt for requests that stop a group](second-hunt.md)
 - [The last checks](final-checks.md)
