@@ -10,53 +10,62 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
-use waybill_protocol::{Page, Read, Rule, Timestamp, Yield, encode};
+use smallvec::SmallVec;
+use waybill_protocol::{Document, Page, Read, Rule, Timestamp, Yield, encode};
 
 use crate::cache::Cache;
 use crate::collections::CollectionState;
 use crate::edit::EntryChange;
-use crate::keys::{DocumentKey, EntryKey};
+use crate::keys::DocumentKey;
 use crate::overlay::EntryNumber;
 use crate::search::Search;
-use crate::trail::Trail;
+use crate::trail::{DocumentMark, EntryMark, Trail};
 
 const REQUEST_BYTES_MAX: usize = 1 << 10;
-const PAGE_BYTES_MAX: usize = 64 << 10;
-/// A guess at what a parsed filter and its plan take.
+const KEPT_BYTES_MAX: usize = 64 << 10;
+/// A guess at what a parsed filter takes.
 const SEARCH_BYTES: usize = 4 << 10;
 /// Going through more than this would cost as much as reading the page again.
 const CHANGES_MAX: usize = 4096;
 const REQUESTS_SEEN_MAX: usize = 4096;
 
 pub(crate) struct KeptPages {
-    /// Each with the number of the first change that it has not been checked against.
-    pages: Cache<PageKey, (Arc<KeptPage>, u64)>,
+    pages: Cache<PageKey, Slot>,
     /// Hashes of recent requests. Most are never repeated, and should not push out those that are.
     requests_seen: Box<[u64]>,
-    changes: VecDeque<Change>,
-    next_change: u64,
+    versions: Recent<DocumentMark>,
+    gained: Recent<EntryMark>,
 }
 
 pub(crate) struct KeptPage {
     pub(crate) search: Search,
     pub(crate) page: Page,
-    trail: Trail,
     /// The latest entry that it shows.
     pub(crate) reveal_after: EntryNumber,
+}
+
+struct Slot {
+    kept: Arc<KeptPage>,
+    fetched: SmallVec<[DocumentMark; 6]>,
+    passed: RangeInclusive<EntryMark>,
+    /// How many of each there had been when it was last checked.
+    versions_checked: u64,
+    gained_checked: u64,
+}
+
+/// The latest changes of one kind, oldest first.
+struct Recent<T> {
+    changes: VecDeque<T>,
+    count: u64,
 }
 
 /// All of a request but its time.
 #[derive(PartialEq, Eq, Hash)]
 pub(crate) struct PageKey(Vec<u8>);
-
-enum Change {
-    /// The hash of a document's key.
-    Version(u64),
-    Gained(EntryKey),
-}
 
 impl PageKey {
     /// Only for a first page that is the same for every reader. One with a limit of one may name a pin.
@@ -75,7 +84,7 @@ impl PageKey {
 impl KeptPages {
     pub(crate) fn new(bytes_max: usize) -> Self {
         let requests_seen = vec![0; REQUESTS_SEEN_MAX].into();
-        Self { pages: Cache::new(bytes_max), requests_seen, changes: VecDeque::new(), next_change: 0 }
+        Self { pages: Cache::new(bytes_max), requests_seen, versions: Recent::new(), gained: Recent::new() }
     }
 
     /// The page, if it holds at `time`.
@@ -85,12 +94,13 @@ impl KeptPages {
         collection: &Arc<CollectionState>,
         time: Timestamp,
     ) -> Option<Arc<KeptPage>> {
-        let (kept, checked) = self.pages.get_mut(key)?;
-        let unchecked = (self.next_change - std::mem::replace(checked, self.next_change)) as usize;
-        let is_spoilt = unchecked > self.changes.len()
-            || self.changes.iter().rev().take(unchecked).any(|change| kept.is_spoilt_by(change));
+        let Slot { kept, fetched, passed, versions_checked, gained_checked } = self.pages.get_mut(key)?;
         // Any change of its indexes, ranges or twins replaces the collection's state.
-        if is_spoilt || !Arc::ptr_eq(&kept.search.collection, collection) {
+        if !Arc::ptr_eq(&kept.search.collection, collection)
+            || self.gained.any_since(gained_checked, |it| passed.contains(it)) && Rule::KeptPagesHeedEntries.holds()
+            || self.versions.any_since(versions_checked, |it| fetched.contains(it))
+                && Rule::KeptPagesHeedVersions.holds()
+        {
             self.pages.take(key);
             return None;
         }
@@ -99,14 +109,32 @@ impl KeptPages {
     }
 
     /// For a complete page, read at a time above every write that has been staged.
-    pub(crate) fn offer(&mut self, key: PageKey, page: &Page, search: Search, trail: Trail, reveal_after: EntryNumber) {
-        let bytes: usize = page.documents.iter().map(|document| document.len()).sum();
+    pub(crate) fn offer(
+        &mut self,
+        key: PageKey,
+        page: &Page,
+        search: Search,
+        trail: &Trail,
+        reveal_after: EntryNumber,
+    ) {
+        let Some((fetched, passed)) = trail.extent(&search) else { return };
         let hash = FxBuildHasher.hash_one(&key);
-        let is_repeat = std::mem::replace(&mut self.requests_seen[hash as usize % REQUESTS_SEEN_MAX], hash) == hash;
-        if is_repeat && bytes <= PAGE_BYTES_MAX {
-            let bytes = bytes + 2 * key.0.len() + SEARCH_BYTES;
-            let kept = KeptPage { search, page: page.clone(), trail, reveal_after };
-            self.pages.insert(key, (Arc::new(kept), self.next_change), bytes);
+        if std::mem::replace(&mut self.requests_seen[hash as usize % REQUESTS_SEEN_MAX], hash) != hash {
+            return;
+        }
+        let ranges =
+            search.legs().iter().flat_map(|leg| leg.plan.rivals.iter().chain([&leg.plan])).flat_map(|it| &it.ranges);
+        let range_bytes = ranges.map(|range| size_of_val(range) + range.start.len() + range.end.len());
+        let bytes =
+            page.documents.iter().map(Document::len).chain(range_bytes).sum::<usize>() + key.0.len() + SEARCH_BYTES;
+        if bytes <= KEPT_BYTES_MAX {
+            let kept = Arc::new(KeptPage { search, page: page.clone(), reveal_after });
+            let (versions_checked, gained_checked) = (self.versions.count, self.gained.count);
+            self.pages.insert(
+                key,
+                Slot { kept, fetched: fetched.into(), passed, versions_checked, gained_checked },
+                bytes,
+            );
         }
     }
 
@@ -115,23 +143,30 @@ impl KeptPages {
         if self.pages.is_empty() {
             return;
         }
+        self.versions.push(DocumentMark::of(key));
         // An entry that is lost matters only if the page passed it, and then the page fetched its document.
-        let gained = entries.iter().filter(|change| change.gained).map(|change| Change::Gained(change.entry.clone()));
-        for change in gained.chain([Change::Version(Trail::hash(key))]) {
-            if self.changes.len() == CHANGES_MAX {
-                self.changes.pop_front();
-            }
-            self.changes.push_back(change);
-            self.next_change += 1;
+        for change in entries.iter().filter(|change| change.gained) {
+            self.gained.push(EntryMark::of(change.entry.bytes()));
         }
     }
 }
 
-impl KeptPage {
-    fn is_spoilt_by(&self, change: &Change) -> bool {
-        match change {
-            Change::Version(hash) => Rule::KeptPagesHeedVersions.holds() && self.trail.has_fetched(*hash),
-            Change::Gained(entry) => Rule::KeptPagesHeedEntries.holds() && self.trail.has_passed(&self.search, entry),
+impl<T> Recent<T> {
+    fn new() -> Self {
+        Self { changes: VecDeque::new(), count: 0 }
+    }
+
+    fn push(&mut self, change: T) {
+        if self.changes.len() == CHANGES_MAX {
+            self.changes.pop_front();
         }
+        self.changes.push_back(change);
+        self.count += 1;
+    }
+
+    /// Whether any change after the first `checked` passes the test, or has been forgotten. Brings `checked` up to date.
+    fn any_since(&self, checked: &mut u64, test: impl Fn(&T) -> bool) -> bool {
+        let unchecked = (self.count - std::mem::replace(checked, self.count)) as usize;
+        self.changes.len().checked_sub(unchecked).is_none_or(|first| self.changes.range(first..).any(test))
     }
 }

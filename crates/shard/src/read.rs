@@ -59,10 +59,9 @@ impl Shard {
         }
         if let Some(key) = key
             && page.resume.is_none()
-            && trail.is_whole(&search)
             && (time >= self.timeline.clock() || !Rule::KeepOnlyCurrentPages.holds())
         {
-            self.kept_pages.offer(key, &page, search, trail, self.overlay.seen());
+            self.kept_pages.offer(key, &page, search, &trail, self.overlay.seen());
         }
         Ok(page)
     }

@@ -368,7 +368,7 @@ impl Search {
     }
 }
 
-pub(crate) fn is_within(ranges: &[KeyRange], key: &[u8]) -> bool {
+fn is_within(ranges: &[KeyRange], key: &[u8]) -> bool {
     ranges.get(ranges.partition_point(|range| *range.end <= *key)).is_some_and(|range| range.contains(key))
 }
 

@@ -1,33 +1,40 @@
 //! Where a short search of one index has been, and so which writes could change what it found.
+//!
+//! Documents and entries are known here by marks of a fixed size, so that hundreds of writes can be checked without
+//! following a pointer. Two that share a mark only make a search seem spoilt when it is not.
 
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
-use crate::keys::{DocumentKey, EntryKey, index_prefix};
-use crate::search::{Leg, Search, is_within};
+use crate::keys::{DocumentKey, index_prefix};
+use crate::search::{Leg, Search};
 
 const DOCUMENTS_MAX: usize = 64;
-const RANGES_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Trail {
-    /// Hashes of the keys of the documents fetched, whether or not they matched or even existed.
-    fetched: SmallVec<[u64; 6]>,
+    /// Whether or not they matched, or even existed.
+    fetched: SmallVec<[DocumentMark; 6]>,
     /// The last row that it examined, if it stopped before its end.
     last_row: Option<Bytes>,
 }
 
-impl Trail {
-    pub(crate) fn hash(key: &DocumentKey) -> u64 {
-        FxBuildHasher.hash_one(key)
-    }
+/// A hash of the key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct DocumentMark(u64);
 
+/// The first 32 bytes of the key, so marks are in the order of their keys.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct EntryMark(u128, u128);
+
+impl Trail {
     pub(crate) fn note_fetch(&mut self, key: &DocumentKey) {
         if self.fetched.len() <= DOCUMENTS_MAX {
-            self.fetched.push(Self::hash(key));
+            self.fetched.push(DocumentMark::of(key));
         }
     }
 
@@ -35,20 +42,31 @@ impl Trail {
         self.last_row = last_row;
     }
 
-    /// Whether the search was short and simple enough for this to tell all.
-    pub(crate) fn is_whole(&self, search: &Search) -> bool {
-        self.fetched.len() <= DOCUMENTS_MAX
-            && matches!(search.legs(), [Leg { plan, index: Some(_) }] if plan.ranges.len() <= RANGES_MAX)
+    /// The documents fetched and the entries passed, if the search was short and simple enough for those to tell all.
+    pub(crate) fn extent(&self, search: &Search) -> Option<(&[DocumentMark], RangeInclusive<EntryMark>)> {
+        let [Leg { plan, index: Some(index) }] = search.legs() else { return None };
+        let prefix = index_prefix(search.collection.id(), index.id);
+        let mark = |key: &[u8]| EntryMark::of(prefix.iter().chain(key));
+        let (start, end) = (mark(&plan.ranges.first()?.start), mark(&plan.ranges.last()?.end));
+        let passed = match self.last_row.as_ref().map(EntryMark::of) {
+            Some(last) if plan.reverse => last..=end,
+            Some(last) => start..=last,
+            None => start..=end,
+        };
+        (self.fetched.len() <= DOCUMENTS_MAX).then_some((&self.fetched, passed))
     }
+}
 
-    pub(crate) fn has_fetched(&self, hash: u64) -> bool {
-        self.fetched.contains(&hash)
+impl DocumentMark {
+    pub(crate) fn of(key: &DocumentKey) -> Self {
+        Self(FxBuildHasher.hash_one(key))
     }
+}
 
-    pub(crate) fn has_passed(&self, search: &Search, entry: &EntryKey) -> bool {
-        let [Leg { plan, index: Some(index) }] = search.legs() else { return true };
-        let (row, prefix) = (entry.bytes(), index_prefix(search.collection.id(), index.id));
-        row.strip_prefix(&prefix).is_some_and(|key| is_within(&plan.ranges, key))
-            && self.last_row.as_ref().is_none_or(|last| if plan.reverse { row >= last } else { row <= last })
+impl EntryMark {
+    pub(crate) fn of<'a>(key: impl IntoIterator<Item = &'a u8>) -> Self {
+        let mut halves = [[0; 16]; 2];
+        halves.as_flattened_mut().iter_mut().zip(key).for_each(|(place, byte)| *place = *byte);
+        Self(u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
     }
 }

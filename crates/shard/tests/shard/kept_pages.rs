@@ -50,7 +50,7 @@ fn a_kept_page_outlives_only_the_writes_that_lie_beyond_it() {
 fn a_kept_page_is_dropped_when_more_has_changed_than_is_remembered() {
     let (mut primary, read) = with_kept_page();
     primary.write(set_rank(9, -1));
-    (0..2500).for_each(|rank| drop(primary.write(set_rank(8, 100 + rank))));
+    (0..4200).for_each(|rank| drop(primary.write(set_rank(8, 100 + rank))));
     assert_eq!(ids(primary.call(read)), [9, 0]);
 }
 
