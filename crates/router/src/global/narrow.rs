@@ -118,7 +118,12 @@ impl Narrowing {
         time: ReadTime,
         entries: usize,
     ) -> Result<Option<Candidates>, Fault> {
-        let Some(found) = self.ask_keepers(operation, route, time, entries, &KeyRange::full()).await? else {
+        // A deposed keeper can answer for the snapshot, but lacks the entries of the transaction's own writes.
+        let lookup_time = match operation.transaction().filter(|it| it.posted_at > Timestamp::ZERO) {
+            Some(transaction) => ReadTime::Fresh { floor: transaction.snapshot },
+            None => time,
+        };
+        let Some(found) = self.ask_keepers(operation, route, lookup_time, entries, &KeyRange::full()).await? else {
             return Ok(None);
         };
         let unread = found.iter().filter_map(|entries| entries.next.as_ref());

@@ -5,6 +5,7 @@ mod catalog;
 mod client;
 mod cluster;
 mod crossings;
+mod global;
 mod lookups;
 mod medley;
 mod outages;

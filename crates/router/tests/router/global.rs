@@ -1,0 +1,64 @@
+//! Races with global indexes that are too narrow for the simulator's seeds to be relied on.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_protocol::{ReadTime, Request};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+/// Order N is in group N % 3, and was made on day N. The later ones are lighter.
+fn with_orders() -> Cluster {
+    let mut cluster = Cluster::with_sites();
+    let order = |id| insert(rawdoc! { "_id": id, "site": id % 3, "customer": 1, "day": id, "weight": 9 - id });
+    let orders = (0..9).map(order).collect();
+    cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();
+    create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
+    cluster
+}
+
+fn create_index(cluster: &mut Cluster, key: RawDocumentBuf) {
+    let spec = bytes(rawdoc! { "key": key, "name": "by_customer", "global": true });
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await).unwrap();
+    cluster.pass(200);
+}
+
+fn first_two_orders() -> Find {
+    let mut find = Find { limit: Some(2), ..find(rawdoc! { "customer": 1 }) };
+    find.query.sort = Some(bytes(rawdoc! { "day": 1 }));
+    find
+}
+
+#[test]
+fn a_page_is_not_cut_off_in_another_index_that_has_taken_the_name() {
+    let mut cluster = with_orders();
+    cluster.lose(|_, request| match request {
+        Request::Read(read) if read.query.hint.is_some() => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    let page = cluster.start(1, async |client| client.find(first_two_orders()).await);
+    cluster.pass(20);
+    assert!(!page.is_done());
+    let by_name = IndexChoice::Names(vec!["by_customer".into()]);
+    cluster.run(0, async |client| client.begin().await?.drop_indexes(STOCK, by_name).await).unwrap();
+    create_index(&mut cluster, rawdoc! { "customer": 1, "weight": 1 });
+    cluster.heal();
+    assert_eq!(numbers(&cluster.finish(page).unwrap(), "_id"), [0, 1]);
+}
+
+/// Each statement may reach another thread, whose links may still lead to a keeper's deposed primary.
+#[test]
+fn a_transaction_looks_for_its_own_entries_only_where_a_keeper_proves_that_it_leads() {
+    let mut cluster = with_orders();
+    let found = cluster.run(0, async |client| {
+        let mut operation = client.in_transaction(id(1)).begin().await?;
+        operation.write(STOCK, vec![insert(rawdoc! { "_id": 9, "site": 0, "customer": 2 })], true).await?;
+        operation.find(STOCK, find(rawdoc! { "customer": 2 }), Batching::default()).await
+    });
+    assert_eq!(numbers(&found.unwrap().documents, "_id"), [9]);
+    let is_fresh = cluster.requests.iter().filter_map(|(_, request)| match request {
+        Request::LookUp(lookup) => Some(matches!(lookup.time, ReadTime::Fresh { .. })),
+        _ => None,
+    });
+    assert_eq!(is_fresh.collect::<Vec<_>>(), [true; 2]);
+}
