@@ -70,6 +70,42 @@ pub enum Rule {
     FollowDocuments,
     /// A removed group's ledger is kept.
     KeepLedger,
+    /// A group gives a document a new key in a global index only if its entry is posted.
+    DemandPostings,
+    /// A new generation of a global index aborts the transactions that have written without posting to it.
+    AbortForNewGeneration,
+    /// A keeper acknowledges an entry only once it is majority-committed.
+    ReplicatePosting,
+    /// An insert outside a transaction is sent only once its entries are posted.
+    PostBeforeInserting,
+    /// A write that stopped for its entries goes on at a later time than their keepers'.
+    WriteAbovePosting,
+    /// A transaction commits at a later time than its entries' keepers'.
+    SealAbovePosting,
+    /// A lookup asks both of a value's keepers.
+    AskBothKeepers,
+    /// A lookup raises its keeper's clock.
+    LookupRaisesClock,
+    /// A fresh lookup is answered only by a keeper that has confirmed that it still leads.
+    ConfirmKeeper,
+    /// A read that settles on a later time than its lookup's looks up again.
+    LookUpAgain,
+    /// An entry points to the group that owned its shard key at the time read.
+    OwnersAtReadTime,
+    /// A page that read only some of its entries stops at the first that it did not read.
+    CutOffPage,
+    /// Such a page stands only if it is full.
+    FillCutOffPage,
+    /// A keeper that has been told of an irregular document stops answering.
+    HeedIrregular,
+    /// A generation is ready only once the documents that predate it are posted.
+    FillBeforeReady,
+    /// It serves no read from before the time that it was filled at.
+    ReadyFromFill,
+    /// Its keepers know that it is retiring before writers may stop posting to it.
+    RetireBeforeRemoval,
+    /// Expiry tests a document's date again as it deletes it.
+    RetestExpiry,
     /// A member syncs its log before it acknowledges or votes.
     SyncBeforeAcknowledging,
     /// A restarted member proves its disk current before it takes part.
@@ -115,6 +151,24 @@ impl Rule {
         Rule::MoveConflicts,
         Rule::FollowDocuments,
         Rule::KeepLedger,
+        Rule::DemandPostings,
+        Rule::AbortForNewGeneration,
+        Rule::ReplicatePosting,
+        Rule::PostBeforeInserting,
+        Rule::WriteAbovePosting,
+        Rule::SealAbovePosting,
+        Rule::AskBothKeepers,
+        Rule::LookupRaisesClock,
+        Rule::ConfirmKeeper,
+        Rule::LookUpAgain,
+        Rule::OwnersAtReadTime,
+        Rule::CutOffPage,
+        Rule::FillCutOffPage,
+        Rule::HeedIrregular,
+        Rule::FillBeforeReady,
+        Rule::ReadyFromFill,
+        Rule::RetireBeforeRemoval,
+        Rule::RetestExpiry,
         Rule::SyncBeforeAcknowledging,
         Rule::RestartGate,
         Rule::VoteFloor,

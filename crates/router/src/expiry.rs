@@ -17,14 +17,14 @@ use futures::future::join_all;
 use waybill_catalog::{CollectionEntry, Route, SystemCollection};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{
-    Change, CollectionId, Document, GroupId, Instant, Query, Reply, Request, Statement, StatementResult, Target,
+    Change, CollectionId, Document, GroupId, Instant, Query, Reply, Request, Rule, Statement, StatementResult, Target,
     Timestamp, Yield,
 };
 
 use crate::Worker;
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
 use crate::operation::Scope;
-use crate::read::{Scan, ScanPlan};
+use crate::read::{Scan, ScanPlan, shared};
 use crate::runtime::lock;
 use crate::worker::Chore;
 
@@ -152,7 +152,11 @@ impl Worker {
         query: &Query,
         id: Document,
     ) -> Result<bool, Fault> {
-        let change = Change::Delete { target: Target { query: query.clone(), only: Some(id) }, image: false };
+        let filter = if Rule::RetestExpiry.holds() { query.filter.clone() } else { shared(RawDocumentBuf::new()) };
+        let change = Change::Delete {
+            target: Target { query: Query { filter, ..query.clone() }, only: Some(id) },
+            image: false,
+        };
         let mut operation = self.operation(Scope::Plain);
         // The index may have been dropped, or given a longer lifetime.
         operation.needs_same_definition = true;

@@ -43,6 +43,10 @@ pub struct Config {
     pub sightings_from_groups: usize,
     /// A collection that is spread over this many groups has global indexes without asking for them.
     pub global_indexes_from_groups: usize,
+    /// A global index is worn, and is rebuilt, when it has twice as many entries as there are documents and this many more.
+    pub stale_entries_min: u64,
+    /// That is looked for once in this many of the balancer's periods.
+    pub rounds_per_wear_check: u64,
     /// How far beyond its mean share of a limit each group is first asked for, in standard deviations.
     pub trim_margin: f64,
     /// A shape of read takes locks once about this many transactions in a row have gone on to write what it found.
@@ -128,6 +132,8 @@ impl Config {
             cursor_idle_limit: Duration::from_secs(10 * 60),
             sightings_from_groups: 8,
             global_indexes_from_groups: 16,
+            stale_entries_min: 10_000,
+            rounds_per_wear_check: 60,
             trim_margin: 3.5,
             lock_reads_after: 16,
             session_idle_limit: Duration::from_secs(30 * 60),

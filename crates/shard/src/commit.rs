@@ -60,7 +60,10 @@ impl Shard {
             locks.push(LockKey::Receipt(id, statement));
         }
         let contents = Unsealed { id, attempt, edits, shares: writes.shares, receipt: seal.receipt.clone(), locks };
-        self.timeline.observe(seal.snapshot.max(seal.posted_at));
+        self.timeline.observe(seal.snapshot);
+        if Rule::SealAbovePosting.holds() {
+            self.timeline.observe(seal.posted_at);
+        }
         let time = self.tick();
         self.overlay.count_operation();
         // An increment must wait its turn, and only a prepared transaction can.

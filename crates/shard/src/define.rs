@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use waybill_document::KeyPattern;
-use waybill_protocol::{Collection, CollectionId, Install, Placement, Timestamp};
+use waybill_protocol::{Collection, CollectionId, Install, Placement, Rule, Timestamp};
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, IndexState};
@@ -53,7 +53,8 @@ impl Shard {
         let held_index = |index| held.as_ref().and_then(|held| held.index(index));
         let held_global = |generation| held.as_ref().and_then(|held| held.global_index(generation));
         let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none())
-            || definition.global_indexes.iter().any(|global| held_global(global.generation).is_none());
+            || Rule::AbortForNewGeneration.holds()
+                && definition.global_indexes.iter().any(|global| held_global(global.generation).is_none());
         let build = match held {
             Some(_) => Build::Running {
                 since: self.tick(),

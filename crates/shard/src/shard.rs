@@ -450,7 +450,7 @@ impl Shard {
                     self.traffic.note_irregular(&collection, global);
                 }
                 self.effort += post.postings.len();
-                (Reply::Done, self.gate_on_all())
+                (Reply::Done, if Rule::ReplicatePosting.holds() { self.gate_on_all() } else { Gate::default() })
             }
             Request::LookUp(lookup) => {
                 let collection = self.collections.routed(&self.overlay, lookup.collection)?;
@@ -461,11 +461,13 @@ impl Shard {
                     ReadTime::At(time) => (time, false),
                     ReadTime::Fresh { floor } => (floor.max(self.now.wall).max(self.timeline.clock()), true),
                 };
-                self.timeline.read_at(&mut self.overlay, self.now, time);
+                if Rule::LookupRaisesClock.holds() {
+                    self.timeline.read_at(&mut self.overlay, self.now, time);
+                }
                 let entries = keeper::look_up(self.overlay.view(store), lookup, time)?;
                 self.traffic.note_lookup(&collection, global, lookup.spares, entries.is_none());
                 let gate = self.gate_on_seen();
-                (Reply::Entries(entries), self.confirmed_if(is_fresh, gate))
+                (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))
             }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),

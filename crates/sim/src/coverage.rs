@@ -100,6 +100,22 @@ paths! {
     DeferredWrite,
     DeferredToSeal,
     DeferredTooLate,
+    // Where indexes are global.
+    Posted,
+    PostedToSecondKeeper,
+    PostingDemanded,
+    LookedUp,
+    LookupRefused,
+    PageCutOff,
+    GenerationRebuilt,
+    PinChanged,
+    CountCompared,
+    // Where pipelines run and documents expire.
+    Joined,
+    Replaced,
+    ReplacedUnanswered,
+    LeaseRenewed,
+    LeaseExpiredFirst,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -9,6 +9,8 @@
 //! cargo run -p waybill-sim --release -- --seeds 1000000000..1000100000  # shared counters; see `counters`
 //! cargo run -p waybill-sim --release -- --seeds 600000000..600100000    # moves, added and removed groups
 //! cargo run -p waybill-sim --release -- --seeds 1600000000..1600100000  # shared counters that move
+//! cargo run -p waybill-sim --release -- --seeds 400000000..400100000    # global indexes
+//! cargo run -p waybill-sim --release -- --seeds 200000000..200100000    # joins, `$out` and expiry
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! ```
 //!
@@ -39,7 +41,10 @@ mod world;
 pub use batch::{Batch, run_batch};
 pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
-pub use run::{CROWDED_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, run};
+pub use run::{
+    CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS, RESHAPE_SEEDS, Report,
+    STOCKTAKE_SEEDS, run,
+};
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};
 pub use violation::{Promise, Violation};

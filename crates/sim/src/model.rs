@@ -112,19 +112,24 @@ pub(crate) struct Filter {
     pub site: Option<i32>,
     pub tags: Option<RangeInclusive<i32>>,
     pub balance_min: Option<i32>,
+    pub balance_max: Option<i32>,
 }
 
 impl Filter {
     pub(crate) fn all(collection: Collection) -> Self {
-        Self { collection, ids: None, site: None, tags: None, balance_min: None }
+        Self { collection, ids: None, site: None, tags: None, balance_min: None, balance_max: None }
     }
 
     pub(crate) fn one(key: Key, with_site: bool) -> Self {
         Self { ids: Some(key.id..=key.id), site: with_site.then(|| key.site()), ..Self::all(key.collection) }
     }
 
-    /// To those whose `_id`, or else whose tag, is also in this range.
+    /// To those whose `_id`, balance or tag is also in this range.
     pub(crate) fn narrowed(mut self, field: &str, to: RangeInclusive<i32>) -> Self {
+        if field == "balance" {
+            let balance_max = Some(self.balance_max.unwrap_or(i32::MAX).min(*to.end()));
+            return Self { balance_min: self.balance_min.max(Some(*to.start())), balance_max, ..self };
+        }
         let range = if field == "_id" { &mut self.ids } else { &mut self.tags };
         let old = range.take().unwrap_or(to.clone());
         *range = Some(*old.start().max(to.start())..=*old.end().min(to.end()));
@@ -149,6 +154,7 @@ impl Filter {
             self.covers(key)
                 && self.tags.as_ref().is_none_or(|tags| tags.contains(&row.tag))
                 && self.balance_min.is_none_or(|least| row.balance >= least)
+                && self.balance_max.is_none_or(|most| row.balance <= most)
         })
     }
 
@@ -158,12 +164,18 @@ impl Filter {
         for (field, range) in [("_id", &self.ids), ("site", &site), ("tag", &self.tags)] {
             match range.as_ref().map(|range| (*range.start(), *range.end())) {
                 Some((low, high)) if low == high => filter.insert(field, low),
+                Some((low, high)) if field == "tag" && high - low == 1 => {
+                    filter.insert(field, doc! {"$in": [low, high]})
+                }
                 Some((low, high)) => filter.insert(field, doc! {"$gte": low, "$lte": high}),
                 None => None,
             };
         }
-        if let Some(least) = self.balance_min {
-            filter.insert("balance", doc! {"$gte": least});
+        let bounds = [("$gte", self.balance_min), ("$lte", self.balance_max)];
+        let bounds: Document =
+            bounds.iter().filter_map(|&(name, bound)| Some((name.to_owned(), bound?.into()))).collect();
+        if !bounds.is_empty() {
+            filter.insert("balance", bounds);
         }
         filter
     }

@@ -12,7 +12,7 @@ use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
 use crate::violation::{Promise, Violation, violation};
-use crate::workload::{Client, PALLETS, Sharding, Workload};
+use crate::workload::{Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Workload};
 use crate::world::{ClientId, Shape, Stage, World};
 
 /// A run that kept every promise.
@@ -39,8 +39,16 @@ pub const STOCKTAKE_SEEDS: std::ops::Range<u64> = 500_000_000..600_000_000;
 /// These also have faults that leave a member neither well nor dead, and make them last. They spread primaries too.
 pub const GREY_SEEDS: std::ops::Range<u64> = 300_000_000..400_000_000;
 
+/// In these, indexes are global. The even ones move ranges too, and one in three takes stock.
+pub const GLOBAL_INDEX_SEEDS: std::ops::Range<u64> = 400_000_000..500_000_000;
+
+/// These also run joins and `$out`, and let documents expire. The even ones move ranges too, and half have global indexes.
+pub const PIPELINE_SEEDS: std::ops::Range<u64> = 200_000_000..300_000_000;
+
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
+/// A few of the passes that routers make every five seconds.
+const EXPIRY_LIMIT: Duration = seconds(20);
 
 /// The same seed on the same code gives the same run. With `print_trace`, every message goes to standard output.
 pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
@@ -58,13 +66,26 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
         has_zones: MEMBERSHIP_SEEDS.contains(&seed) || GREY_SEEDS.contains(&seed),
         ..Shape::draw(&mut dice.fork())
     };
-    let takes_stock = STOCKTAKE_SEEDS.contains(&seed);
-    let reshapes = RESHAPE_SEEDS.contains(&seed) || takes_stock && seed.is_multiple_of(2);
+    let runs_pipelines = PIPELINE_SEEDS.contains(&seed);
+    let is_global = GLOBAL_INDEX_SEEDS.contains(&seed) || runs_pipelines && seed % 4 < 2;
+    let takes_stock = STOCKTAKE_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(3);
+    let reshapes =
+        RESHAPE_SEEDS.contains(&seed) || (takes_stock || is_global || runs_pipelines) && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
-    let workload = Rc::new(Workload::draw(&mut dice.fork(), shape.groups));
+    if is_global {
+        GlobalIndexes::adapt_shape(&mut shape, &mut dice);
+    }
+    let mut workload = Workload::draw(&mut dice.fork(), shape.groups);
     let mut weather = Weather::draw(&mut dice.fork());
+    if is_global {
+        GlobalIndexes::adapt(&mut workload, &mut weather, &mut dice);
+    }
+    if runs_pipelines {
+        workload.kinds.extend([Kind::Join; 3]);
+    }
+    let workload = Rc::new(workload);
     if reshapes {
         weather.stages.extend(Stage::OF_MOVES.repeat(3));
     }
@@ -81,6 +102,10 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
     let patient = world.patient_habits();
     world.register_groups(workload.groups)?;
+    if is_global && !reshapes {
+        let operator = spawn(&mut world, &workload, patient, Client::stop_balancer);
+        world.finish(&[operator], PROGRESS_LIMIT, "stopping the balancer")?;
+    }
     let installer = spawn(&mut world, &workload, patient, Client::set_up);
     world.finish(&[installer], PROGRESS_LIMIT, "creating the collections")?;
     let pallets = takes_stock.then(|| dice.pick(&[Sharding::HashedSite, Sharding::RangedSite]));
@@ -89,14 +114,29 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
         world.finish(&[installer], PROGRESS_LIMIT, "creating the pallets")?;
     }
 
+    let mut lessees = Vec::new();
+    if runs_pipelines {
+        let installer = spawn(&mut world, &workload, patient, Client::set_up_leases);
+        world.finish(&[installer], PROGRESS_LIMIT, "creating the leases")?;
+        lessees.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::hold_leases));
+    }
+
     let mut clients = vec![spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep)];
     if pallets.is_some() {
         let habits = Habits { timeout: seconds(3), ..patient };
         clients.push(spawn(&mut world, &workload, habits, Client::take_stock));
         clients.extend((0..3).map(|_| spawn(&mut world, &workload, habits, Client::shift_pallets)));
+        clients.extend(is_global.then(|| spawn(&mut world, &workload, habits, Client::find_pallets)));
+    }
+    if runs_pipelines {
+        let habits = Habits { timeout: seconds(1), causal: false, ..patient };
+        clients.push(spawn(&mut world, &workload, habits, Client::copy_accounts));
     }
     if workload.changes_indexes {
         clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
+    }
+    if workload.global.is_some_and(|global| global.changes_pins) {
+        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_pins));
     }
     if workload.rearranges {
         let habits = Habits { timeout: seconds(1), causal: false, retries: 1, ..patient };
@@ -108,11 +148,17 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
         let time_limit_max = dice.chance(0.2).then_some(timeout);
         let habits =
             Habits { causal: dice.chance(0.6), timeout, time_limit_max, retries: dice.pick(&[1, 1, 4]), ..patient };
-        clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
+        if owner < 2 && workload.global.is_some_and(|global| global.has_races) {
+            clients.push(spawn(&mut world, &workload, habits, |client| client.race(owner)));
+            clients.push(spawn(&mut world, &workload, Habits { causal: false, ..habits }, Client::chase));
+        } else {
+            clients.push(spawn(&mut world, &workload, habits, |client| client.work(owner)));
+        }
     }
     let mut collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
     collections.extend(pallets.map(|sharding| (PALLETS, sharding)));
-    let is_crowded = CROWDED_SEEDS.contains(&seed);
+    collections.extend(runs_pipelines.then_some((LEASES, Sharding::HashedId)));
+    let is_crowded = CROWDED_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(8);
     let reshaping = reshapes.then(|| Reshaping {
         collections,
         groups: workload.groups,
@@ -129,6 +175,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let prover = spawn(&mut world, &workload, brisk, Client::prove_progress);
     world.finish(&[prover], PROGRESS_LIMIT, "after healing, a transaction over every account")?;
     world.finish(&clients, PROGRESS_LIMIT, "after healing, the clients' last operations")?;
+    world.finish(&lessees, EXPIRY_LIMIT, "after healing, the expiry of overdue leases")?;
     // Before the audit, so that it asks about the transactions of groups that have gone.
     operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
     last.push(spawn(&mut world, &workload, patient, Client::audit));

@@ -2,7 +2,8 @@
 
 use waybill_protocol::Rule;
 use waybill_sim::{
-    COUNTER_SEEDS, CROWDED_SEEDS, MEMBERSHIP_SEEDS, Promise, RESHAPE_SEEDS, STOCKTAKE_SEEDS, Script, run,
+    COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS, Promise, RESHAPE_SEEDS,
+    STOCKTAKE_SEEDS, Script, run,
 };
 
 /// The rarest catch comes about once in a few hundred seeds.
@@ -24,6 +25,9 @@ fn catch(rule: Rule) -> Option<String> {
     Rule::switch_off(Some(rule));
     let script = match rule {
         Rule::ConfirmLeadership => "deposed_primary",
+        Rule::ConfirmKeeper => "deposed_keeper",
+        Rule::AbortForNewGeneration | Rule::ReadyFromFill => "new_generation",
+        Rule::RetireBeforeRemoval => "retiring_generation",
         Rule::InheritLocks => "inherited_prepare",
         Rule::RestartGate => "restart_gate",
         Rule::EscrowGuards | Rule::PinReads | Rule::IncrementsInOrder => return catch_by_seed(rule, COUNTER_SEEDS),
@@ -37,6 +41,20 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::HideOrphans
         | Rule::MoveConflicts
         | Rule::KeepLedger => return catch_by_seed(rule, RESHAPE_SEEDS.start),
+        Rule::DemandPostings
+        | Rule::ReplicatePosting
+        | Rule::PostBeforeInserting
+        | Rule::WriteAbovePosting
+        | Rule::SealAbovePosting
+        | Rule::AskBothKeepers
+        | Rule::LookupRaisesClock
+        | Rule::LookUpAgain
+        | Rule::OwnersAtReadTime
+        | Rule::CutOffPage
+        | Rule::FillCutOffPage
+        | Rule::HeedIrregular
+        | Rule::FillBeforeReady => return catch_by_seed(rule, GLOBAL_INDEX_SEEDS.start),
+        Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),
         _ => return catch_by_seed(rule, 0),
     };
     let recorded = std::fs::read_to_string(format!("tests/scripts/{script}")).unwrap();

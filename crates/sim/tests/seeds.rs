@@ -3,8 +3,8 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    Batch, COUNTER_SEEDS, CROWDED_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, Path, RESHAPE_SEEDS,
-    STOCKTAKE_SEEDS, run, run_batch,
+    Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS,
+    PIPELINE_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -32,6 +32,21 @@ const RESHAPING_PATHS: [Path; 12] = [
     Path::PredecessorStopped,
 ];
 
+const GLOBAL_INDEX_PATHS: [Path; 9] = [
+    Path::Posted,
+    Path::PostedToSecondKeeper,
+    Path::PostingDemanded,
+    Path::LookedUp,
+    Path::LookupRefused,
+    Path::PageCutOff,
+    Path::GenerationRebuilt,
+    Path::PinChanged,
+    Path::CountCompared,
+];
+
+const PIPELINE_PATHS: [Path; 5] =
+    [Path::Joined, Path::Replaced, Path::ReplacedUnanswered, Path::LeaseRenewed, Path::LeaseExpiredFirst];
+
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
@@ -40,7 +55,9 @@ fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
     let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500));
-    assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !RESHAPING_PATHS.contains(path)));
+    let is_elsewhere =
+        |path: &Path| [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS].concat().contains(path);
+    assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !is_elsewhere(path)));
 }
 
 #[test]
@@ -61,6 +78,16 @@ fn a_write_to_many_reaches_each_document_once_wherever_it_goes() {
 }
 
 #[test]
+fn global_indexes_change_no_answer() {
+    assert_reached(&passing(GLOBAL_INDEX_SEEDS.take(100)), GLOBAL_INDEX_PATHS.into_iter());
+}
+
+#[test]
+fn joins_out_and_expiry_keep_the_promises() {
+    assert_reached(&passing(PIPELINE_SEEDS.take(60)), PIPELINE_PATHS.into_iter());
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed-seeds.txt").lines();
     let words = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
@@ -69,7 +96,9 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in (0..10).chain(COUNTER_SEEDS..COUNTER_SEEDS + 3).chain(RESHAPE_SEEDS.take(3)) {
+    for seed in
+        (0..10).chain(COUNTER_SEEDS..COUNTER_SEEDS + 3).chain(RESHAPE_SEEDS.take(3)).chain(GLOBAL_INDEX_SEEDS.take(2))
+    {
         let elsewhere = std::thread::spawn(move || run(seed, false).unwrap());
         assert_eq!(run(seed, false).unwrap(), elsewhere.join().unwrap());
     }

@@ -9,7 +9,7 @@ use bson::RawDocumentBuf;
 use bson::raw::CStr;
 use waybill_catalog::{Circumstances, CollectionEntry, GlobalRoute, Phase, Route};
 use waybill_document::{Code, KeyPattern, trusted};
-use waybill_protocol::{GlobalIndex, GroupId, IndexId, Query, Request, Timestamp, Yield};
+use waybill_protocol::{GlobalIndex, GroupId, IndexId, Query, Request, Rule, Timestamp, Yield};
 
 use crate::Worker;
 use crate::error::{Cause, Fault};
@@ -59,7 +59,9 @@ impl Builder<'_> {
     /// Stores `next`, which lacks some of the generations that are retiring in `entry`. Whether it was stored.
     pub(crate) async fn remove_retiring(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
         let (worker, keepers) = (self.worker, entry.retiring_keepers());
-        worker.call_each(&keepers, |_| Request::Install(entry.install())).all().await?;
+        if Rule::RetireBeforeRemoval.holds() {
+            worker.call_each(&keepers, |_| Request::Install(entry.install())).all().await?;
+        }
         let is_stored = worker.store_entry(next).await?;
         if is_stored {
             self.announce(next, &entry.holders());
@@ -110,7 +112,7 @@ impl Builder<'_> {
             {
                 postings.extend(global.definition.postings(&global.spec, shard_key, trusted(&document))?);
             }
-            if postings.is_empty() {
+            if postings.is_empty() || !Rule::FillBeforeReady.holds() {
                 return Ok(operation.read_time);
             }
             operation.poster.post(&operation, route, postings).await?;

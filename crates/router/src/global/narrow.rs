@@ -14,7 +14,7 @@ use bson::{Binary, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
-use waybill_protocol::{Document, Entries, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Timestamp};
+use waybill_protocol::{Document, Entries, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp};
 
 use crate::Operation;
 use crate::error::{Fault, unexpected_reply};
@@ -63,7 +63,8 @@ impl Narrowing {
     ) -> Option<Self> {
         let (ReadTime::At(earliest) | ReadTime::Fresh { floor: earliest }) = time;
         let usable = route.global_indexes().iter().filter(|global| {
-            matches!(global.phase, Phase::Ready(from) if from <= earliest) && !global.spec.is_hidden()
+            matches!(global.phase, Phase::Ready(from) if from <= earliest || !Rule::ReadyFromFill.holds())
+                && !global.spec.is_hidden()
         });
         let usable: Vec<_> = usable.collect();
         let [hint, min, max] = ["hint", "min", "max"].map(|name| field(trusted(query.hint.as_ref()?), name));
@@ -135,7 +136,10 @@ impl Narrowing {
             }
             Some(next) => Some(KeyRange { end: next.to_vec(), ..KeyRange::full() }),
         };
-        let owned_at = if let ReadTime::At(time) = time { time } else { Timestamp::MAX };
+        let owned_at = match time {
+            ReadTime::At(time) if Rule::OwnersAtReadTime.holds() => time,
+            _ => Timestamp::MAX,
+        };
         let mut groups = owners(route, &found, keys.as_ref(), owned_at);
         // Some group must still check the query, and the time.
         groups.extend(groups.is_empty().then_some(self.values[0].keepers[0]));
@@ -173,7 +177,7 @@ impl Narrowing {
         keys: &KeyRange,
     ) -> Result<Option<Vec<Entries>>, Fault> {
         let asks = self.values.iter().flat_map(|value| value.keepers.map(|keeper| (keeper, &value.ranges)));
-        let asks = asks.map(async |(keeper, ranges)| {
+        let asks = asks.step_by(if Rule::AskBothKeepers.holds() { 1 } else { 2 }).map(async |(keeper, ranges)| {
             let lookup = Lookup {
                 collection: route.reference(),
                 generation: self.generation,

@@ -20,9 +20,6 @@ use crate::worker::Chore;
 
 /// An index is built again at most this often.
 const WITHDRAWN_SECONDS_MIN: u32 = 60 * 60;
-const ROUNDS_PER_MEASUREMENT: u64 = 60;
-/// A generation is worn when it has twice as many entries as there are documents, and this many more.
-const STALE_ENTRIES_MIN: u64 = 10_000;
 
 pub(crate) struct Steward {
     worker: Worker,
@@ -110,7 +107,8 @@ impl Steward {
         verdict: Option<(IndexId, Option<Withdrawal>)>,
         circumstances: Circumstances<'_>,
     ) -> Result<(), Cause> {
-        let measures = self.rounds.is_multiple_of(ROUNDS_PER_MEASUREMENT) && !entry.generations.is_empty();
+        let rounds_per_measurement = self.worker.process().config.rounds_per_wear_check;
+        let measures = self.rounds.is_multiple_of(rounds_per_measurement) && !entry.generations.is_empty();
         let is_settled = entry.generations.iter().all(|generation| matches!(generation.phase, Phase::Ready(_)));
         if verdict.is_none() && !measures && is_settled && entry.review_generations(circumstances)?.is_none() {
             return Ok(());
@@ -153,6 +151,6 @@ async fn worn_generations(worker: &Worker, entry: &CollectionEntry) -> Result<Ve
     }
     let is_ready =
         |id| entry.generations.iter().any(|it| it.definition.generation == id && matches!(it.phase, Phase::Ready(_)));
-    let is_worn = |count: u64| count.saturating_sub(STALE_ENTRIES_MIN) / 2 > documents;
+    let is_worn = |count: u64| count.saturating_sub(worker.process().config.stale_entries_min) / 2 > documents;
     Ok(postings.into_iter().filter(|&(id, count)| is_ready(id) && is_worn(count)).map(|(id, _)| id).collect())
 }

@@ -173,14 +173,19 @@ impl Scan {
     ) -> Result<Option<(Self, Pages)>, Fault> {
         let (mut plan, mut wanted) = (plan.clone(), 0);
         if let Some((keys, limit)) = candidates.keys.as_ref().zip(plan.limit) {
-            plan.query.hint = Some(narrowing.hint_for(keys));
-            (plan.first_page, wanted) = (limit as u32, limit);
+            plan.first_page = limit as u32;
+            if Rule::CutOffPage.holds() {
+                plan.query.hint = Some(narrowing.hint_for(keys));
+            }
+            if Rule::FillCutOffPage.holds() {
+                wanted = limit;
+            }
         }
         let mut scan = Self::new(route.clone(), plan, &candidates.groups)?;
         scan.narrowed_by = Some(narrowing.index_name.clone());
         let pages = async {
             let mut pages = scan.first_pages(operation, time).await?;
-            if scan.time > candidates.time {
+            if scan.time > candidates.time && Rule::LookUpAgain.holds() {
                 let Some(missed) = narrowing.catch_up(operation, route, &candidates, scan.time).await? else {
                     return Ok(None);
                 };

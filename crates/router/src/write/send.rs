@@ -7,8 +7,8 @@ use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{
-    Change, GroupId, Locked, Posting, Query, SessionId, Statement, StatementResult, Target, Timestamp, TransactionId,
-    Write, WriteScope, Written,
+    Change, GroupId, Locked, Posting, Query, Rule, SessionId, Statement, StatementResult, Target, Timestamp,
+    TransactionId, Write, WriteScope, Written,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -124,7 +124,7 @@ impl Operation {
         let only_locks = changes().all(|change| matches!(change, Change::Lock { .. }));
         let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run)).collect();
         let mut postings = needed.concat();
-        if self.transaction().is_none() && !postings.is_empty() {
+        if self.transaction().is_none() && !postings.is_empty() && Rule::PostBeforeInserting.holds() {
             let posted = Box::pin(self.poster.post(self, route, std::mem::take(&mut postings))).await;
             if Fault::unless_moved(posted)?.is_none() {
                 return Ok(round.runs.into_iter().map(|(group, run)| RunResult::unsent(group, &run)).collect());
@@ -226,7 +226,9 @@ impl Operation {
                 Some(_) => note_posted(&mut write, &postings),
             }
             self.poster.post(self, route, postings).await?;
-            if let WriteScope::Alone { floor, .. } = &mut write.scope {
+            if let WriteScope::Alone { floor, .. } = &mut write.scope
+                && Rule::WriteAbovePosting.holds()
+            {
                 *floor = self.worker.floor();
             }
             (write, written) = self.ask_write(route, group, write).await?;

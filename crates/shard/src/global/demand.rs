@@ -1,7 +1,7 @@
 //! The entries that an edit needs.
 
 use waybill_document::{Error, trusted};
-use waybill_protocol::{Posting, PostingDigest};
+use waybill_protocol::{Posting, PostingDigest, Rule};
 
 use crate::collections::CollectionState;
 use crate::edit::Edit;
@@ -16,7 +16,7 @@ pub(crate) fn unposted(
     let (Some(Edit { before, after: Some(after), .. }), Some(shard_key)) = (edit, &collection.shard_key) else {
         return Ok(unposted);
     };
-    for global in &collection.definition.global_indexes {
+    for global in collection.definition.global_indexes.iter().filter(|_| Rule::DemandPostings.holds()) {
         let Some(index) = collection.index(global.index) else { continue };
         let postings = |body: &[u8]| global.postings(&index.spec, shard_key, trusted(body));
         let had = before.body.as_ref().and_then(|before| postings(before).ok()).unwrap_or_default();

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, IndexId, Lookup, Posting, Timestamp,
+    CollectionId, Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, IndexId, Lookup, Posting, Rule, Timestamp,
 };
 use waybill_storage::{IndexEntry, Mutation, Scan, Store, StoreError, Table};
 
@@ -60,7 +60,8 @@ pub(crate) fn post(
 
 /// The caller has promised that the group's clock will stay above `time`.
 pub(crate) fn look_up(view: View<'_>, lookup: &Lookup, time: Timestamp) -> Result<Option<Entries>> {
-    if lookup.ranges.len() > RANGES_MAX || kept(view, lookup.collection.id, lookup.generation)?.is_irregular {
+    let is_irregular = kept(view, lookup.collection.id, lookup.generation)?.is_irregular;
+    if lookup.ranges.len() > RANGES_MAX || is_irregular && Rule::HeedIrregular.holds() {
         return Ok(None);
     }
     let prefix = index_prefix(lookup.collection.id, lookup.generation);

@@ -311,8 +311,10 @@ impl Reply {
                 subject.contains(PASSING) && (sent("shardCollection") || sent("split") || sent("moveChunk"))
             }
             Some(Code::BadValue) => sent("hint") || sent("getMore"),
+            // A name has been given to another index.
+            Some(Code::IndexOptionsConflict | Code::IndexKeySpecsConflict) => sent("createIndexes"),
             Some(Code::IndexNotFound | Code::IndexBuildAborted | Code::ConflictingOperationInProgress) => {
-                sent("dropIndexes") || sent("createIndexes")
+                sent("dropIndexes") || sent("createIndexes") || sent("collMod")
             }
             Some(_) => false,
         }

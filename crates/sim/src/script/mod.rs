@@ -5,7 +5,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `cluster groups=N routers=N [SETTING=VALUE]...` | Forms a cluster, perhaps with `log_retention`, `resync_rate` or `election_wait`. Document `g1/pallet` lives in group `g1`. |
+//! | `cluster groups=N routers=N [SETTING=VALUE]...` | Forms a cluster, perhaps with `log_retention`, `resync_rate`, `ceiling_lead` or `election_wait`. Document `g1/pallet` lives in group `g1`. |
 //! | `kill`, `power-off`, `start`, `pause`, `resume NAME` | Acts on a member, or on a router such as `router-0`. |
 //! | `cut NAME from NAME`, `mend` | Cuts a process off from another, its `peers`, the `routers` or the `catalog`, both ways; mends every cut. |
 //! | `time-out-links` | Closes the routers' links that are cut, as kernels do after some seconds. |
@@ -78,6 +78,9 @@ impl Story {
         }
         if let Some(rate) = arguments.take_key("resync_rate") {
             shape.node.replica.resync_bytes_per_second = rate.parse()?;
+        }
+        if let Some(lead) = arguments.take_key("ceiling_lead") {
+            shape.node.shard.ceiling_lead = span(lead)?;
         }
         if let Some(wait) = arguments.take_key("election_wait") {
             shape.router.election_wait = span(wait)?;

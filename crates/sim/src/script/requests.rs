@@ -3,6 +3,8 @@
 //! | Command | Does |
 //! |---|---|
 //! | `put KEY VALUE [in=NAME]`, `get KEY [in=NAME]` | Writes or reads, alone or in a transaction, which its first use starts. |
+//! | `find VALUE [in=NAME]` | Gives the `_id` of each document that has a value. |
+//! | `index FIELD`, `make-global FIELD`, `drop-index FIELD` | Builds a local index, makes it global, or drops it. |
 //! | `fill GROUP COUNT` | Writes that many other documents. |
 //! | `commit NAME`, `abort NAME`, `status NAME` | Ends a transaction, or asks for its status. |
 //! | `replies` | Waits for the requests that have had no reply yet. |
@@ -79,6 +81,26 @@ impl Requests {
             }
             "get" => {
                 (Request::Statement(doc! {"find": COLLECTION, "filter": filter(subject)?}), arguments.take_key("in"))
+            }
+            "index" => {
+                let index = doc! {"key": {subject: 1}, "name": subject};
+                (Request::Statement(doc! {"createIndexes": COLLECTION, "indexes": [index]}), None)
+            }
+            "make-global" => {
+                let pin = doc! {"name": subject, "global": true};
+                (Request::Statement(doc! {"collMod": COLLECTION, "index": pin}), None)
+            }
+            "drop-index" => (Request::Statement(doc! {"dropIndexes": COLLECTION, "index": subject}), None),
+            "find" => {
+                let pipeline = vec![
+                    doc! {"$match": {"value": subject}},
+                    doc! {"$sort": {"_id": 1}},
+                    doc! {"$project": {"value": "$_id"}},
+                ];
+                (
+                    Request::Statement(doc! {"aggregate": COLLECTION, "pipeline": pipeline, "cursor": {}}),
+                    arguments.take_key("in"),
+                )
             }
             "fill" => (Request::Fill { site: site(subject)?, count: next(arguments)?.parse()? }, None),
             "commit" => (Request::End("commitTransaction"), Some(subject)),
@@ -157,7 +179,8 @@ fn describe(reply: &Reply) -> String {
     let Ok(batch) = body.get_document("cursor").and_then(|cursor| cursor.get_array("firstBatch")) else {
         return "ok".to_owned();
     };
-    batch.first().and_then(|document| document.as_document()?.get_str("value").ok()).unwrap_or("absent").to_owned()
+    let values: Vec<_> = batch.iter().filter_map(|document| document.as_document()?.get_str("value").ok()).collect();
+    if values.is_empty() { "absent".to_owned() } else { values.join(", ") }
 }
 
 fn filter(key: &str) -> Result<Document> {

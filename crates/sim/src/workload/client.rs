@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bson::Document;
 
-use super::{ITEMS_PER_CLIENT, Kind, Ledger, SharedLedger, Workload};
+use super::{ITEMS_PER_CLIENT, Kind, Ledger, SharedLedger, TAGS, Workload};
 use crate::client::{Driver, ask_status};
 use crate::coverage::Path;
 use crate::dice::millis;
@@ -20,14 +20,16 @@ pub(crate) struct Client {
     /// The latest points that the session has seen.
     pub(super) frontier: Vec<Point>,
     /// Which share of the items this client alone writes.
-    owner: i32,
+    pub(super) owner: i32,
+    /// In place of any other tag.
+    pub(super) race_tag: Option<i32>,
 }
 
 impl Client {
     pub(crate) fn new(mut driver: Driver, workload: Rc<Workload>, ledger: SharedLedger) -> Self {
         driver.first_cluster_time = ledger.borrow().set_up_at.clone();
         driver.cluster_time = driver.first_cluster_time.clone();
-        Self { driver, workload, ledger, frontier: Vec::new(), owner: 0 }
+        Self { driver, workload, ledger, frontier: Vec::new(), owner: 0, race_tag: None }
     }
 
     /// Clients wake on a common beat, so that their operations collide.
@@ -62,6 +64,8 @@ impl Client {
             Kind::Scan => self.scan().await,
             Kind::FavouritePage => self.favourite_page().await,
             Kind::SnapshotSession => self.snapshot_session().await,
+            Kind::Join => self.join().await,
+            Kind::IndexAgainstScan => self.index_against_scan().await,
         }
     }
 
@@ -76,6 +80,14 @@ impl Client {
     pub(super) fn account(&mut self) -> Key {
         let count = if self.driver.dice.chance(self.workload.heat) { 2 } else { self.workload.accounts };
         Key { collection: Collection::Accounts, id: self.driver.dice.within(0..count) }
+    }
+
+    pub(super) fn tag(&mut self) -> i32 {
+        match (self.race_tag, self.workload.global) {
+            (Some(tag), _) => tag,
+            (None, Some(global)) => global.tag(self.driver.port.now(), &mut self.driver.dice),
+            (None, None) => self.driver.dice.within(0..TAGS),
+        }
     }
 
     pub(super) fn own_item(&mut self) -> Key {

@@ -2,6 +2,9 @@
 
 mod audit;
 mod client;
+mod expiry;
+mod global;
+mod pipelines;
 mod placement;
 mod reads;
 mod schema;
@@ -15,6 +18,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use client::Client;
+pub(crate) use expiry::LEASES;
+pub(crate) use global::GlobalIndexes;
 pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
 pub(crate) use stocktake::{PALLETS, SITES, TWIN_ID};
@@ -47,6 +52,8 @@ pub(crate) struct Workload {
     pub changes_indexes: bool,
     /// Status is asked of operations that are still running, which aborts them.
     pub meddles: bool,
+    /// Present if indexes are global.
+    pub global: Option<GlobalIndexes>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +70,8 @@ pub(crate) enum Kind {
     Scan,
     FavouritePage,
     SnapshotSession,
+    IndexAgainstScan,
+    Join,
 }
 
 /// What all of a run's clients share.
@@ -133,6 +142,7 @@ impl Workload {
             pause_max: millis(dice.pick(&[200, 500, 1000])),
             changes_indexes: dice.chance(0.3),
             meddles: dice.chance(0.4),
+            global: None,
         }
     }
 

@@ -20,11 +20,11 @@ pub(super) enum View<'a> {
     Snapshot(&'a mut Option<Bson>),
 }
 
-struct Form {
-    batch_size: i32,
-    sort: Option<(&'static str, i32)>,
-    skip: i32,
-    limit: Option<i32>,
+pub(super) struct Form {
+    pub batch_size: i32,
+    pub sort: Option<(&'static str, i32)>,
+    pub skip: i32,
+    pub limit: Option<i32>,
 }
 
 impl Client {
@@ -85,6 +85,9 @@ impl Client {
     }
 
     pub(super) fn any_filter(&mut self) -> Filter {
+        if self.workload.global.is_some() && self.driver.dice.chance(0.75) {
+            return self.filter_by_tag();
+        }
         let account = self.account();
         let dice = &mut self.driver.dice;
         let all = Filter::all(dice.pick(&[Collection::Accounts, Collection::Accounts, Collection::Items]));
@@ -106,6 +109,10 @@ impl Client {
         view: View<'_>,
         filter: Filter,
     ) -> Result<Option<Vec<Document>>, Violation> {
+        if self.workload.global.is_some() && filter.tags.is_some() && self.driver.dice.chance(0.5) {
+            let form = Form::page_by_balance(&mut self.driver.dice);
+            return self.find_as(index, view, filter, form).await;
+        }
         let dice = &mut self.driver.dice;
         let batch_size = dice.pick(&[1, 2, 5, 100, 100, 100]);
         let sort = dice.pick(&[None, None, Some(("_id", 1)), Some(("_id", -1)), Some(("tag", 1)), Some(("tag", -1))]);
@@ -113,7 +120,7 @@ impl Client {
         self.find_as(index, view, filter, Form { batch_size, sort, skip: 0, limit }).await
     }
 
-    async fn find_as(
+    pub(super) async fn find_as(
         &mut self,
         index: usize,
         mut view: View<'_>,
@@ -125,7 +132,7 @@ impl Client {
         command.extend(sort.map(|(field, direction)| ("sort".to_owned(), doc! {field: direction}.into())));
         command.extend(limit.map(|limit: i32| ("limit".to_owned(), limit.into())));
         command.extend((skip > 0).then(|| ("skip".to_owned(), skip.into())));
-        if filter.tags.is_some() && dice.chance(0.5) {
+        if filter.tags.is_some() && dice.chance(if self.workload.global.is_some() { 0.1 } else { 0.5 }) {
             command.insert("hint", doc! {"tag": 1});
         }
         if dice.chance(0.2) {
@@ -211,7 +218,7 @@ fn as_aggregate(mut find: Document) -> Document {
     aggregate
 }
 
-fn parse_cursor(body: &Document) -> Option<(&Document, i64, Vec<Document>)> {
+pub(super) fn parse_cursor(body: &Document) -> Option<(&Document, i64, Vec<Document>)> {
     let cursor = body.get_document("cursor").ok()?;
     let batch = cursor.get_array("firstBatch").or_else(|_| cursor.get_array("nextBatch")).ok()?;
     let batch = batch.iter().map(|document| document.as_document().cloned()).collect::<Option<_>>()?;

@@ -26,6 +26,9 @@ impl Client {
         self.must(DATABASE, create_index(Collection::Items, doc! {"site": 1, "code": 1}, true)).await?;
         for collection in [Collection::Accounts, Collection::Items] {
             self.must(DATABASE, create_index(collection, doc! {"tag": 1}, false)).await?;
+            if workload.global.is_some() {
+                self.must(DATABASE, create_index(collection, doc! {"tag": 1, "balance": -1}, false)).await?;
+            }
         }
         let accounts = || workload.keys(Collection::Accounts);
         let documents: Vec<_> = accounts().map(|key| Row::NEW_ACCOUNT.document(key, None)).collect();
@@ -98,7 +101,7 @@ pub(crate) fn place_sites(namespace: &str, groups: u32) -> Vec<Document> {
         .collect()
 }
 
-fn create_index(collection: Collection, key: Document, unique: bool) -> Document {
+pub(super) fn create_index(collection: Collection, key: Document, unique: bool) -> Document {
     let name = key.iter().map(|(field, direction)| format!("{field}_{direction}")).collect::<Vec<_>>().join("_");
     doc! {"createIndexes": collection.name(), "indexes": [{"key": key, "name": name, "unique": unique}]}
 }

@@ -5,6 +5,7 @@
 
 use bson::{Bson, Document, doc};
 
+use super::reads::parse_cursor;
 use super::{Client, Sharding};
 use crate::client::DATABASE;
 use crate::dice::millis;
@@ -57,6 +58,18 @@ impl Client {
                 acknowledged.push((name, expected));
             }
             self.check_pallets(&acknowledged).await?;
+        }
+        Ok(())
+    }
+
+    /// A global index must lead to each pallet, under whichever shard key it has by now.
+    pub(crate) async fn find_pallets(mut self) -> Result<(), Violation> {
+        while self.pause_until_closing().await {
+            let serial = self.driver.dice.within(0..TRAVELLERS + 2);
+            let reply = self.driver.call(DATABASE, doc! {"find": PALLETS, "filter": {"serial": serial}}).await?;
+            if let Some((_, 0, pallets)) = reply.success().and_then(parse_cursor) {
+                ensure!(pallets.len() == 1, Promise::Snapshot, "the pallets with serial {serial} are {pallets:?}");
+            }
         }
         Ok(())
     }

@@ -2,9 +2,9 @@
 
 use bson::{Document, doc};
 
+use super::Client;
 use super::reads::{View, parse_row};
 use super::writes::answered;
-use super::{Client, TAGS};
 use crate::client::Transaction;
 use crate::coverage::Path;
 use crate::history::{Operation, Outcome, Step};
@@ -77,7 +77,7 @@ impl Client {
                     continue;
                 }
                 4 => {
-                    let (tag, effect) = (self.driver.dice.within(0..TAGS), self.addition());
+                    let (tag, effect) = (self.tag(), self.addition());
                     let filter = Filter { tags: Some(tag..=tag), ..Filter::all(Collection::Accounts) };
                     Write { many: true, ..self.new_write(filter, effect) }
                 }

@@ -4,7 +4,7 @@ use bson::{Document, doc};
 use waybill_document::Code;
 
 use super::reads::parse_row;
-use super::{CODES, Client, TAGS};
+use super::{CODES, Client};
 use crate::client::DATABASE;
 use crate::coverage::Path;
 use crate::history::{Operation, Outcome, Point, Step};
@@ -19,11 +19,12 @@ impl Client {
 
     /// Any group may hold a match, and a retry must not choose a second one.
     pub(super) async fn unkeyed_update(&mut self) -> Result<(), Violation> {
-        let tag = self.driver.dice.within(0..TAGS);
+        let tag = self.tag();
         let effect = self.addition();
         let site = Some(self.account().site()).filter(|_| self.driver.dice.chance(0.4));
+        let last = tag + if self.workload.global.is_some() { 0 } else { 2 };
         let write =
-            self.new_write(Filter { tags: Some(tag..=tag + 2), site, ..Filter::all(Collection::Accounts) }, effect);
+            self.new_write(Filter { tags: Some(tag..=last), site, ..Filter::all(Collection::Accounts) }, effect);
         if self.driver.dice.chance(0.3) { self.write_once(write).await } else { self.write_alone(write).await }
     }
 
@@ -59,8 +60,7 @@ impl Client {
     }
 
     pub(super) fn addition(&mut self) -> Effect {
-        let dice = &mut self.driver.dice;
-        Effect::Add { amount: dice.within(-5..=5), tag: dice.chance(0.6).then(|| dice.within(0..TAGS)) }
+        Effect::Add { amount: self.driver.dice.within(-5..=5), tag: self.driver.dice.chance(0.6).then(|| self.tag()) }
     }
 
     pub(super) fn account_update(&mut self) -> Write {
@@ -72,7 +72,7 @@ impl Client {
 
     pub(super) fn item_change(&mut self) -> Write {
         let (key, addition) = (self.own_item(), self.addition());
-        let (tag, code) = (self.driver.dice.within(0..TAGS), self.driver.dice.within(0..CODES));
+        let (tag, code) = (self.tag(), self.driver.dice.within(0..CODES));
         let (filter, effect) = match self.driver.dice.within(0..4) {
             0 => (Filter::one(key, true), Effect::Insert { tag, code }),
             1 => (Filter::one(key, true), Effect::Upsert { tag, code }),
@@ -91,7 +91,7 @@ impl Client {
         }
     }
 
-    async fn write_alone(&mut self, write: Write) -> Result<(), Violation> {
+    pub(super) async fn write_alone(&mut self, write: Write) -> Result<(), Violation> {
         let id = self.driver.next_id();
         let index = self.begin(Operation { id: Some(id), ..unanswered(&write) });
         let command = self.command_for(&write);

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use waybill_document::Code;
+use waybill_document::{Code, field, trusted};
 use waybill_node::ShardStatus;
 use waybill_protocol::{
-    Backlog, Failure, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall, StatementResult, Term,
-    Transfer, Transferred, Vote,
+    Backlog, Failure, GlobalIndex, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall,
+    StatementResult, Term, Transfer, Transferred, Vote,
 };
 use waybill_storage::{LogPosition, ReplicaStore};
 
@@ -53,10 +53,14 @@ pub(crate) enum Stage {
     Pause,
     HandOver,
     Close,
+    Post,
+    LookUp,
+    Install,
 }
 
 impl Stage {
     pub(crate) const OF_MOVES: [Stage; 4] = [Self::Import, Self::Pause, Self::HandOver, Self::Close];
+    pub(crate) const OF_GLOBAL_INDEXES: [Stage; 3] = [Self::Post, Self::LookUp, Self::Install];
     pub(crate) const ALL: [Stage; 8] =
         [Self::Read, Self::Write, Self::Written, Self::Seal, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
 }
@@ -72,6 +76,9 @@ impl World {
             RouterMessage::Request { request: Request::Seal(_), .. } => (Some(Stage::Seal), None),
             RouterMessage::Request { request: Request::Poll { .. }, .. } => (Some(Stage::Poll), None),
             RouterMessage::Request { request: Request::Decide { .. }, .. } => (Some(Stage::Decide), None),
+            RouterMessage::Request { request: Request::Post(_), .. } => (Some(Stage::Post), Some(Path::Posted)),
+            RouterMessage::Request { request: Request::LookUp(_), .. } => (Some(Stage::LookUp), Some(Path::LookedUp)),
+            RouterMessage::Request { request: Request::Install(_), .. } => (Some(Stage::Install), None),
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
                 Transfer::Import { .. } => (Some(Stage::Import), None),
@@ -91,6 +98,9 @@ impl World {
         };
         self.sight(router, node, stage, path);
         self.sight(router, node, None, counters::path_of_request(message));
+        if let (Process::Node(index), RouterMessage::Request { request, .. }) = (node, message) {
+            self.sight(router, node, None, global_path_of(request, self.nodes[index].group));
+        }
     }
 
     pub(super) fn watch_node_message(&mut self, router: Process, node: Process, message: &NodeMessage) {
@@ -109,6 +119,10 @@ impl World {
                 Ok(Reply::Written(written)) if written.results.iter().any(lacked_space) => {
                     (None, Some(Path::OutOfDiskSpace))
                 }
+                Ok(Reply::Written(written)) if !written.unposted.is_empty() => {
+                    (Some(Stage::Written), Some(Path::PostingDemanded))
+                }
+                Ok(Reply::Entries(None)) => (None, Some(Path::LookupRefused)),
                 Ok(Reply::Written(written)) => {
                     (Some(Stage::Written), written.advanced_to.map(|_| Path::SnapshotAdvanced))
                 }
@@ -287,6 +301,19 @@ impl World {
         coverage.add(Path::FullDiskWait, counters.full_disk_waits);
         coverage.add(Path::LogTruncated, counters.log_truncations);
         coverage.add(Path::LogRead, counters.log_reads);
+    }
+}
+
+fn global_path_of(request: &Request, to: GroupId) -> Option<Path> {
+    match request {
+        Request::Post(post) => (post.postings.first()?.keepers[0] != to).then_some(Path::PostedToSecondKeeper),
+        Request::Read(read) => field(trusted(read.query.hint.as_ref()?), "until").map(|_| Path::PageCutOff),
+        Request::Install(install) => {
+            let (newest, others) = install.collection.global_indexes.split_last()?;
+            let is_alike = |other: &GlobalIndex| (other.index, &other.keepers) == (newest.index, &newest.keepers);
+            others.iter().any(is_alike).then_some(Path::GenerationRebuilt)
+        }
+        _ => None,
     }
 }
 
