@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from drills.chaos import checks, faults, schedule, schema
-from drills.chaos.record import APPEND, FAILED, OK, READ, UNKNOWN, Change, Fault, Operation, Probe, Record
+from drills.chaos import checks, faults, global_indexes, schedule, schema
+from drills.chaos.record import APPEND, FAILED, OK, READ, UNKNOWN, Change, Fault, Insert, Operation, Probe, Record
 
 X, Y = 0, 1
 
@@ -370,3 +370,31 @@ def test_a_seed_deals_every_fault_and_never_two_to_one_target():
     for blows in deal():
         targets = [target for _, *both in blows for target in both if target]
         assert len(targets) == len(set(targets))
+
+
+def test_an_index_that_disagrees_with_a_scan():
+    first, tied, last = ({"_id": key, "bay": 0, "length": length} for key, length in enumerate([1, 1, 2]))
+    scanned, page = [first, tied, last], {"sort": {"length": -1}, "limit": 2}
+    for answer, query in [(3, {}), ([last, first, tied], {}), ([last, first], page), ([last, tied], page)]:
+        assert global_indexes.agrees(answer, scanned, query)
+    for answer in [2, [first, last], [first, first, last]]:
+        assert not global_indexes.agrees(answer, scanned, {})
+    for answer in [[first, last], [first, tied], [last], [last, {**first, "list": []}]]:
+        assert not global_indexes.agrees(answer, scanned, page)
+    assert broken(plain(disagreements=[[{}, 2, []]])) == {"index-agrees"}
+
+
+def test_an_insert_that_waits_for_another_group():
+    def broken_by(end, acknowledged, *struck):
+        inserts = [Insert("g0", "r0", 1, end, acknowledged), Insert("g1", "r0", 20, 21), Insert("g2", "r0", 20, 21)]
+        return rules(Record(faults=[Fault("kill", [scope], 0, 10) for scope in struck], inserts=inserts))
+
+    assert broken_by(4, True, "g1") == broken_by(1.1, False, "g1", "catalog") == {"inserts-go-on"}
+    assert not broken_by(1.1, True, "g1")
+    assert not any(broken_by(4, False, *struck) for struck in (["g0"], ["g1", "r0"], ["g1", "g2"]))
+
+
+def test_a_lease_that_expired_after_its_renewal_or_came_back():
+    renewals = [plain(renewal=[1, True]), plain(renewal=[2, False])]
+    assert not rules(Record(renewals, leases=[1, 3]))
+    assert rules(Record(renewals, leases=[])) == rules(Record(renewals, leases=[1, 2])) == {"expiry"}

@@ -27,9 +27,14 @@ def main() -> int:
     parser.add_argument("--reshape", action="store_true", help="also move data, and change groups and members")
     parser.add_argument("--grey", action="store_true", help="also leave members slow, starved or half reachable")
     parser.add_argument("--backups", action="store_true", help="also take backups, and judge each as a read")
+    parser.add_argument("--global-indexes", action="store_true", help="make indexes global, and compare with scans")
+    parser.add_argument("--pipelines", action="store_true", help="also run joins and $out, and let documents expire")
+    parser.add_argument("--restores", type=int, default=0, metavar="N", help="end with N rounds of faults on restores")
     parser.add_argument("--groups", type=int, default=3, help="from 8, reads without the shard key use sightings")
     parser.add_argument("--recheck", type=Path, metavar="RECORD", help="judge a kept record instead of running")
     arguments = parser.parse_args()
+    if arguments.restores and arguments.reshape:
+        parser.error("--restores cannot be used with --reshape")
     if arguments.recheck:
         return report(Record.read(arguments.recheck), {"seed": None})
 
@@ -39,6 +44,8 @@ def main() -> int:
     kinds = [known[name] for name in arguments.faults or dealt]
     drill = Drill(arguments.seed, arguments.seconds, arguments.port, kinds, logs=evidence / "logs")
     drill.groups, drill.takes_backups, drill.record.reshaped = arguments.groups, arguments.backups, arguments.reshape
+    drill.record.has_global_indexes, drill.record.has_pipelines = arguments.global_indexes, arguments.pipelines
+    drill.restore_rounds = arguments.restores
     drill.run()
     drill.record.save(evidence / "record.json.gz")
     if failed := report(drill.record, {"seed": arguments.seed, "skipped": drill.skipped}):

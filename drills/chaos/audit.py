@@ -46,21 +46,24 @@ def ask_statuses(connections: Connections, operations: list[Operation], when: st
 
 
 def read_everything(connections: Connections, record: Record, when: str) -> None:
-    """Reads every list, by index and then by key, and counts the pallets and the stock. The last such read is the final state."""
+    """Reads every list, by index and then by key, and counts pallets and stock. The last read is the final state."""
     database = connections.any_router[schema.DATABASE]
     keys = dict.fromkeys(sorted({key for operation in record.operations for _, key, _ in operation.steps}))
     roaming = schema.ROAMING_KEYS if record.reshaped else []
     keys.update(dict.fromkeys(roaming))
-    for query, hint in [({"bay": {"$gte": 0}}, schema.BAY_INDEX), ({}, None)]:
+    ways = [([{"bay": {"$gte": 0}}], schema.BAY_INDEX), ([{}], None)]
+    if record.has_global_indexes:
+        ways.insert(0, ([{"bay": bay} for bay in range(1 + max(keys) // schema.KEYS_PER_BAY)], schema.STEADY_INDEX))
+    for queries, hint in ways:
         operation = Operation("audit", time.monotonic(), options=when)
         while operation.outcome != OK:
             try:
                 with pymongo.timeout(PATIENCE_S):
-                    documents = list(database.lists.find(query, hint=hint))
+                    documents = [each for query in queries for each in database.lists.find(query, hint=hint)]
                     for key in filter(lambda key: key < 0 and key not in roaming, keys):
                         documents += schema.home_of(key, database.lists).find()
                     if record.reshaped:
-                        documents += database.roaming.find({}, hint=hint)
+                        documents += database.roaming.find({}, hint=hint and schema.BAY_INDEX)
                         operation.letters = _read_boxes(database)
                     operation.pallets = [document["pallet"] for document in database.pallets.find()]
                     operation.stock = schema.count_stock(database)

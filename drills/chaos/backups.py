@@ -1,4 +1,7 @@
-"""Takes one backup after another while the faults strike. Each is a read of everything, and is judged as one."""
+"""Takes one backup after another while the faults strike. Each is a read of everything, and is judged as one.
+
+Restores are struck after the load, and judged by the audits.
+"""
 
 import contextlib
 import json
@@ -42,6 +45,43 @@ def taken(cluster: Cluster, record: Record) -> Iterator[None]:
         finally:
             stop.set()
         taking.result()
+
+
+def take_to_keep(cluster: Cluster) -> Path:
+    directory = cluster.scratch / "kept-backup"
+    run(cluster.binary, "backup", "--uri", cluster.uri, "--out", directory)
+    return directory
+
+
+@contextlib.contextmanager
+def restored(cluster: Cluster, record: Record, directory: Path) -> Iterator[None]:
+    """Restores over and over during a `with` block. One that a fault has interrupted must finish when run again."""
+    stop = threading.Event()
+
+    def restore() -> bool:
+        record.operations.append(operation := Operation("restore", time.monotonic()))
+        try:
+            run(cluster.binary, "restore", "--uri", cluster.uri, "--from", directory, "--drop")
+            operation.outcome = OK
+        except ClusterError as error:
+            operation.error = str(error)[-400:]
+        operation.end = time.monotonic()
+        return operation.outcome == OK
+
+    def restore_until_stopped() -> bool:
+        while True:
+            is_whole = restore()
+            if stop.wait(0 if is_whole else 0.5):
+                return is_whole
+
+    with ThreadPoolExecutor(1) as pool:
+        restoring = pool.submit(restore_until_stopped)
+        try:
+            yield
+        finally:
+            stop.set()
+        if not restoring.result() and not restore():
+            raise ClusterError(f"a restore failed with no fault in force: {record.operations[-1].error}")
 
 
 def _take(cluster: Cluster, record: Record, directory: Path) -> Operation:

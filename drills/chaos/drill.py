@@ -10,7 +10,7 @@ from pathlib import Path
 
 from drills.cluster import Cluster, ClusterError, wait_for
 
-from . import audit, backups, delay, faults, load, probes, schedule, schema
+from . import audit, backups, delay, faults, global_indexes, load, pipelines, probes, schedule, schema
 from .connections import Connections
 from .disks import Disks
 from .record import Record
@@ -27,6 +27,7 @@ class Drill:
     logs: Path
     groups: int = 3
     takes_backups: bool = False
+    restore_rounds: int = 0
     record: Record = field(default_factory=Record)
     # Why each fault that this machine cannot stage was left out.
     skipped: dict[str, str] = field(default_factory=dict)
@@ -35,6 +36,7 @@ class Drill:
         # A short log makes a member that was away resync rather than catch up, and a small cache fills store files.
         draw = random.Random(self.seed)
         settings = {"log_retention_mib": draw.choice([1, 4, 256]), "cache_mib": draw.choice([8, 8, 256])}
+        settings |= global_indexes.SETTINGS if self.record.has_global_indexes else {}
         with Cluster(self.port, groups=self.groups, routers=3, settings=settings) as cluster, Disks(cluster) as disks:
             try:
                 disks.mount_all()
@@ -55,7 +57,11 @@ class Drill:
     def _strike_under_load(self, cluster: Cluster, disks: Disks, connections: Connections, ports: dict) -> None:
         database = connections.any_router[schema.DATABASE]
         schema.create(database, sharded=bool(ports))
-        kinds = self._possible_kinds(cluster, disks)
+        if self.record.has_global_indexes:
+            global_indexes.create(database)
+        if self.record.has_pipelines:
+            pipelines.create(database)
+        self.kinds = kinds = self._possible_kinds(cluster, disks)
         if self.record.reshaped:
             schema.create_roaming(database)
             course = Course(self.seed, cluster, disks, connections, self.record)
@@ -64,6 +70,8 @@ class Drill:
             groups = sorted({process.group for process in cluster.status() if process.group})
             course, rounds = None, schedule.rounds(self.seed, kinds, groups, list(ports))
             probe_keys = probes.choose_keys(database, list(ports)) if ports else {}
+            if self.record.has_global_indexes:
+                rounds = global_indexes.with_lone_faults(rounds, self.seed, kinds, groups)
         with (
             load.applied(self.record, self.seed, cluster.uri, ports, probe_keys),
             course.running() if course else contextlib.nullcontext(),
@@ -107,6 +115,11 @@ class Drill:
         if self.record.reshaped:
             audit.count_stored(connections, self.record)
 
+        if self.record.has_pipelines:
+            pipelines.audit_leases(connections.any_router[schema.DATABASE], self.record)
+        if self.restore_rounds:
+            self._restore_under_faults(cluster, disks, connections)
+
         restart = [(faults.KINDS["reboot_everything"], None, None)]
         schedule.play(restart, f"{self.seed}/audit", cluster, disks, self.record)
         audit.ask_statuses(connections, asked, "after a reboot of everything")
@@ -115,6 +128,17 @@ class Drill:
         # What the other two members hold must be enough.
         cluster.kill(*(process for process in cluster.status() if process.state == "primary"))
         audit.read_everything(connections, self.record, "with every primary killed")
+
+    def _restore_under_faults(self, cluster: Cluster, disks: Disks, connections: Connections) -> None:
+        """Replaces everything with a backup of itself, so the audits that follow judge what was restored."""
+        directory = backups.take_to_keep(cluster)
+        groups = sorted({process.group for process in cluster.status() if process.group})
+        rounds = schedule.rounds(self.seed + 1, self.kinds, groups, [router.name for router in cluster.routers()])
+        for number, blows in enumerate(itertools.islice(rounds, self.restore_rounds), 1):
+            print(f"restores, round {number}", file=sys.stderr)
+            with backups.restored(cluster, self.record, directory):
+                schedule.play(blows, f"{self.seed}/restore/{number}", cluster, disks, self.record)
+            audit.read_everything(connections, self.record, f"after round {number} of restores")
 
     def _possible_kinds(self, cluster: Cluster, disks: Disks) -> list[faults.Kind]:
         first, second, *_ = cluster.status()

@@ -7,9 +7,11 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
-from . import probes, schema
+from . import global_indexes, probes, schema
 from .connections import Connections
-from .record import Operation, Probe, Record
+from .global_indexes import GlobalClient
+from .pipelines import PipelineClient
+from .record import Insert, Operation, Probe, Record
 from .reshaping.clients import Application, ReshapingClient
 from .workload import Client
 
@@ -25,13 +27,19 @@ def applied(record: Record, seed: int, uri: str, ports: dict[str, int], probe_ke
     """Keeps up the load for the length of a `with` block, then adds what it saw to `record`."""
     context = multiprocessing.get_context("spawn")
     stop, began = context.Event(), time.monotonic()
-    with ProcessPoolExecutor(PROCESSES + 1, context, initializer=_watch, initargs=(stop,)) as pool:
+    with ProcessPoolExecutor(PROCESSES + 2, context, initializer=_watch, initargs=(stop,)) as pool:
         try:
-            kinds = [ReshapingClient if record.reshaped else Client] * CLIENTS_PER_PROCESS
-            kinds += [Application] * (APPLICATIONS_PER_PROCESS if record.reshaped else 0)
+            extras = {
+                GlobalClient: record.has_global_indexes,
+                PipelineClient: record.has_pipelines,
+                ReshapingClient: record.reshaped,
+            }
+            kinds = [(*(extra for extra, is_wanted in extras.items() if is_wanted), Client)] * CLIENTS_PER_PROCESS
+            kinds += [(Application,)] * (APPLICATIONS_PER_PROCESS if record.reshaped else 0)
             arguments = kinds, seed, uri, list(ports.values()), began
             clients = [pool.submit(_run_clients, process, *arguments) for process in range(PROCESSES)]
             probing = pool.submit(_run_probes, uri, ports, probe_keys)
+            inserting = pool.submit(_run_inserts, uri, ports, probe_keys if record.has_global_indexes else {})
             time.sleep(3)
             record.load[0] = time.monotonic()
             yield
@@ -40,6 +48,7 @@ def applied(record: Record, seed: int, uri: str, ports: dict[str, int], probe_ke
             stop.set()
         record.operations += [operation for process in clients for operation in process.result()]
         record.probes += probing.result()
+        record.inserts += inserting.result()
 
 
 def _watch(stop) -> None:
@@ -49,8 +58,10 @@ def _watch(stop) -> None:
 
 
 def _run_clients(process: int, kinds: list, seed: int, uri: str, ports: list[int], began: float) -> list[Operation]:
-    def run(number: int, kind: type) -> list[Operation]:
-        client = kind(number, seed, connections, helpers, began)
+    """Each kind is the classes whose operations a client mixes."""
+
+    def run(number: int, kind: tuple[type, ...]) -> list[Operation]:
+        client = type("Client", kind, {})(number, seed, connections, helpers, began)
         while _running():
             client.step()
         return client.operations
@@ -73,3 +84,12 @@ def _run_probes(uri: str, ports: dict[str, int], keys: dict[tuple[str, str], int
 
     with Connections(uri, list(ports.values())) as connections, ThreadPoolExecutor(len(keys) or 1) as threads:
         return list(threads.map(run, keys))
+
+
+def _run_inserts(uri: str, ports: dict[str, int], keys: dict[tuple[str, str], int]) -> list[Insert]:
+    def run(group_and_router: tuple[str, str]) -> list[Insert]:
+        database = connections.by_port[ports[group_and_router[1]]][schema.DATABASE]
+        return global_indexes.keep_inserting(database, *group_and_router, keys[group_and_router], _running)
+
+    with Connections(uri, list(ports.values())) as connections, ThreadPoolExecutor(len(keys) or 1) as threads:
+        return [insert for inserts in threads.map(run, keys) for insert in inserts]

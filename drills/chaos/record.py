@@ -55,11 +55,17 @@ class Operation:
     berths: list | None = None
     # Ways in which a reply was wrong on its face, such as a document returned twice.
     defects: list = field(default_factory=list)
+    # `[query, its answer, a plain scan at the same snapshot]`, where the two do not fit.
+    disagreements: list = field(default_factory=list)
+    # Whether it asked for its query's plan, and that used a global index.
+    narrowed: bool = False
     # Queries that matched nothing, though their documents always exist.
     missed: list = field(default_factory=list)
     # `[box, letter]`, if it posted one; and the letters that it found in each box, once for each copy.
     posted: list | None = None
     letters: dict | None = None
+    # `[lease, whether it was still there]`, if a renewal was answered.
+    renewal: list | None = None
     # When a late copy of it was last answered.
     repeated_at: float | None = None
     # Whether it used a driver's defaults, so that its `error` is one that an application would get.
@@ -115,6 +121,17 @@ class Probe:
 
 
 @dataclass
+class Insert:
+    """One of a probe's inserts, each of which needs a keeper of a global index as well as its own group."""
+
+    group: str
+    router: str
+    start: float
+    end: float = 0.0
+    acknowledged: bool = False
+
+
+@dataclass
 class Record:
     operations: list[Operation] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
@@ -127,6 +144,11 @@ class Record:
     repairs: dict = field(default_factory=dict)
     # `[key, group]` for every key.
     placement: list = field(default_factory=list)
+    has_global_indexes: bool = False
+    inserts: list[Insert] = field(default_factory=list)
+    has_pipelines: bool = False
+    # Those that were left once the overdue had expired.
+    leases: list[int] | None = None
     # Whether the cluster was reshaped. If not, the rest is empty.
     reshaped: bool = False
     changes: list[Change] = field(default_factory=list)
@@ -147,6 +169,7 @@ class Record:
             record = cls(**json.load(file))
         record.operations = [Operation(**operation) for operation in record.operations]
         record.probes = [Probe(**probe) for probe in record.probes]
+        record.inserts = [Insert(**insert) for insert in record.inserts]
         record.faults = [Fault(**fault) for fault in record.faults]
         record.changes = [Change(**change) for change in record.changes]
         return record

@@ -24,6 +24,8 @@ DATABASE = "chaos"
 KEYS_PER_BAY = 8
 # Every append moves a document within this index, since `length` changes.
 BAY_INDEX = [("bay", 1), ("length", 1)]
+# For `--global-indexes`. Its keys never change, so a bay has few entries, where those of the other are mostly stale.
+STEADY_INDEX = [("bay", 1), ("key", -1)]
 PALLETS = 24
 SITES = 16
 STOCKS = 6

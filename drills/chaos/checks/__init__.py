@@ -1,7 +1,7 @@
 """Judges a record against the promises. Nothing here touches a cluster; PROMISES.md says which rule tests what."""
 
 from ..record import Record
-from . import availability, coverage, inventory, isolation, order, reshaping, status, writes
+from . import availability, coverage, global_indexes, inventory, isolation, order, reshaping, status, writes
 from .history import History, Violation
 
 
@@ -9,9 +9,9 @@ def judge(record: Record) -> tuple[list[Violation], dict]:
     """Returns what was broken, and counts of what was exercised."""
     history = History(record)
     exercised = coverage.count(history)
-    return [*find_violations(history), *coverage.check(exercised, record.reshaped)], exercised
+    return [*find_violations(history), *coverage.check(exercised, record)], exercised
 
 
 def find_violations(history: History) -> list[Violation]:
-    checks = (availability, writes, inventory, order, isolation, status, reshaping)
+    checks = (availability, writes, inventory, order, isolation, status, reshaping, global_indexes)
     return [violation for module in checks for violation in module.check(history)]

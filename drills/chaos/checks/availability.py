@@ -16,18 +16,18 @@ Span = tuple[float, float]
 def check(history: History) -> Iterator[Violation]:
     record = history.record
     for time, what in record.incidents:
-        yield Violation("recovers", what, [{"at": time}, *_faults_near(record, (time - 2, time))])
+        yield Violation("recovers", what, [{"at": time}, *faults_near(record, (time - 2, time))])
 
     for group, router, (start, end) in unexcused_gaps(record):
         if end - start > ELECTION_LIMIT_S:
             what = f"{group} acknowledged no write through {router} for {end - start:.1f} s"
-            yield Violation("ten-seconds", what, [{"from": start, "to": end}, *_faults_near(record, (start, end))])
+            yield Violation("ten-seconds", what, [{"from": start, "to": end}, *faults_near(record, (start, end))])
 
     for struck, bystander, outage in outages_with_bystanders(record):
         for gap in _group_gaps(record, bystander):
             if _overlap_s(gap, outage) >= SHARED_SILENCE_S and not _is_touched(record, bystander, gap):
                 what = f"{bystander} was silent for {gap[1] - gap[0]:.1f} s while {struck} was down"
-                yield Violation("others-serve", what, [{"gap": gap, "outage": outage}, *_faults_near(record, gap)])
+                yield Violation("others-serve", what, [{"gap": gap, "outage": outage}, *faults_near(record, gap)])
 
 
 def unexcused_gaps(record: Record) -> Iterator[tuple[str, str, Span]]:
@@ -75,10 +75,10 @@ def _gaps(record: Record, probes: list[Probe]) -> Iterator[Span]:
 
 
 def _is_touched(record: Record, group: str, span: Span) -> bool:
-    return any(group in fault.scopes for fault in _faults_near(record, span))
+    return any(group in fault.scopes for fault in faults_near(record, span))
 
 
-def _faults_near(record: Record, span: Span) -> list:
+def faults_near(record: Record, span: Span) -> list:
     return [fault for fault in record.faults if _overlap_s((fault.start, fault.end), span) > 0]
 
 

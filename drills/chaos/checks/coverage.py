@@ -4,8 +4,8 @@ import bisect
 from collections import Counter
 from collections.abc import Iterator
 
-from ..record import FAILED, OK, UNKNOWN
-from . import availability, reshaping
+from ..record import FAILED, OK, UNKNOWN, Record
+from . import availability, global_indexes, reshaping
 from .history import History, Violation
 
 # Low enough for a minute on two cores.
@@ -46,10 +46,17 @@ LEAST_IF_RESHAPED = {
     "ok_lookup": 20,
     "ok_last write": 20,
 }
+LEAST_IF_PIPELINES = {"ok_join": 50, "ok_$out": 5, "leases_renewed": 20, "leases_expired_first": 1}
+LEAST_IF_GLOBAL = {"ok_comparison": 100, "narrowed_reads": 5}
+LEAST_IF_GLOBAL_AND_NOT_RESHAPED = {"inserts_beside_one_fault": 50}
 
 
-def check(exercised: dict, reshaped: bool) -> Iterator[Violation]:
-    for name, least in (LEAST | LEAST_IF_RESHAPED if reshaped else LEAST).items():
+def check(exercised: dict, record: Record) -> Iterator[Violation]:
+    wanted = LEAST | (LEAST_IF_RESHAPED if record.reshaped else {})
+    wanted |= LEAST_IF_PIPELINES if record.has_pipelines else {}
+    if record.has_global_indexes:
+        wanted |= LEAST_IF_GLOBAL | ({} if record.reshaped else LEAST_IF_GLOBAL_AND_NOT_RESHAPED)
+    for name, least in wanted.items():
         if exercised.get(name, 0) < least:
             yield Violation("enough-exercised", f"{name} is {exercised.get(name, 0)}, short of {least}")
 
@@ -72,10 +79,15 @@ def count(history: History) -> dict:
             counts["unknown_outcomes"] += 1
             counts["unknown_commits"] += operation.in_transaction
             counts["unknown_that_took_effect"] += history.took_effect(operation)
+        if operation.renewal:
+            counts["leases_renewed" if operation.renewal[1] else "leases_expired_first"] += 1
         counts["failed_transactions"] += operation.outcome == FAILED
         counts["repeated_writes"] += len(operation.replies) > 1
         counts["statuses_committed"] += "committed" in answers
         counts["statuses_aborted"] += "aborted" in answers
+    if record.has_global_indexes:
+        counts["narrowed_reads"] = sum(operation.narrowed for operation in history.operations)
+        counts["inserts_beside_one_fault"] = len(list(global_indexes.inserts_beside_one_fault(record)))
     gaps_s = [end - start for _, _, (start, end) in availability.unexcused_gaps(record)]
     return {
         **dict(sorted(counts.items())),

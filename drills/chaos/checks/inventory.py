@@ -24,6 +24,16 @@ def check(history: History) -> Iterator[Violation]:
             source, target, amount = operation.transfer
             expected[source] -= amount
             expected[target] += amount
+    yield from _check_leases(history)
     for audit in history.operations:
         if audit.kind == "audit" and audit.stock not in (None, expected):
             yield Violation("stock-matches-moves", f"the stock is {audit.stock}; committed moves make it {expected}")
+
+
+def _check_leases(history: History) -> Iterator[Violation]:
+    if history.record.leases is not None:
+        leases = set(history.record.leases)
+        for operation in history.operations:
+            if operation.renewal and (operation.renewal[0] in leases) != operation.renewal[1]:
+                what = "was renewed, and has expired" if operation.renewal[1] else "had expired, and is back"
+                yield Violation("expiry", f"lease {operation.renewal[0]} {what}", [operation])
