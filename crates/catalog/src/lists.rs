@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
-use waybill_protocol::{GroupId, Timestamp};
+use waybill_protocol::{GroupId, Rule, Timestamp};
 
 use crate::Route;
 
@@ -14,7 +14,8 @@ impl Route {
     /// If the filter lists values of the shard key: for each group that owns any, a filter that lists only those. It
     /// matches the same documents there, at `time` or later.
     pub fn split_list(&self, filter: &RawDocument, time: Timestamp) -> Option<ByGroup<RawDocumentBuf>> {
-        let key = self.shard_key().filter(|key| key.paths().count() == 1 && time >= self.entry().moved_at())?;
+        let is_current = time >= self.entry().moved_at() || !Rule::SplitOnlyCurrentLists.holds();
+        let key = self.shard_key().filter(|key| key.paths().count() == 1 && is_current)?;
         self.split_filter(filter, key.paths().next().filter(|path| !path.contains('.'))?)
     }
 

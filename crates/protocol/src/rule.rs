@@ -26,6 +26,8 @@ pub enum Rule {
     ConfirmLeadership,
     /// A group whose trimmed page may have left out part of the answer is asked again.
     RefillTrimmedPages,
+    /// A list of shard keys is divided among their present owners only for a time since the last move.
+    SplitOnlyCurrentLists,
     /// A page is kept only if it was read at a time above every write so far.
     KeepOnlyCurrentPages,
     /// A kept page is dropped when a document that it fetched changes.
@@ -129,6 +131,7 @@ impl Rule {
         Rule::HideOverlay,
         Rule::ConfirmLeadership,
         Rule::RefillTrimmedPages,
+        Rule::SplitOnlyCurrentLists,
         Rule::KeepOnlyCurrentPages,
         Rule::KeptPagesHeedVersions,
         Rule::KeptPagesHeedEntries,

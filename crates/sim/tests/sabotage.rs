@@ -39,6 +39,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::DrainPrepared
         | Rule::CarryReceipts
         | Rule::HideOrphans
+        | Rule::SplitOnlyCurrentLists
         | Rule::MoveConflicts
         | Rule::KeepLedger => return catch_by_seed(rule, RESHAPE_SEEDS.start),
         Rule::DemandPostings

@@ -106,6 +106,22 @@ fn each_group_is_sent_its_own_part_of_a_list_of_shard_keys() {
 }
 
 #[test]
+fn a_snapshot_from_before_a_move_finds_a_listed_key_where_it_then_was() {
+    let mut cluster = with_parcels(|id| id);
+    let listed = find(rawdoc! { "site": { "$in": [0, 2] }, "rank": { "$lt": 3 } });
+    let read = |cluster: &mut Cluster| {
+        let listed = listed.clone();
+        numbers(&cluster.run(0, async |client| client.in_transaction(id(1)).find(listed).await).unwrap(), "_id")
+    };
+    assert_eq!(read(&mut cluster), [0, 2]);
+    for (site, to) in [(2, "g1"), (0, "g2")] {
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+        cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+    }
+    assert_eq!(read(&mut cluster), [0, 2]);
+}
+
+#[test]
 fn a_snapshot_advances_after_many_reads_of_every_group_unless_their_answer_changes() {
     for (rank, advances) in [(500, true), (-1, false)] {
         let mut cluster = with_parcels(|id| id);

@@ -128,7 +128,12 @@ impl Client {
         Form { batch_size, sort, skip, limit }: Form,
     ) -> Result<Option<Vec<Document>>, Violation> {
         let (collection, dice) = (filter.collection, &mut self.driver.dice);
-        let mut command = doc! {"find": collection.name(), "filter": filter.document(), "batchSize": batch_size};
+        let mut conditions = filter.document();
+        // Routers divide a list among its owners, and a range they do not.
+        if let Some(ids) = filter.ids.clone().filter(|ids| (1..8).contains(&(ids.end() - ids.start()))) {
+            conditions.extend(dice.chance(0.7).then(|| ("_id".to_owned(), doc! {"$in": Vec::from_iter(ids)}.into())));
+        }
+        let mut command = doc! {"find": collection.name(), "filter": conditions, "batchSize": batch_size};
         command.extend(sort.map(|(field, direction)| ("sort".to_owned(), doc! {field: direction}.into())));
         command.extend(limit.map(|limit: i32| ("limit".to_owned(), limit.into())));
         command.extend((skip > 0).then(|| ("skip".to_owned(), skip.into())));
