@@ -7,8 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionRef, DeferredWrite, GroupId, Participation, Pin, Post, StatementResult, Timestamp,
-    TransactionId, Write,
+    Attempt, CollectionRef, DeferredWrite, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId,
 };
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
@@ -31,10 +30,6 @@ pub struct Seal {
     pub contended: bool,
     /// These take effect first.
     pub deferred: Vec<DeferredWrite>,
-    /// Entries of global indexes that this group keeps. They are logged with its prepare, and stay if it aborts.
-    pub posts: Vec<Post>,
-    /// The transaction's only write, which has not been sent before. The group refuses unless it succeeds at once.
-    pub only_write: Option<Box<Write>>,
 }
 
 /// A retryable statement that a router ran as a transaction of its own, because it spans groups.

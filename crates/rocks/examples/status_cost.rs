@@ -103,8 +103,6 @@ impl Primary {
             snapshot,
             receipt: None,
             posted_at: Timestamp::ZERO,
-            posts: Vec::new(),
-            only_write: None,
             contended: false,
             pins: Vec::new(),
         }));

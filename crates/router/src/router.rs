@@ -47,8 +47,6 @@ pub struct Config {
     pub stale_entries_min: u64,
     /// That is looked for once in this many of the balancer's periods.
     pub rounds_per_wear_check: u64,
-    /// Whether their entries are written in the same transaction as the document, and not before it.
-    pub global_entries_together: bool,
     /// How far beyond its mean share of a limit each group is first asked for, in standard deviations.
     pub trim_margin: f64,
     /// A shape of read takes locks once about this many transactions in a row have gone on to write what it found.
@@ -136,7 +134,6 @@ impl Config {
             global_indexes_from_groups: 16,
             stale_entries_min: 10_000,
             rounds_per_wear_check: 60,
-            global_entries_together: false,
             trim_margin: 3.5,
             lock_reads_after: 16,
             session_idle_limit: Duration::from_secs(30 * 60),

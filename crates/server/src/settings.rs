@@ -25,7 +25,6 @@ pub struct Settings {
     pub query_disk_mib: u64,
     pub cursors_max: usize,
     pub global_indexes_from_groups: usize,
-    pub global_entries_together: bool,
     pub client_timeout_s: u64,
     pub client_buffers_mib: u64,
     pub transaction_lifetime_s: u64,
@@ -66,7 +65,6 @@ impl Default for Settings {
             query_disk_mib: 8192,
             cursors_max: 50_000,
             global_indexes_from_groups: 16,
-            global_entries_together: false,
             client_timeout_s: 60,
             client_buffers_mib: 2048,
             transaction_lifetime_s: 60,
@@ -102,7 +100,6 @@ query_memory_mib     a router's memory for all its sorts, pipelines, cursors and
 query_disk_mib       a router's disk, under TMPDIR, for the sorts and groups that do not fit there [8192]
 cursors_max          open cursors of one router; one user, or without auth one address, may have half [50000]
 global_indexes_from_groups  a collection in this many groups gets global indexes; the same on every router [16]
-global_entries_together  write their entries in the same transaction as the document, not before it [false]
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]

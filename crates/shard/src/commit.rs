@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, Participation, Post, Receipt, Rule, Seal, StatementResult,
-    Timestamp, TransactionId, Vote, Written,
+    Attempt, Ballot, CollectionRef, Decision, Failure, Receipt, Rule, Seal, StatementResult, Timestamp, TransactionId,
+    Vote,
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::global::keeper;
-use crate::halt::{Halt, Result, fail};
+use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
@@ -23,7 +22,6 @@ use crate::sealed::Unsealed;
 use crate::sessions::Fate;
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
-use crate::write::Liberties;
 
 const FENCED: &str = "its status was asked for, it was settled without its router, or its session has moved on";
 
@@ -48,18 +46,9 @@ impl Shard {
             Some(vote) => return Ok(vote),
             None => {}
         }
-        let grounds = match self.run_only_write(store, seal)? {
-            Some(participation) => self.grounds_to_refuse(store, seal, &participation)?,
-            None => Some("its write did not succeed at once"),
-        };
-        if let Some(reason) = grounds.or_else(|| self.grounds_not_to_keep(&seal.posts)) {
+        if let Some(reason) = self.grounds_to_refuse(store, seal)? {
             self.abort_open(attempt, reason);
             return Ok(self.refuse(store, id, reason)?);
-        }
-        for post in &seal.posts {
-            let collection = self.collections.known(post.collection.id).expect("just checked");
-            keeper::post(&mut self.overlay, store, collection, &post.postings)?;
-            self.effort += post.postings.len();
         }
 
         let (writes, mut locks) = self.open.remove(attempt).map(|open| (open.writes, open.locks)).unwrap_or_default();
@@ -87,40 +76,8 @@ impl Shard {
         Ok(Vote::Prepared { ballot, time })
     }
 
-    /// Returns what the group should now hold of the transaction, or `None` if the write failed or would have to wait.
-    fn run_only_write(&mut self, store: &dyn Store, seal: &Seal) -> Result<Option<Participation>, StoreError> {
-        let Some(write) = &seal.only_write else { return Ok(Some(seal.participation)) };
-        let liberties =
-            Liberties { may_advance: false, may_share: false, pins: &[], deferred: &[], rank: seal.snapshot };
-        match self.write_in_transaction(store, write, &seal.participation, seal.snapshot, seal.snapshot, liberties) {
-            Ok(Written { results, unposted, term, .. })
-                if unposted.is_empty() && matches!(results[..], [StatementResult::Done { .. }]) =>
-            {
-                Ok(Some(Participation { sequence: 1, term: Some(term), ..seal.participation }))
-            }
-            Err(Halt::Store(error)) => Err(error),
-            _ => Ok(None),
-        }
-    }
-
-    /// A generation that a later version lacks has been removed, but one that an earlier version lacks would be missed.
-    fn grounds_not_to_keep(&self, posts: &[Post]) -> Option<&'static str> {
-        let can_keep = |post: &Post| {
-            self.collections.known(post.collection.id).is_some_and(|held| {
-                held.definition.version >= post.collection.version
-                    || post.postings.iter().all(|posting| held.global_index(posting.generation).is_some())
-            })
-        };
-        let refuses = !posts.is_empty() && (self.disk_full || !posts.iter().all(can_keep));
-        refuses.then_some("it cannot store the entries of a global index")
-    }
-
-    fn grounds_to_refuse(
-        &mut self,
-        store: &dyn Store,
-        seal: &Seal,
-        participation: &Participation,
-    ) -> Result<Option<&'static str>, StoreError> {
+    fn grounds_to_refuse(&mut self, store: &dyn Store, seal: &Seal) -> Result<Option<&'static str>, StoreError> {
+        let participation = &seal.participation;
         let reason = match self.held_for(participation) {
             _ if !Rule::CountStatements.holds() => None,
             Ok(open) if open.sequence == participation.sequence && open.partial.is_empty() => None,

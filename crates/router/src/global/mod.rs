@@ -8,10 +8,8 @@ mod build;
 mod narrow;
 mod post;
 mod steward;
-mod together;
 
 pub(crate) use build::Builder;
 pub(crate) use narrow::{Candidates, Narrowing};
 pub(crate) use post::{Poster, inserted};
 pub(crate) use steward::Steward;
-pub(crate) use together::Carried;

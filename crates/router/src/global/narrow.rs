@@ -141,12 +141,6 @@ impl Narrowing {
             _ => Timestamp::MAX,
         };
         let mut groups = owners(route, &found, keys.as_ref(), owned_at);
-        // No keeper has yet seen the entries that the transaction carries.
-        if let Some(transaction) = operation.transaction().filter(|it| !it.carried.is_empty()) {
-            groups.extend(route.groups().iter().copied().filter(|&group| transaction.writes_at(group).is_some()));
-            groups.sort_unstable();
-            groups.dedup();
-        }
         // Some group must still check the query, and the time.
         groups.extend(groups.is_empty().then_some(self.values[0].keepers[0]));
         let time = found.iter().map(|entries| entries.time).min().ok_or_else(unexpected_reply)?;

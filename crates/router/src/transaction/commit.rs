@@ -35,7 +35,7 @@ impl Worker {
     /// Calls `report` as soon as the outcome is known, and tells the groups afterwards.
     pub(crate) fn commit(
         &self,
-        mut transaction: Box<Transaction>,
+        transaction: Box<Transaction>,
         receipt: Option<(GroupId, Receipt)>,
         report: impl FnOnce(Outcome) + 'static,
     ) {
@@ -46,7 +46,6 @@ impl Worker {
                 groups.push(group);
             }
         }
-        transaction.carried.assign(self, &mut groups);
         let others: Groups = transaction.groups().into_iter().filter(|group| !groups.contains(group)).collect();
         self.release(transaction.attempt, &others);
         if groups.is_empty() {
@@ -147,13 +146,6 @@ impl Commit {
             contended: self.transaction.is_contended(),
             deferred: self.transaction.copies.deferred(group),
             snapshot: self.transaction.snapshot,
-            posts: self.transaction.carried.posts_for(group),
-            only_write: self
-                .transaction
-                .only_write
-                .as_ref()
-                .filter(|(owner, _)| *owner == group)
-                .map(|(_, write)| write.clone()),
             posted_at: self.transaction.posted_at,
             receipt: self.receipt.as_ref().filter(|(home, _)| *home == group).map(|(_, receipt)| receipt.clone()),
         })

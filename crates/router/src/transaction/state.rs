@@ -6,12 +6,11 @@ use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
     Attempt, CollectionId, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
-    TransactionId, Write, WriteScope, Written,
+    TransactionId, WriteScope, Written,
 };
 
 use super::copies::Copies;
 use super::habits::WatchedReads;
-use crate::global::Carried;
 use crate::runtime::Watch;
 use crate::{CursorId, RecoveryToken, Worker};
 
@@ -25,9 +24,6 @@ pub(crate) struct Transaction {
     pub(crate) snapshot: Timestamp,
     /// By then the keepers of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
-    pub(crate) carried: Carried,
-    /// For a lone insert: its owner, which is sent it with the seal.
-    pub(crate) only_write: Option<(GroupId, Box<Write>)>,
     pub(super) age: Timestamp,
     pub(super) expires: Instant,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
@@ -83,8 +79,6 @@ impl Transaction {
             attempt: worker.process().new_attempt(),
             snapshot,
             posted_at: Timestamp::ZERO,
-            carried: Carried::default(),
-            only_write: None,
             age,
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             participants: SmallVec::new(),

@@ -13,12 +13,12 @@ use futures::channel::oneshot;
 use waybill_catalog::Route;
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Change, Document, Failure, GroupId, Posting, Receipt, Reply, Request, Statement, StatementResult, Timestamp,
-    TransactionId, Write, Yield,
+    Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId,
+    Yield,
 };
 
 use super::op::id_of;
-use super::send::{LentId, note_posted};
+use super::send::LentId;
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
@@ -99,36 +99,6 @@ impl Operation {
         known: (GroupId, Document),
     ) -> Result<StatementResult, Fault> {
         self.write_alone(route, write, Some(Home { group: known.0, id, statement, route }), Some(known)).await
-    }
-
-    /// Inserts one document and its entries in one round trip, with a seal to its owner and to each keeper at once.
-    /// `None` if that took no effect, as when the document is a duplicate or locked: the ordinary path then deals with it.
-    pub(super) async fn insert_with_entries(
-        &self,
-        route: &Arc<Route>,
-        owner: GroupId,
-        id: TransactionId,
-        statement: &Statement,
-        postings: &[Posting],
-    ) -> Result<Option<StatementResult>, Cause> {
-        let (lent, now) = (self.worker.lend_id(), self.worker.tick());
-        let mut transaction = Transaction::new(&self.worker, lent.id, now, now);
-        if !transaction.carried.try_add(&self.worker, route, postings) {
-            return Ok(None);
-        }
-        let mut write = Write {
-            collection: route.reference(),
-            scope: transaction.write_scope(owner, false, false),
-            statements: vec![statement.clone()],
-            ordered: true,
-            unvalidated: self.unvalidated,
-            posted: Vec::new(),
-        };
-        note_posted(&mut write, postings);
-        transaction.only_write = Some((owner, Box::new(write)));
-        let home = Home { group: owner, id, statement: statement.number, route };
-        let result = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
-        Ok(self.commit_with_receipt(transaction, lent, Some(home), &result).await?.then_some(result))
     }
 
     /// With a `known` document, there is no search and no upsert.

@@ -124,20 +124,6 @@ impl Operation {
         let only_locks = changes().all(|change| matches!(change, Change::Lock { .. }));
         let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run)).collect();
         let mut postings = needed.concat();
-        if let Scope::Transaction(transaction) = &mut self.scope
-            && !postings.is_empty()
-            && transaction.carried.try_add(&self.worker, route, &postings)
-        {
-            postings.clear();
-        }
-        if let (Some(id), [(group, statements)]) = (id.filter(|_| self.transaction().is_none()), &round.runs[..])
-            && let [statement @ Statement { change: Change::Insert(_), .. }] = &statements[..]
-            && !postings.is_empty()
-            && self.worker.process().config.global_entries_together
-            && let Some(result) = Box::pin(self.insert_with_entries(route, *group, id, statement, &postings)).await?
-        {
-            return Ok(smallvec![RunResult { results: Some(vec![result]), ..RunResult::unsent(*group, statements) }]);
-        }
         if self.transaction().is_none() && !postings.is_empty() && Rule::PostBeforeInserting.holds() {
             let posted = Box::pin(self.poster.post(self, route, std::mem::take(&mut postings))).await;
             if Fault::unless_moved(posted)?.is_none() {
@@ -177,12 +163,7 @@ impl Operation {
         drop(requests);
         let unposted = answers.iter_mut().filter_map(|(_, _, written)| written.as_mut());
         let unposted: Vec<_> = unposted.flat_map(|written| std::mem::take(&mut written.unposted)).collect();
-        let is_carried = match &mut self.scope {
-            _ if unposted.is_empty() => true,
-            Scope::Transaction(transaction) => transaction.carried.try_add(&self.worker, route, &unposted),
-            _ => false,
-        };
-        if !is_carried {
+        if !unposted.is_empty() {
             has_posted = true;
             Box::pin(self.post_in_transaction(route, unposted)).await?;
         }
@@ -311,7 +292,7 @@ impl Operation {
     }
 }
 
-pub(super) fn note_posted(write: &mut Write, postings: &[Posting]) {
+fn note_posted(write: &mut Write, postings: &[Posting]) {
     write.posted.extend(postings.iter().map(|posting| posting.digest(write.collection.id)));
     write.posted.sort_unstable();
 }

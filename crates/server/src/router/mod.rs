@@ -69,7 +69,6 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         balancer_period: Some(Duration::from_secs(1)),
         test_commands: settings.test_commands,
         cursors_max: settings.cursors_max,
-        global_entries_together: settings.global_entries_together,
         global_indexes_from_groups: settings.global_indexes_from_groups,
         transaction_lifetime: Duration::from_secs(settings.transaction_lifetime_s),
         ..Config::new(config.catalog.clone())

@@ -158,8 +158,6 @@ fn sharing_a_counter_does_not_let_write_skew_through() {
         groups: TWO_GROUPS.to_vec(),
         snapshot,
         posted_at: Timestamp::ZERO,
-        posts: Vec::new(),
-        only_write: None,
         receipt: None,
         contended: true,
         pins,

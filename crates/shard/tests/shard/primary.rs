@@ -242,8 +242,6 @@ impl Primary {
             snapshot,
             receipt: None,
             posted_at: Timestamp::ZERO,
-            posts: Vec::new(),
-            only_write: None,
             pins: Vec::new(),
             deferred,
         })))
