@@ -224,15 +224,20 @@ impl Worker {
             }
             // The recipient need not wait for the catalog: no request can name this version until that has it.
             self.call(current.recipient, Request::Install(next.install()), None).detach();
+            let recorded = self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace));
             while !self.store_entry(&next).await? {
                 // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
                 match route.filter(|route| route.entry().id == entry.id && route.entry().version == entry.version) {
                     Some(route) => next = route.entry().finish_turn(current, &chosen)?,
-                    None => return Ok(()),
+                    None => {
+                        // Another router met the donor's choice, and stored it first.
+                        recorded.await;
+                        return Ok(());
+                    }
                 }
             }
-            self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace)).await;
+            recorded.await;
             self.call_each(&next.holders(), |_| Request::Install(next.install())).detach();
             Ok(())
         }
