@@ -19,7 +19,8 @@ Everything after that is the code that was already tested. A stale entry costs a
 
 A page needs one more idea. Its first 23 entries name some groups, and the first entry *not* read is a boundary: any document before it is in
 one of those groups. The groups are told to stop there. If they find a full page it is the right one, and they have read
-no more documents than are returned. If not, the lookup is tried once with more entries, and then every group is asked.
+no more documents than are returned. If not, a short page is tried once with more entries, and then every group is asked. A router remembers
+such a miss for a second, since the values that miss are the dominant ones, which are asked for most.
 
 **Time was the subtle part.** Keepers and groups each pick a fresh time. The read settles on the latest change that any group
 examined, and if that is later than the lookup, the keepers are asked again at that time. Our first sketch took the router's clock afresh for
@@ -44,6 +45,21 @@ sixtieth of one index. A fill is not resumed if its router dies. Both would be t
 A router knows an insert's keys, but not an update's. The group runs the statement, and if it would gain a key that was not posted, does
 nothing and names the entries; it also looks ahead in the batch. An update with `$currentDate` needs a different entry each time and
 would never finish, so after two refusals it runs as a transaction, where the statement holds its lock and is posted afterwards.
+
+## Counting what an index saves
+
+An index is withdrawn when 20 requests for each changed key outweigh the requests that its reads save. We first counted every lookup and
+every group's read as a saving. On 60 groups at peak, the index on the depot's scans then stayed global: its newest entries were stale, so each page
+took two tries and then asked every group, and all of that was counted in its favour. Now only a query's first lookup counts. That index goes about
+1.3 s into the run.
+
+| 70,000 writes a second, `--wide`, one run each | Depot's index global | Withdrawn |
+|---|--:|--:|
+| Servers' cores | 63.5, without one router | 58.8 |
+| A depot's page, median ms | 216 | 67 |
+| A small update, median ms | 36 | 13 |
+
+The second build also had kept pages and locking reads, so not all of the difference is this.
 
 ## Arrays
 

@@ -11,7 +11,7 @@ use waybill_protocol::{Attempt, Instant, Now, RouterId};
 
 use crate::Worker;
 use crate::access::{AccessConfig, Accounts, Secrets};
-use crate::global::Steward;
+use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, Pins};
 use crate::routing::{Directory, Rosters, Routes};
@@ -104,6 +104,7 @@ pub(crate) struct Process {
     pub(crate) aborted: Counter,
     pub(crate) advanced: Counter,
     pub(crate) settled: Counter,
+    pub(crate) misses: Misses,
     pub(crate) postings: Counter,
     pub(crate) narrowed: Counter,
     pub(crate) not_narrowed: Counter,
@@ -171,6 +172,7 @@ impl Router {
             aborted: Counter::default(),
             advanced: Counter::default(),
             settled: Counter::default(),
+            misses: Misses::default(),
             postings: Counter::default(),
             narrowed: Counter::default(),
             not_narrowed: Counter::default(),

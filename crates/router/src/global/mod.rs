@@ -5,11 +5,13 @@
 
 mod account;
 mod build;
+mod misses;
 mod narrow;
 mod post;
 mod steward;
 
 pub(crate) use build::Builder;
+pub(crate) use misses::Misses;
 pub(crate) use narrow::{Candidates, Narrowing};
 pub(crate) use post::{Poster, inserted};
 pub(crate) use steward::Steward;

@@ -7,27 +7,32 @@
 //! was not asked may hold that one, and the answer stands only if the page is full.
 
 use std::cell::Cell;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use bson::spec::BinarySubtype;
 use bson::{Binary, rawdoc};
 use futures::future::try_join_all;
+use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
 use waybill_protocol::{Document, Entries, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp};
 
-use crate::Operation;
+use super::misses::QueryKind;
 use crate::error::{Fault, unexpected_reply};
 use crate::read::shared;
+use crate::{Operation, Worker};
 
 /// More entries than there are groups would point to most of them. This is for small clusters.
 const ENTRIES_AMPLE: usize = 32;
 /// Each listed value costs two requests.
 const GROUPS_PER_VALUE: usize = 4;
+const SECOND_TRY_GROWTH: usize = 3;
 
 /// How one query can use one global index.
 pub(crate) struct Narrowing {
     pub(crate) index_name: String,
+    kind: QueryKind,
     generation: IndexId,
     values: Vec<Value>,
     reverse: bool,
@@ -82,6 +87,8 @@ impl Narrowing {
         if values.is_empty() || values.len() > targets.len().div_ceil(GROUPS_PER_VALUE) {
             return None;
         }
+        let kind = (route.entry().id, global.definition.generation, &values, query.filter.len(), limit);
+        let kind = QueryKind(FxBuildHasher.hash_one(kind));
         let value = |value: Vec<u8>| {
             let (keepers, keys) = (global.definition.keepers_of(&value), KeyRange::prefixed(value));
             Value { keepers, ranges: plan.ranges.iter().filter_map(|range| range.intersection(&keys)).collect() }
@@ -95,6 +102,7 @@ impl Narrowing {
         let is_in_order = values.len() == 1 && plan.ordered && sort.is_some_and(|sort| sort.paths().next().is_some());
         Some(Self {
             index_name: global.spec.name().to_owned(),
+            kind,
             generation: global.definition.generation,
             values,
             reverse: plan.reverse,
@@ -104,11 +112,20 @@ impl Narrowing {
         })
     }
 
-    /// How many entries each try reads. A page's first try has a few to spare, for inserts that have yet to commit.
+    /// How many entries each try reads. A page's first try has a few to spare, for inserts that have yet to commit, and it
+    /// has a second only if that would still spare some groups.
     pub(crate) fn tries(&self) -> impl Iterator<Item = usize> + use<> {
-        let first = self.page.map(|page| page + page / 8 + 1);
-        let last = self.entries_max.max(2 * first.unwrap_or(0));
-        first.into_iter().chain([last])
+        let first = self.page.map_or(self.entries_max, |page| page + page / 8 + 1);
+        std::iter::once(first).chain(Some(SECOND_TRY_GROWTH * first).filter(|&second| second <= self.entries_max))
+    }
+
+    pub(crate) fn is_worth_trying(&self, worker: &Worker) -> bool {
+        !worker.process().misses.includes(self.kind, worker.now().instant)
+    }
+
+    pub(crate) fn note_miss(&self, worker: &Worker) {
+        worker.process().not_narrowed.increment();
+        worker.process().misses.note(self.kind, worker.now().instant);
     }
 
     /// `None` if the index cannot say, or would spare few groups.

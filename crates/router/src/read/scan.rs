@@ -139,6 +139,7 @@ impl Scan {
     ) -> Result<Self, Fault> {
         if targets.len() > 1
             && let Some(narrowing) = Narrowing::plan(&route, &plan.query, plan.limit, first_time(operation), targets)
+            && narrowing.is_worth_trying(&operation.worker)
         {
             for entries in narrowing.tries() {
                 let time = first_time(operation);
@@ -157,7 +158,7 @@ impl Scan {
                     return scan.begin(operation, pages).await;
                 }
             }
-            operation.worker.process().not_narrowed.increment();
+            narrowing.note_miss(&operation.worker);
         }
         Self::open_in(operation, route, plan, targets).await
     }
