@@ -16,6 +16,7 @@ The budget bounds one call into the query engine. Nearly every hole was a loop a
 | 110,000 unique keys, inserted and deleted under new `_id`s | An election in the sixth round: the check walked every dead entry. | It leaps over long runs, and refuses the third round. |
 | An `updateMany` in a transaction that changes none of 700,000 matches | An election at the commit. Those locks had no size, but the prepare record lists them. | They count towards the 32 MiB. |
 | 40 costly updates queued on one document | An election, since woken writers ran with no break. | After a tenth of a second they join the backlog. |
+| 24 transactions of 25 MiB, committed at once | An election, since votes and decisions never waited. | They do after a tenth of a second. All commit, and a bystander waits 3 s. |
 | Shared increments | A decision wrote whole documents, and parsed filters, that nothing had counted. | Documents count, and filters are not parsed. |
 | A scan over 900 MB of dead index keys | A bystander waited 1.9 s. | 0.6 s. Long keys count as work, and so do a range's hidden copies. |
 | A validator of nearly 16 MiB | The catalog's entry had no room to record a move. | Options, indexes and bounds have limits that leave room. |
@@ -51,4 +52,4 @@ and the seed passes. The check also used to skip twins, and now counts them.
   restore, but the cost is still there. Places named by shard key would remove it.
 - Sixty reads at once of a 15 MB document take 12 s, since a node drops replies past 64 MiB and routers ask again.
 - `Usage` is still not paged, and a client may still resend a request that has stopped a primary.
-- Each of the first three passes found something new, so a fourth with other ideas may too.
+- Nearly every pass found something new, the last among them. So the class is not yet exhausted.

@@ -147,3 +147,17 @@ def test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead(cluster, clie
             db.c.find_one()
         assert sum(write.result().modified_count for write in writes) == 40
     assert cluster.process(cluster.primary("g0"))["term"] == term
+
+
+def test_large_transactions_that_commit_at_once_leave_the_primary_time_to_lead(client, db):
+    db.c.create_index("a")
+    written = threading.Barrier(20, timeout=60)
+
+    def write(key):
+        with client.start_session() as session, session.start_transaction():
+            db.c.insert_one({"_id": key, "a": list(range(100_000))}, session=session)
+            written.wait()
+
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(write, range(20)))
+    assert db.c.count_documents({}) == 20

@@ -12,6 +12,8 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
+use crate::edit::ROW_OVERHEAD_BYTES;
+use crate::effort::TRANSACTION_BYTES_PER_ROW;
 use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
@@ -52,6 +54,7 @@ impl Shard {
         }
 
         let (writes, mut locks) = self.open.remove(attempt).map(|open| (open.writes, open.locks)).unwrap_or_default();
+        self.effort += writes.bytes / TRANSACTION_BYTES_PER_ROW;
         let pins = pinned(seal).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
         locks.extend(pins.filter(|lock| self.locks.acquire(lock.clone(), Mode::Pin, attempt)));
         let edits = writes.edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
@@ -191,6 +194,8 @@ impl Shard {
         }
         let doubt_at = self.now.instant + self.config.decision_overdue;
         let contents = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
+        let rows = contents.locks.len() + contents.edits.iter().map(|edit| edit.stored.entries.len()).sum::<usize>();
+        self.effort += rows * ROW_OVERHEAD_BYTES / TRANSACTION_BYTES_PER_ROW;
         self.overlay.count_operation();
         match committed_at {
             Some(time) => self.carry_out(store, contents, time, Secrecy::Decided)?,

@@ -21,6 +21,10 @@ pub(crate) const ROWS_PER_STATEMENT: usize = 8;
 pub(crate) const KEYS_PER_ROW: usize = 16;
 /// What one step of a move, or of a new primary's start, may ask of the query engine before it gives way.
 pub(crate) const STEP_WORK_MAX: usize = 20_000_000;
+/// Of a transaction's size, as it is sealed or decided.
+pub(crate) const TRANSACTION_BYTES_PER_ROW: usize = 1 << 10;
+/// About a tenth of a second. After it, even work that others are waiting for gives way.
+const TURNS_WITHOUT_BREAK_MAX: usize = 16;
 const BYTES_PER_ROW: usize = 8 << 10;
 /// Other work that has waited this long goes ahead of transactions, so it cannot starve.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -45,11 +49,15 @@ impl Shard {
         outcome
     }
 
-    /// Votes and decisions never wait for a break: others are waiting for their locks.
+    /// Votes and decisions wait for a break only once it is overdue: others are waiting for their locks.
     pub(crate) fn run_or_defer(&mut self, store: &dyn Store, task: Task) -> Result<(), StoreError> {
-        if (self.break_is_due() || self.waiting.has_backlog())
-            && matches!(task.request, Request::Read(_) | Request::Write(_) | Request::Measure(_))
-        {
+        let waits = match task.request {
+            Request::Read(_) | Request::Write(_) | Request::Measure(_) => {
+                self.break_is_due() || self.waiting.has_backlog()
+            }
+            _ => self.break_is_overdue(),
+        };
+        if waits {
             self.counters.backlogged += 1;
             let rank = self.rank(&task);
             self.park(task, Wait::Backlog(rank));
@@ -73,6 +81,10 @@ impl Shard {
         self.effort > self.config.rows_per_turn as usize / 2
     }
 
+    pub(crate) fn break_is_overdue(&self) -> bool {
+        self.effort > TURNS_WITHOUT_BREAK_MAX * self.config.rows_per_turn as usize
+    }
+
     /// Lower goes first. Work that has had a turn already takes its place behind what has come since.
     fn rank(&self, task: &Task) -> Instant {
         let in_transaction = match &task.request {
@@ -80,7 +92,8 @@ impl Shard {
                 write.statements.len() <= SHORT_BATCH && matches!(write.scope, WriteScope::Transaction { .. })
             }
             Request::Read(read) => read.resume.is_none() && matches!(read.time, ReadTime::At(_)),
-            _ => false,
+            Request::Measure(_) => false,
+            _ => true,
         };
         if in_transaction { self.now.instant } else { self.now.instant + HEAD_START }
     }

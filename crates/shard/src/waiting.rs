@@ -19,8 +19,6 @@ use crate::prefetch::{Prefetch, PrefetchId};
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
-/// How much work may be done without a break for the sake of a queue's order: about a tenth of a second.
-const WOKEN_WRITERS_ROWS_MAX: usize = 16_000;
 /// A transaction that has waited this long for a lock counts as stalled, and an older waiter may wound it.
 const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
 
@@ -193,7 +191,7 @@ impl Shard {
         while let Some(ticket) = self.locks.next_woken() {
             if let Some(task) = self.waiting.take(&mut self.locks, ticket) {
                 // A writer that is put off loses its place in the queue, which is better only than an election.
-                if matches!(task.request, Request::Read(_)) || self.effort > WOKEN_WRITERS_ROWS_MAX {
+                if matches!(task.request, Request::Read(_)) || self.break_is_overdue() {
                     self.run_or_defer(store, task)?;
                 } else {
                     self.run(store, task)?;
