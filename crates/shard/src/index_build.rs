@@ -15,7 +15,7 @@ use waybill_protocol::{CollectionId, Failure, IndexId, Instant, Timestamp};
 use waybill_storage::{IndexEntry, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, Collections, Index};
-use crate::documents::DocumentScan;
+use crate::documents::{DocumentScan, Version};
 use crate::edit::index_keys;
 use crate::effort::{STEP_WORK_MAX, rows_in};
 use crate::halt::{Halt, Result, fail};
@@ -42,6 +42,12 @@ impl Takeovers {
     pub(crate) fn of(collections: &Collections, now: Instant) -> Self {
         Self { builds: collections.unbuilt_indexes().map(|build| (build, None)).collect(), due: now + TAKEOVER_DELAY }
     }
+}
+
+/// The documents for one step.
+struct Stretch {
+    documents: Vec<(DocumentKey, Version)>,
+    following: Option<DocumentKey>,
 }
 
 impl Shard {
@@ -122,10 +128,33 @@ impl Shard {
             Some(Some(entry)) if !self.outbox.is_committed(*entry) => return Ok(None),
             _ => drop(self.takeovers.builds.remove(&name)),
         }
+        let Some(stretch) = self.read_for_build(store, collection.id(), next)? else { return Ok(None) };
         self.config.activity.begin("building an index", Some(collection.clone()), None);
-        let stepped = self.build_step(store, collection, index, since, next);
+        let stepped = self.build_step(store, collection, index, since, stretch);
         self.config.activity.end();
         Ok(stepped?.or_else(|| (takeovers > 0).then(|| unmoved(0))))
+    }
+
+    /// `None` while the documents are on their way from disk.
+    fn read_for_build(
+        &mut self,
+        store: &dyn Store,
+        collection: CollectionId,
+        next: &[u8],
+    ) -> Result<Option<Stretch>, StoreError> {
+        let end = prefix_end(&collection_prefix(collection));
+        let rows_max = self.turns.rows(self.now.instant).min(self.config.rows_per_turn / 4) as usize;
+        self.prefetches.read_step(store, (next, rows_max), self.now.instant, |store| {
+            let mut scan = DocumentScan::new(self.overlay.view(store), next.to_vec(), end, false, Timestamp::MAX);
+            let (mut documents, mut rows) = (Vec::new(), 0);
+            while rows <= rows_max
+                && let Some((key, version)) = scan.next()?
+            {
+                rows += 1 + rows_in(version.body.as_ref().map_or(0, |body| body.len()));
+                documents.push((key, version));
+            }
+            Ok(Stretch { documents, following: scan.next()?.map(|(key, _)| key) })
+        })
     }
 
     /// Returns the build's new state, if it moved.
@@ -135,19 +164,8 @@ impl Shard {
         collection: &CollectionState,
         index: &Index,
         since: Timestamp,
-        next: &[u8],
+        Stretch { documents, following }: Stretch,
     ) -> Result<Option<Build>, StoreError> {
-        let end = prefix_end(&collection_prefix(collection.id()));
-        let mut scan = DocumentScan::new(self.overlay.view(store), next.to_vec(), end, false, Timestamp::MAX);
-        let (mut documents, mut rows) = (Vec::new(), 0);
-        while rows <= self.turns.rows(self.now.instant).min(self.config.rows_per_turn / 4) as usize
-            && let Some((key, version)) = scan.next()?
-        {
-            rows += 1 + rows_in(version.body.as_ref().map_or(0, |body| body.len()));
-            documents.push((key, version));
-        }
-        let following = scan.next()?.map(|(key, _)| key);
-        drop(scan);
         let effort_before = self.effort;
         for (done, (key, version)) in documents.iter().enumerate() {
             let stop_here = || (done > 0).then(|| Build::Running { since, next: key.bytes().clone(), takeovers: 0 });

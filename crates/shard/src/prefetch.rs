@@ -23,6 +23,10 @@ pub(crate) const READ_AHEAD: usize = 3;
 /// How often a read, or each statement of a batch, may be parked for a miss.
 const PARKS_MAX: usize = 16;
 const CROWD: usize = 64;
+/// A step's first prefetch covers all of it, unless that is the index which names its documents.
+const STEP_MISSES_MAX: usize = 3;
+/// Steps that missed are remembered until they are tried again, which those of abandoned work never are.
+const STEPS_MAX: usize = 64;
 
 /// Reads to repeat away from the primary's thread, in any order. When all have ended, well or not, hand back `id`.
 #[derive(Debug)]
@@ -33,34 +37,76 @@ pub struct Prefetch {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PrefetchId {
-    pub(crate) term: Term,
-    pub(crate) ticket: Ticket,
+    term: Term,
+    serial: u64,
 }
 
 /// The prefetches that have not ended, including those of requests that have been cancelled.
-#[derive(Default)]
 pub(crate) struct Prefetches {
+    term: Term,
+    begun: u64,
     unsent: VecDeque<Prefetch>,
-    began: BTreeMap<Ticket, Instant>,
+    /// When each began, and the request that is parked for it.
+    running: BTreeMap<u64, (Instant, Option<Ticket>)>,
+    /// Oldest first.
+    steps: VecDeque<MissedStep>,
+}
+
+struct MissedStep {
+    position: Vec<u8>,
+    times: usize,
+    prefetch: u64,
 }
 
 impl Prefetches {
-    pub(crate) fn begin(&mut self, prefetch: Prefetch, now: Instant) {
-        self.began.insert(prefetch.id.ticket, now);
-        self.unsent.push_back(prefetch);
+    pub(crate) fn new(term: Term) -> Self {
+        Self { term, begun: 0, unsent: VecDeque::new(), running: BTreeMap::new(), steps: VecDeque::new() }
+    }
+
+    pub(crate) fn begin(&mut self, misses: Vec<Miss>, parked: Option<Ticket>, now: Instant) {
+        self.begun += 1;
+        self.running.insert(self.begun, (now, parked));
+        self.unsent.push_back(Prefetch { id: PrefetchId { term: self.term, serial: self.begun }, misses });
     }
 
     pub(crate) fn poll(&mut self) -> Option<Prefetch> {
         self.unsent.pop_front()
     }
 
-    pub(crate) fn end(&mut self, ticket: Ticket) {
-        self.began.remove(&ticket);
+    /// Returns the request that was parked for it.
+    pub(crate) fn end(&mut self, id: PrefetchId) -> Option<Ticket> {
+        (id.term == self.term).then(|| self.running.remove(&id.serial))??.1
     }
 
     /// Since when a crowd of them has been waiting. A few that are old may only be long scans.
     pub(crate) fn backlog_began(&self) -> Option<Instant> {
-        self.began.values().nth(CROWD).copied()
+        self.running.values().nth(CROWD).map(|&(began, _)| began)
+    }
+
+    /// Reads about `rows` rows for a step of long work that goes by a timer. `None` means that they are on their way
+    /// from disk, and that the step should be tried again at the same `position`.
+    pub(crate) fn read_step<T>(
+        &mut self,
+        store: &dyn Store,
+        (position, rows): (&[u8], usize),
+        now: Instant,
+        read: impl FnOnce(&dyn Store) -> Result<T, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let found = self.steps.iter().position(|step| step.position == position);
+        if found.is_some_and(|at| self.running.contains_key(&self.steps[at].prefetch)) {
+            return Ok(None);
+        }
+        let times = found.and_then(|at| self.steps.remove(at)).map_or(0, |step| step.times);
+        let Some(cached) = (times < STEP_MISSES_MAX).then(|| Cached::new(store, rows)).flatten() else {
+            return read(store).map(Some);
+        };
+        match read(&cached) {
+            Err(StoreError::Miss) => self.begin(cached.into_misses(), None, now),
+            read => return read.map(Some),
+        }
+        self.steps.drain(..self.steps.len().saturating_sub(STEPS_MAX));
+        self.steps.push_back(MissedStep { position: position.to_vec(), times: times + 1, prefetch: self.begun });
+        Ok(None)
     }
 }
 
@@ -79,8 +125,12 @@ impl<'a> Cached<'a> {
             Request::Write(write) => write.statements.len(),
             _ => 0,
         };
-        let store = (times_parked < PARKS_MAX * statements).then(|| store.cached())??;
-        Some(Self { store, rows_read: Cell::new(0), misses: RefCell::default() })
+        (times_parked < PARKS_MAX * statements).then(|| Self::new(store, 0))?
+    }
+
+    /// It reads ahead as if it had read this many rows already.
+    fn new(store: &'a dyn Store, rows: usize) -> Option<Self> {
+        Some(Self { store: store.cached()?, rows_read: Cell::new(rows), misses: RefCell::default() })
     }
 
     pub(crate) fn into_misses(self) -> Vec<Miss> {

@@ -169,7 +169,7 @@ impl Shard {
             often_shared: Contention::default(),
             hotspots: Default::default(),
             waiting: Waiting::default(),
-            prefetches: Prefetches::default(),
+            prefetches: Prefetches::new(term),
             sightings: Sightings::new(config.cache_bytes / 16),
             turns: Turns::new(config.rows_per_turn),
             routers: Routers::default(),
@@ -247,12 +247,8 @@ impl Shard {
     }
 
     pub fn handle_prefetched(&mut self, store: &dyn Store, now: Now, id: PrefetchId) -> Result<(), StoreError> {
-        if id.term != self.term {
-            return Ok(());
-        }
         self.now = now;
-        self.prefetches.end(id.ticket);
-        if let Some(task) = self.waiting.take(&mut self.locks, id.ticket) {
+        if let Some(task) = self.prefetches.end(id).and_then(|ticket| self.waiting.take(&mut self.locks, ticket)) {
             self.run_or_defer(store, task)?;
         }
         self.run_woken(store)

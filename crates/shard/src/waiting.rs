@@ -15,7 +15,6 @@ use waybill_storage::{Miss, Store, StoreError};
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
-use crate::prefetch::{Prefetch, PrefetchId};
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
@@ -161,8 +160,7 @@ impl Shard {
             }
             Wait::Disk(ref mut misses) => {
                 self.counters.disk_waits += 1;
-                let prefetch = Prefetch { id: PrefetchId { term: self.term, ticket }, misses: std::mem::take(misses) };
-                self.prefetches.begin(prefetch, self.now.instant);
+                self.prefetches.begin(std::mem::take(misses), Some(ticket), self.now.instant);
                 NEVER
             }
             Wait::ToRead(ref key) | Wait::ToWrite(ref key) => {

@@ -133,3 +133,29 @@ fn a_request_is_answered_even_if_no_prefetch_works() {
     assert_eq!(served.page.matched, DOCUMENTS as u64);
     assert!(served.rows_waited_for > 0);
 }
+
+#[test]
+fn an_index_is_built_without_waiting_for_the_disk() {
+    let mut primary = cold_primary();
+    let disk = Disk { rows: primary.store.clone(), in_memory: RefCell::default(), reads: Cell::new(0) };
+    let (store, mut prefetched_rows) = (Reader { disk: &disk, may_wait: true }, 0);
+    primary.collection.version += 1;
+    let spec = bytes(rawdoc! { "key": { "depot": 1 }, "name": "depot" });
+    primary.collection.indexes.push(Index { id: IndexId(99), spec });
+    let collection = primary.collection.clone();
+    primary.send(Request::Install(Install { collection, unless_empty: None, floor: Default::default() }));
+    let built = primary.send(Request::AwaitIndex { collection: primary.collection.id, index: IndexId(99) });
+    for _ in 0..100 {
+        primary.now.instant = primary.now.instant + std::time::Duration::from_millis(3);
+        primary.shard.handle_timeout(&store, primary.now).unwrap();
+        if let Some(Prefetch { id, misses }) = primary.shard.poll_prefetch() {
+            let before = disk.reads.get();
+            misses.iter().for_each(|miss| miss.repeat(&store).unwrap());
+            prefetched_rows += disk.reads.get() - before;
+            primary.shard.handle_prefetched(&store, primary.now, id).unwrap();
+        }
+    }
+    primary.replicate();
+    primary.answer(built).unwrap().unwrap();
+    assert_eq!((prefetched_rows, disk.reads.get()), (DOCUMENTS as usize, DOCUMENTS as usize));
+}
