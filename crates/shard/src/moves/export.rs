@@ -110,6 +110,7 @@ impl Shard {
         let answer = packed.map(|parcel| Transferred::Parcel { parcel, left: outbound.left(), busy: self.is_busy() });
         match (&answer, &mut outbound.carrier) {
             (Ok(answer), Some(carrier)) => (carrier.parcels, carrier.last) = (step.sequence + 1, Some(answer.clone())),
+            (Err(Halt::Wait(_)), _) => {}
             _ => outbound.change_carrier(None),
         }
         self.moves.outbound.insert(name, outbound);

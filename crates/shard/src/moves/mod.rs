@@ -33,12 +33,15 @@ use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
 use crate::shard::Shard;
+use crate::waiting::Wait;
 
 /// Beside live traffic, whatever request arrives during a step has to wait for it.
 const GENTLE_STEPS_IN_ONE: usize = 32;
 /// Where a round trip takes long for everyone, a step may be larger, or a move would all but stop. This is several
 /// times what a row costs, so that a step's own cost cannot make the next one grow without end.
 const MICROS_PER_ROW: u128 = 150;
+/// How soon a step looks again for documents that it has asked of the disk.
+const DISK_PAUSE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Moves {
     outbound: Outbounds,
@@ -168,14 +171,17 @@ impl Shard {
         }
     }
 
+    /// Asks to wait while the documents are on their way from disk.
     fn stretch(
         &mut self,
         store: &dyn Store,
         walk: &Walk,
         limits: Limits,
         chosen: impl Fn(&DocumentKey) -> bool,
-    ) -> Result<Stretch, StoreError> {
-        let stretch = walk.stretch(self.overlay.view(store), &mut self.documents, limits, chosen)?;
+    ) -> Result<Stretch> {
+        let read = |store: &dyn Store| walk.stretch(self.overlay.view(store), &mut self.documents, limits, chosen);
+        let stretch = self.prefetches.read_step(store, (walk.next(), limits.rows), self.now.instant, read)?;
+        let stretch = stretch.ok_or(Wait::Until(self.now.instant + DISK_PAUSE))?;
         self.effort += stretch.effort;
         Ok(stretch)
     }

@@ -66,6 +66,10 @@ impl Walk {
         Self { by_listing: false, next: Bytes::copy_from_slice(&prefix), end: prefix_end(&prefix).into() }
     }
 
+    pub(super) fn next(&self) -> &[u8] {
+        &self.next
+    }
+
     pub(super) fn position(self) -> Bytes {
         self.next
     }
@@ -84,7 +88,7 @@ impl Walk {
     ) -> Result<Stretch, StoreError> {
         let mut stretch = Stretch { documents: Vec::new(), rest: None, passed: 0, effort: 0 };
         let (mut rows, mut entries, mut bytes) = (0, 0, 0);
-        let mut source = self.source(view, limits);
+        let (mut source, mut has_missed) = (self.source(view, limits), false);
         while let Some((position, key, found)) = source.next()? {
             if rows + entries / KEYS_PER_ROW >= limits.rows.max(1) || bytes >= limits.bytes {
                 stretch.rest = Some(self.resumed_at(&position));
@@ -92,7 +96,14 @@ impl Walk {
             }
             stretch.passed += u64::from(!matches!(found, Found::Dead | Found::Version(None)));
             let body = match found {
-                Found::Listed if chosen(&key) => documents.at(view, &key, Timestamp::MAX, false)?.body,
+                Found::Listed if chosen(&key) => match documents.at(view, &key, Timestamp::MAX, false) {
+                    // It goes on, so that all the documents that it lacks are fetched together.
+                    Err(StoreError::Miss) => {
+                        has_missed = true;
+                        None
+                    }
+                    version => version?.body,
+                },
                 Found::Version(body) => body.filter(|_| chosen(&key)),
                 Found::Listed | Found::Dead => {
                     entries += 1;
@@ -104,7 +115,7 @@ impl Walk {
             stretch.documents.extend(body.map(|body| Visit { key, body, position }));
         }
         stretch.effort = rows + entries / KEYS_PER_ROW + rows_in(bytes);
-        Ok(stretch)
+        if has_missed { Err(StoreError::Miss) } else { Ok(stretch) }
     }
 
     fn source<'a>(&self, view: View<'a>, limits: Limits) -> Source<'a> {
