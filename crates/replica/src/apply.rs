@@ -23,7 +23,8 @@ pub(crate) struct Applier {
     /// look damaged in turn, that would destroy the data.
     pub(crate) damage: Option<String>,
     applying: Option<Applying>,
-    gathering_until: Instant,
+    /// When a backlog was last cleared, and how much the log had been given by then.
+    cleared: (Instant, u64),
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +43,11 @@ impl Applier {
 const SLICE_BYTES: usize = 1 << 20;
 /// Entries gather for this long. Rows that replace each other are then written once.
 const GATHER: Duration = Duration::from_millis(25);
+/// Nothing reads a backup's store, so a busy one waits longer, unless a slice fills first. Most of a small write's cost
+/// is bringing the memtables back into the processor's cache.
+const BACKUP_GATHER: Duration = Duration::from_millis(200);
+/// This many entries within `GATHER` make it busy. A quiet one stays level with its primary.
+const BUSY_ENTRIES: u64 = 8;
 /// How soon to look again at a write that is overdue, or that others are waiting for.
 const RECHECK: Duration = Duration::from_millis(1);
 
@@ -51,7 +57,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let can_apply = self.applied() < self.majority_committed() && !self.applier.full && self.store_need().is_none();
         let may_gather = if self.leading.is_some() { self.is_primary() } else { self.following.caught_up };
         let earliest = if self.applier.is_busy() { self.now + RECHECK } else { self.now };
-        let due = if may_gather { self.applier.gathering_until.max(earliest) } else { earliest };
+        let (cleared_at, appended_then) = self.applier.cleared;
+        let is_busy = self.applied().0 + BUSY_ENTRIES <= self.majority_committed().0;
+        let has_room = self.log().appended_bytes() - appended_then < SLICE_BYTES as u64;
+        let gathered_at =
+            cleared_at + if self.leading.is_none() && is_busy && has_room { BACKUP_GATHER } else { GATHER };
+        let due = if may_gather { gathered_at.max(earliest) } else { earliest };
         (can_apply || self.applier.is_busy()).then_some(due)
     }
 
@@ -87,7 +98,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.applier.applying = Some(Applying { through, changes_roster });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {
-                self.applier.gathering_until = self.now + GATHER;
+                self.applier.cleared = (self.now, self.log().appended_bytes());
             }
         }
         if self.leading.is_some() && self.store_need().is_some() {

@@ -39,6 +39,7 @@ pub struct Log<F> {
     /// The last entries: all that are not yet durable, and earlier ones up to the limit.
     cache: VecDeque<Bytes>,
     cached_bytes: usize,
+    appended_bytes: u64,
     cache_bytes_max: usize,
     /// The last entry that has been put in a job, and the last whose job is done.
     issued_index: u64,
@@ -88,6 +89,7 @@ impl<F: LogFiles> Log<F> {
             segments: Segments::new(config.segment_bytes, recovered.segments, &listing),
             cache: VecDeque::new(),
             cached_bytes: 0,
+            appended_bytes: 0,
             cache_bytes_max: config.cache_bytes,
             issued_index: recovered.index.last(),
             durable_index: recovered.index.last(),
@@ -164,6 +166,7 @@ impl<F: LogFiles> Log<F> {
         }
         self.index.put(position, &entry, 0);
         self.cached_bytes += cache_cost(&entry);
+        self.appended_bytes += entry.len() as u64;
         self.cache.push_back(entry);
     }
 
@@ -267,6 +270,11 @@ impl<F: LogFiles> Log<F> {
     /// To within a segment.
     pub fn bytes_after(&self, index: LogIndex) -> u64 {
         self.segments.bytes_after(index.0)
+    }
+
+    /// Since it was opened.
+    pub fn appended_bytes(&self) -> u64 {
+        self.appended_bytes
     }
 
     pub fn file_reads(&self) -> u64 {
