@@ -39,7 +39,16 @@ def sample(processes):
                 written[kind] += int((task / "io").read_text().split()[3])
             except OSError:
                 pass  # The thread has ended.
-    return {"ms": time.time() * 1000, "cpu": cpu, "written": written, "resident": resident}
+    return {"ms": time.time() * 1000, "cpu": cpu, "written": written, "resident": resident, "machine": machine()}
+
+
+def machine():
+    """Totals that tell a slower machine from a slower server: time stolen by its host, and its disk's writes."""
+    ticks = [int(word) for word in pathlib.Path("/proc/stat").read_text().split()[1:9]]
+    totals = collections.Counter(stolen=ticks[7], busy=sum(ticks) - ticks[3] - ticks[4])
+    for line in pathlib.Path("/proc/diskstats").read_text().splitlines():
+        totals.update(writes=int(line.split()[7]), write_ms=int(line.split()[10]))
+    return totals
 
 
 def work_beside(kind, uri, stop, rounds):
@@ -90,9 +99,11 @@ def describe(report, samples, directory):
         return
     for number, minute in enumerate(report["minutes"]):
         cpu = sum(spent("cpu", began + number * 60_000, 60).values())
-        resident = min(samples, key=lambda s: abs(s["ms"] - began - (number + 1) * 60_000))["resident"] // MIB
         tail = "/".join(f"{minute[f'txn_{name}_ms']:.1f}" for name in ("p50", "p99", "p999"))
-        print(f"  minute {number + 1}: {cpu} us/write, {resident} MiB, p50/p99/p99.9 {tail}")
+        first, last = (min(samples, key=lambda s: abs(s["ms"] - began - n * 60_000)) for n in (number, number + 1))
+        used = last["machine"] - first["machine"]
+        host = f"{used['stolen'] / used['busy']:.0%} stolen, {used['write_ms'] / max(used['writes'], 1):.2f} ms a disk write"
+        print(f"  minute {number + 1}: {cpu} us/write, {last['resident'] // MIB} MiB, p50/p99/p99.9 {tail}; {host}")
 
     def upkeep_us(second):
         cpu = spent("cpu", second["unix_ms"], 1)
