@@ -41,7 +41,7 @@ pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
-pub use session::{LiveSession, SessionCursor, SessionPage};
+pub use session::{LiveSession, NameFilter, NameHash, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
 pub use write::{
     Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,

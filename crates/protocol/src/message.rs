@@ -6,8 +6,8 @@ use waybill_document::Error;
 
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
-    Install, Lead, LiveSession, Lookup, MemberId, Page, Participation, Pin, Placement, Post, Read, RequestId, Roster,
-    RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Term, Timestamp,
+    Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post, Read, RequestId,
+    Roster, RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Term, Timestamp,
     TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
@@ -66,8 +66,9 @@ pub enum Request {
     /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
     /// with an error if the ID is fenced or too old.
     Recall { id: TransactionId, statement: u32, collection: CollectionRef },
-    /// The sessions that have written here lately, from this one on. Answered with `Sessions`.
-    ListSessions { from: SessionCursor },
+    /// The sessions that have written here lately, from this one on. With `name`, those that have not written to
+    /// it may be left out. Answered with `Sessions`.
+    ListSessions { from: SessionCursor, name: Option<NameHash> },
     /// Takes in what another group listed. Answered with `Done`.
     AdoptSessions(Vec<LiveSession>),
     /// A step in moving a range or removing a group. Answered with `Transferred`.

@@ -1,5 +1,6 @@
 //! What a group passes on about its sessions, when a write that it ran could be sent again to another group.
 
+use bson::RawBsonRef;
 use serde::{Deserialize, Serialize};
 
 use crate::{SessionId, StatementResult, Timestamp};
@@ -12,6 +13,41 @@ pub struct LiveSession {
     pub highest: u64,
     pub used_at: Timestamp,
     pub receipts: Vec<(u32, StatementResult)>,
+    pub names: NameFilter,
+}
+
+/// Stands for a collection's `database.collection`, by which a late copy of a write would be routed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameHash(u64);
+
+/// A Bloom filter of the names that a session has sent retryable writes to, so that a change to one collection need not
+/// pass on the sessions of all the others. Each session sets different bits for a name, so a false match is one
+/// session's alone: about one in a thousand with five names, and one in twenty with twenty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameFilter(u128);
+
+impl NameHash {
+    pub fn of(namespace: &str) -> Self {
+        Self(waybill_document::key::hash(RawBsonRef::String(namespace)) as u64)
+    }
+}
+
+impl NameFilter {
+    pub const ALL: Self = Self(u128::MAX);
+
+    pub fn of(session: SessionId, name: NameHash) -> Self {
+        let id = u128::from_be_bytes(session.0);
+        let mixed = ((id >> 64) as u64 ^ id as u64 ^ name.0).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        Self([57, 50, 43].into_iter().fold(0, |bits, shift| bits | 1 << (mixed >> shift & 127)))
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn includes(self, other: Self) -> bool {
+        self.and(other) == self
+    }
 }
 
 /// A place in a listing of sessions, which may be part-way through one's receipts.

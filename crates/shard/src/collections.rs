@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
-use waybill_protocol::{Collection, CollectionId, CollectionRef, Failure, GlobalIndex, IndexId, Timestamp};
+use waybill_protocol::{
+    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, IndexId, NameFilter, NameHash, SessionId, Timestamp,
+};
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
 use crate::dropped::Dropped;
@@ -30,6 +32,7 @@ pub(crate) struct Collections {
 #[derive(Clone)]
 pub(crate) struct CollectionState {
     pub(crate) definition: Collection,
+    name: NameHash,
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
     coming_shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,
@@ -76,6 +79,7 @@ impl CollectionState {
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
         let validator = Validator::parse(trusted(&definition.options))?.map(Arc::new);
         Ok(Self {
+            name: NameHash::of(&definition.namespace),
             definition,
             shard_key: shard_key.map(Arc::new),
             coming_shard_key: coming_shard_key.map(Arc::new),
@@ -175,6 +179,12 @@ impl Collections {
 
     pub(crate) fn all_live(&self) -> impl Iterator<Item = &Arc<CollectionState>> {
         self.by_id.values().filter(|state| !state.definition.dropped)
+    }
+
+    /// The name that a session used for this version of a collection. Another version may have had any.
+    pub(crate) fn names_in(&self, collection: CollectionRef, session: SessionId) -> NameFilter {
+        let held = self.known(collection.id).filter(|held| held.definition.version == collection.version);
+        held.map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
     }
 
     /// Whether it is live, or has been dropped but its documents are still here.

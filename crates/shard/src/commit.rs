@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, Receipt, Rule, Seal, StatementResult, Timestamp, TransactionId,
-    Vote,
+    Attempt, Ballot, CollectionRef, Decision, Failure, NameFilter, Receipt, Rule, Seal, StatementResult, Timestamp,
+    TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -226,10 +226,11 @@ impl Shard {
                 self.stage_edit(edit, time, secrecy);
             }
         }
-        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), time)?;
+        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), NameFilter::default(), time)?;
         if let Some(Receipt { id, statement, result, collection }) = contents.receipt {
             self.note_receipt(collection.id, id.session);
-            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], time)?;
+            let names = self.collections.names_in(collection, id.session);
+            self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], names, time)?;
         }
         self.locks.release(contents.locks, contents.attempt);
         self.counters.transactions_committed += 1;

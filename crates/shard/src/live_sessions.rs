@@ -6,12 +6,14 @@
 
 use std::collections::VecDeque;
 
-use waybill_protocol::{Instant, LiveSession, SessionCursor, SessionId, SessionPage, Timestamp};
+use waybill_protocol::{
+    Instant, LiveSession, NameFilter, NameHash, Receipt, SessionCursor, SessionId, SessionPage, Timestamp,
+};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::halt::{Result, damaged};
 use crate::keys;
-use crate::sessions::used_at;
+use crate::sessions::usage;
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
@@ -36,17 +38,26 @@ impl Shard {
         &mut self,
         store: &dyn Store,
         from: SessionCursor,
+        name: Option<NameHash>,
         progress: &mut Progress,
     ) -> Result<SessionPage> {
         let arrived = *progress.arrival_time.get_or_insert(self.timeline.clock());
-        if let Some(lock) = self.sealed.receipt_prepared_by(arrived) {
+        let matters = |receipt: &Receipt| {
+            is_for(name, receipt.id.session, self.collections.names_in(receipt.collection, receipt.id.session))
+        };
+        if let Some(lock) = self.sealed.receipt_prepared_by(arrived, matters) {
             return Err(Wait::ToRead(lock).into());
         }
-        Ok(self.session_page(store, from)?)
+        Ok(self.session_page(store, from, name)?)
     }
 
-    pub(crate) fn session_page(&mut self, store: &dyn Store, from: SessionCursor) -> Result<SessionPage, StoreError> {
-        let (ids, next) = self.live_session_ids(store, from.session, |_| true)?;
+    pub(crate) fn session_page(
+        &mut self,
+        store: &dyn Store,
+        from: SessionCursor,
+        name: Option<NameHash>,
+    ) -> Result<SessionPage, StoreError> {
+        let (ids, next) = self.live_session_ids(store, from.session, |id, _, names| is_for(name, id, names))?;
         let (mut sessions, mut next, mut room) = (Vec::new(), next.map(SessionCursor::start_of), PAGE_BYTES);
         for id in ids {
             if room == 0 {
@@ -94,7 +105,7 @@ impl Shard {
             }
         }
         let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !self.disk_full) else { return Ok(()) };
-        let (ids, next) = self.live_session_ids(store, from, |used| used < idle_since)?;
+        let (ids, next) = self.live_session_ids(store, from, |_, used, _| used < idle_since)?;
         for id in ids {
             self.sessions.take(self.overlay.view(store), id)?.retire(&mut self.overlay);
         }
@@ -105,12 +116,12 @@ impl Shard {
         Ok(())
     }
 
-    /// A turn's worth of those whose last use is `wanted`, and where to go on from.
+    /// A turn's worth of those that are `wanted`, by their last use and their names, and where to go on from.
     fn live_session_ids(
         &self,
         store: &dyn Store,
         from: SessionId,
-        wanted: impl Fn(Timestamp) -> bool,
+        wanted: impl Fn(SessionId, Timestamp, NameFilter) -> bool,
     ) -> Result<(Vec<SessionId>, Option<SessionId>), StoreError> {
         let start = keys::session(from);
         let scan =
@@ -122,8 +133,13 @@ impl Shard {
                 return Ok((ids, Some(id)));
             }
             examined += 1;
-            ids.extend(wanted(used_at(rows.value())?).then_some(id));
+            let (used_at, names) = usage(rows.value())?;
+            ids.extend(wanted(id, used_at, names).then_some(id));
         }
         Ok((ids, None))
     }
+}
+
+fn is_for(name: Option<NameHash>, session: SessionId, names: NameFilter) -> bool {
+    name.is_none_or(|name| names.includes(NameFilter::of(session, name)))
 }

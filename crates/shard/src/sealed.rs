@@ -164,10 +164,10 @@ impl SealedTransactions {
         self.receipts.range((id, 0)..=(id, u32::MAX)).next().map(|&(id, statement)| LockKey::Receipt(id, statement))
     }
 
-    /// The lock to wait on, if a transaction that was prepared by this time is carrying out any retryable write.
-    pub(crate) fn receipt_prepared_by(&self, time: Timestamp) -> Option<LockKey> {
+    /// The lock to wait on, if a transaction that was prepared by this time is carrying out a retryable write that `matters`.
+    pub(crate) fn receipt_prepared_by(&self, time: Timestamp, matters: impl Fn(&Receipt) -> bool) -> Option<LockKey> {
         let carriers = self.by_attempt.values().filter(|sealed| sealed.prepared_at <= time);
-        let receipt = carriers.filter_map(|sealed| sealed.receipt.as_ref()).next()?;
+        let receipt = carriers.filter_map(|sealed| sealed.receipt.as_ref()).find(|receipt| matters(receipt))?;
         Some(LockKey::Receipt(receipt.id, receipt.statement))
     }
 

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{LiveSession, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId};
+use waybill_protocol::{LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId};
 use waybill_storage::{Store, StoreError};
 
 use crate::cache::Cache;
@@ -53,6 +53,8 @@ struct Head {
     /// `highest` had receipts, and they went when the session fell idle.
     receipts_expired: bool,
     used_at: Timestamp,
+    /// Since it was last idle, here or in a group that passed it on.
+    names: NameFilter,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -152,10 +154,11 @@ impl Sessions {
         overlay: &mut Overlay,
         id: TransactionId,
         receipts: Receipts,
+        names: NameFilter,
         time: Timestamp,
     ) -> Result<(), StoreError> {
         let mut session = self.take(overlay.view(store), id.session)?;
-        session.commit(store, overlay, id.number, receipts, time)?;
+        session.commit(store, overlay, id.number, receipts, names, time)?;
         self.put_back(session);
         Ok(())
     }
@@ -228,9 +231,11 @@ impl Session {
         overlay: &mut Overlay,
         number: u64,
         receipts: Receipts,
+        names: NameFilter,
         time: Timestamp,
     ) -> Result<(), StoreError> {
         let committed = receipts.is_empty() || any_applied(&receipts);
+        self.add_names(overlay, names, time);
         self.record(store, overlay, number, receipts, time)?;
         self.change_block(store, overlay, number, |block| {
             if committed {
@@ -242,7 +247,7 @@ impl Session {
     /// What another group needs in order to take over this session's writes: from `from`, until `room` bytes are used
     /// up. Also returns where the rest begins, if there is any.
     pub(crate) fn summary(&self, from: SessionCursor, room: &mut usize) -> (LiveSession, Option<SessionCursor>) {
-        let Head { highest, used_at, .. } = self.head;
+        let Head { highest, used_at, names, .. } = self.head;
         let first = if (from.session, from.number) == (self.id, highest) { from.statement } else { 0 };
         // A later receipt for the same statement replaces an earlier one.
         let latest: BTreeMap<_, _> =
@@ -252,7 +257,7 @@ impl Session {
             let earlier = self.earlier_receipts.range(from..).next().map(|(&statement, result)| (statement, result));
             latest.into_iter().chain(earlier).min_by_key(|(statement, _)| *statement)
         };
-        let mut summary = LiveSession { id: self.id, highest, used_at, receipts: Vec::new() };
+        let mut summary = LiveSession { id: self.id, highest, used_at, names, receipts: Vec::new() };
         for (statement, result) in std::iter::successors(next(first), |(last, _)| next(last.checked_add(1)?)) {
             if *room == 0 {
                 return (summary, Some(SessionCursor { session: self.id, number: highest, statement }));
@@ -277,8 +282,9 @@ impl Session {
             None => true,
         };
         let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
+        let has_new_names = self.add_names(overlay, other.names, other.used_at);
         if self.has_passed(number) || number == self.head.highest && news.is_empty() {
-            return Ok(false);
+            return Ok(has_new_names);
         }
         let committed = any_applied(&news) && self.fate(overlay.view(store), number)? == Fate::Undecided;
         self.record(store, overlay, number, news, other.used_at)?;
@@ -294,6 +300,7 @@ impl Session {
     pub(crate) fn retire(mut self, overlay: &mut Overlay) {
         self.head.receipts_expired |= !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
         self.drop_receipts(overlay);
+        self.head.names = NameFilter::default();
         overlay.put_record(keys::idle_session(self.id), &self.head);
         overlay.delete_record(keys::session(self.id));
     }
@@ -304,8 +311,20 @@ impl Session {
             receipts: Vec::new(),
             earlier_receipt_rows: 0,
             receipts_expired: true,
+            names: NameFilter::default(),
             ..self.head
         })
+    }
+
+    /// Whether any is new.
+    fn add_names(&mut self, overlay: &mut Overlay, names: NameFilter, time: Timestamp) -> bool {
+        let is_new = !self.head.names.includes(names);
+        if is_new {
+            (self.head.names, self.head.used_at) = (self.head.names.and(names), self.head.used_at.max(time));
+            self.is_changed = true;
+            overlay.put_record(keys::session(self.id), &self.head);
+        }
+        is_new
     }
 
     /// The caller saves the head.
@@ -386,9 +405,9 @@ impl Session {
     }
 }
 
-/// For a session's row.
-pub(crate) fn used_at(row: &[u8]) -> Result<Timestamp, StoreError> {
-    decode_row::<Head>(row).map(|head| head.used_at)
+/// When the session whose row this is was last used, and for which names.
+pub(crate) fn usage(row: &[u8]) -> Result<(Timestamp, NameFilter), StoreError> {
+    decode_row::<Head>(row).map(|head| (head.used_at, head.names))
 }
 
 fn any_applied(receipts: &Receipts) -> bool {

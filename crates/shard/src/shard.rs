@@ -424,8 +424,8 @@ impl Shard {
             Request::Recall { id, statement, collection } => {
                 (Reply::Receipt(self.recall(store, *id, *statement, *collection)?), self.gate_on_all())
             }
-            Request::ListSessions { from } => {
-                let page = self.list_sessions(store, *from, progress)?;
+            Request::ListSessions { from, name } => {
+                let page = self.list_sessions(store, *from, *name, progress)?;
                 (Reply::Sessions(page), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::AdoptSessions(sessions) => {

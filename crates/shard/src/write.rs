@@ -60,7 +60,8 @@ impl Shard {
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
             self.note_receipt(write.collection.id, id.session);
-            session.commit(store, &mut self.overlay, id.number, receipts, self.timeline.clock())?;
+            let names = self.collections.names_in(write.collection, id.session);
+            session.commit(store, &mut self.overlay, id.number, receipts, names, self.timeline.clock())?;
         }
         self.sessions.put_back(session);
         ran.map(|unposted| Written {

@@ -92,7 +92,8 @@ impl Worker {
                 _ => groups[id.0 as usize % groups.len()],
             };
             let mut entry = CollectionEntry::new(namespace, id, group, Some(found.entry())).with_options(options)?;
-            entry.retries_after = entry.retries_after.max(self.pass_on_receipts(&holders, &[group]).await?);
+            entry.retries_after =
+                entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
             created = self.store_entry(&entry).await?;
         }
     }
@@ -144,7 +145,9 @@ impl Worker {
                         return Err(unexpected_reply());
                     };
                     let mut next = entry.finish_relocation(relocation, &chosen.collection);
-                    let passed = self.pass_on_receipts(&[relocation.donor], &next.layout.receipt_holders()).await?;
+                    let passed = self
+                        .pass_on_receipts(Some(namespace), &[relocation.donor], &next.layout.receipt_holders())
+                        .await?;
                     next.retries_after = next.retries_after.max(passed);
                     next
                 }

@@ -90,7 +90,8 @@ impl Worker {
         self.pass_on_fences(id).await?;
         // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
         if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
-            self.pass_on_receipts(&[elder.id], &[id]).await?;
+            let nothing = self.process().routes.system(SystemCollection::Nothing);
+            self.pass_on_receipts(Some(&nothing.entry().namespace), &[elder.id], &[id]).await?;
         }
         let (filter, joined) = (rawdoc! { "_id": i64::from(id.0) }, rawdoc! { "$set": { "joining": false } });
         self.replace_in_catalog(groups, filter, joined).await.map(drop)

@@ -88,7 +88,8 @@ impl Worker {
         if let Some(replaced) = &arrival.replaced {
             self.call_each(&arrival.holders, |_| Request::Install(target.evict(replaced))).all().await?;
         }
-        let retries_after = target.retries_after.max(self.pass_on_receipts(&arrival.holders, &holders).await?);
+        let retries_after =
+            target.retries_after.max(self.pass_on_receipts(Some(&target.namespace), &arrival.holders, &holders).await?);
         let time = self.tick();
         // A source at any other version is part of some later rename.
         if let Some(source) = self.load_route(&arrival.from).await?.as_deref().map(Route::entry)

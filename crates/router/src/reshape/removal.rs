@@ -202,7 +202,7 @@ impl Worker {
         }
         let heir = self.active_groups().await?[0];
         // That includes the receipts of writes that found no collection, which every other group has too.
-        let retries_after = self.pass_on_receipts(&[closed], &[heir]).await?;
+        let retries_after = self.pass_on_receipts(None, &[closed], &[heir]).await?;
         for namespace in namespaces {
             while let Some(route) = self.load_finished(&namespace).await?.filter(|route| route.entry().involves(closed))
             {

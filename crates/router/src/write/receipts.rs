@@ -1,34 +1,50 @@
 //! Passing receipts on, when a write that one group ran would now be routed to another.
 //!
-//! Invariant: before a group serves keys that another served, it knows the other's live sessions. So it answers a repeat
-//! of their latest writes, and refuses late copies of earlier ones. Copies from idle sessions are stopped by their age.
+//! Invariant: before a group serves keys that another served, it knows the other's live sessions that have
+//! written under that name. So it answers a repeat of their latest writes, and refuses late copies of earlier ones.
+//! Copies from idle sessions are stopped by their age.
 
+use futures::future::try_join_all;
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Reply, Request, SessionCursor, Timestamp};
+use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, Timestamp};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::{Operation, Worker};
 
 impl Worker {
     /// Call it once `from` have stopped taking the writes in question, and before `to` start. It may be repeated. The
-    /// result is the least that `CollectionEntry::retries_after` may then be.
-    pub(crate) async fn pass_on_receipts(&self, from: &[GroupId], to: &[GroupId]) -> Result<Timestamp, Cause> {
-        let mut retries_after = Timestamp::ZERO;
+    /// result is the least that `CollectionEntry::retries_after` may then be. Without a `namespace`, it is for all.
+    pub(crate) async fn pass_on_receipts(
+        &self,
+        namespace: Option<&str>,
+        from: &[GroupId],
+        to: &[GroupId],
+    ) -> Result<Timestamp, Cause> {
         // A name that had no entry is given one that names the catalog's group, which has no clients' receipts.
-        for &donor in from.iter().filter(|&&donor| donor != GroupId::CATALOG) {
-            let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
-            let mut next = Some(SessionCursor::FIRST).filter(|_| !recipients.is_empty());
-            while let Some(from) = next {
-                let Reply::Sessions(page) = self.call(donor, Request::ListSessions { from }, None).await.reply()?
-                else {
-                    return Err(unexpected_reply());
-                };
-                if !page.sessions.is_empty() {
-                    self.call_each(&recipients, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
-                }
-                (next, retries_after) = (page.next, retries_after.max(page.complete_from));
+        let (donors, name) = (from.iter().filter(|&&donor| donor != GroupId::CATALOG), namespace.map(NameHash::of));
+        let times = try_join_all(donors.map(|&donor| self.pass_on_receipts_of(donor, name, to))).await?;
+        Ok(times.into_iter().max().unwrap_or(Timestamp::ZERO))
+    }
+
+    async fn pass_on_receipts_of(
+        &self,
+        donor: GroupId,
+        name: Option<NameHash>,
+        to: &[GroupId],
+    ) -> Result<Timestamp, Cause> {
+        let recipients: Vec<_> = to.iter().copied().filter(|&group| group != donor).collect();
+        let (mut next, mut retries_after) =
+            (Some(SessionCursor::FIRST).filter(|_| !recipients.is_empty()), Timestamp::ZERO);
+        while let Some(from) = next {
+            let Reply::Sessions(page) = self.call(donor, Request::ListSessions { from, name }, None).await.reply()?
+            else {
+                return Err(unexpected_reply());
+            };
+            if !page.sessions.is_empty() {
+                self.call_each(&recipients, |_| Request::AdoptSessions(page.sessions.clone())).all().await?;
             }
+            (next, retries_after) = (page.next, retries_after.max(page.complete_from));
         }
         Ok(retries_after)
     }

@@ -240,3 +240,28 @@ fn a_later_move_to_the_same_group_carries_only_the_sessions_that_are_news_there(
     copies.iter().chain([&from_another_group]).for_each(|sent| drop(sent.deliver_late(&mut cluster).unwrap()));
     assert!(cluster.counts().is_empty());
 }
+
+#[test]
+fn a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it() {
+    let mut cluster = Cluster::with_sites();
+    let write = |session: u32| insert(rawdoc! { "site": session as i32 % 3, "count": 1 });
+    let copies: Vec<_> = (1..=300).map(|session| Sent::new(&cluster, id(session), write(session))).collect();
+    copies.iter().for_each(|sent| drop(sent.deliver(&mut cluster).unwrap()));
+    let shard = |cluster: &mut Cluster, namespace: &'static str| {
+        cluster.requests.clear();
+        cluster
+            .run(0, async move |client| {
+                client.begin().await?.drop_collection(namespace).await?;
+                client.begin().await?.shard_collection(namespace, bytes(rawdoc! { "_id": "hashed" }), false).await
+            })
+            .unwrap();
+        let adopted = |(_, request): &(_, Request)| {
+            if let Request::AdoptSessions(sessions) = request { sessions.len() } else { 0 }
+        };
+        cluster.requests.iter().map(adopted).sum::<usize>()
+    };
+    assert!(shard(&mut cluster, "freight.new") + shard(&mut cluster, "freight.new") < 10);
+    assert!(shard(&mut cluster, STOCK) >= 300);
+    copies.iter().for_each(|sent| drop(sent.deliver_late(&mut cluster).unwrap()));
+    assert!(cluster.counts().is_empty());
+}

@@ -186,7 +186,7 @@ impl Shard {
         parcel: &mut Parcel,
     ) -> Result<()> {
         if let Some(from) = carrier.next_session {
-            let page = self.session_page(store, from)?;
+            let page = self.session_page(store, from, None)?;
             (parcel.sessions, carrier.next_session) = (page.sessions, page.next);
             return Ok(());
         }
