@@ -7,6 +7,8 @@
     $fleet load --name peak -- --rate 70000 --seconds 600 --docs 5000000    # `waybill bench`; leaves logs/peak.json
     $fleet load --name go --stock ./stock-driver -- --rate 70000 --wide     # the Go job
     $fleet kill g0-a; $fleet cut host1,host2; $fleet mend                   # for drills/fleet.py
+    $fleet grow                                # adds the --spare groups, and shows progress until the data is even
+    $fleet drain g7
     $fleet down
 
 The last --routers machines each hold a router and a load generator. The others are dealt to three zones. A group has one
@@ -133,7 +135,7 @@ def await_groups(args, me):
     while True:
         with contextlib.suppress(OSError):
             reply = listed = run_on_admin(me, args.port, "listShards", 1)
-            groups = [(group, members) for group, members in groups_of(args).items() if group != "catalog"]
+            groups = list(groups_of(args).items())[: args.groups - args.spare]
             missing = [f"{group}/{addresses(members)}" for group, members in groups if f"{group}/".encode() not in listed]
             if not missing:
                 return
@@ -142,6 +144,31 @@ def await_groups(args, me):
         if time.monotonic() > deadline:
             sys.exit(f"the groups were not all added within {PATIENCE_S} s; the last reply was {reply}")
         time.sleep(0.5)
+
+
+def grow(args):
+    """On the first router's machine, adds the spare groups and waits for the balancer. Elsewhere, does nothing."""
+    groups = list(groups_of(args).items())[args.groups - args.spare : args.groups]
+    *others, last = (f"{group}/{addresses(members)}" for group, members in groups)
+    for group in others:
+        reshape(args, "add-group", group)
+    reshape(args, "add-group", last, "--wait")
+
+
+def drain(args):
+    """On the first router's machine, removes a group. Elsewhere, does nothing."""
+    reshape(args, "remove-group", args.group)
+
+
+def reshape(args, verb, *words):
+    """Each line of progress is given the time, to set beside the generators' timeline."""
+    if args.hosts[args.index] == routers_of(args)[0]:
+        command = [args.waybill, "cluster", verb, "--uri", uri_of(routers_of(args), args.port), *words]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+            for line in process.stdout:
+                print(f"{time.time():.1f} {line}", end="", flush=True)
+        if process.returncode:
+            sys.exit(process.returncode)
 
 
 def run_on_admin(host, port, command, value):
@@ -254,12 +281,13 @@ def main():
     parser.add_argument("--hosts", type=host_names, required=True, metavar="HOST,...", help="host[0-9] stands for ten")
     parser.add_argument("--routers", type=int, required=True, help="how many of the last hosts hold routers")
     parser.add_argument("--groups", type=int, required=True)
+    parser.add_argument("--spare", type=int, default=0, help="how many of the last groups `up` starts, but only `grow` adds")
     parser.add_argument("--index", type=int, help="this machine's place in --hosts, from 0")
     parser.add_argument("--port", type=int, default=7017, help="the routers'; nodes use the ones just above it")
     parser.add_argument("--waybill", type=pathlib.Path, default="target/release/waybill")
     parser.add_argument("--logs", type=pathlib.Path, default="logs", help="also for reports and process numbers")
     steps = parser.add_subparsers(required=True)
-    functions = (up, status, uri, load, kill, cut, mend, down, sample)
+    functions = (up, status, uri, load, grow, drain, kill, cut, mend, down, sample)
     parsers = {step: steps.add_parser(step.__name__, help=step.__doc__) for step in functions}
     for step, step_parser in parsers.items():
         step_parser.set_defaults(step=step)
@@ -273,10 +301,13 @@ def main():
     parsers[load].add_argument("flags", nargs="*", help="the generator's, after --; they describe the whole job")
     parsers[kill].add_argument("name", help="such as g0-a, or router")
     parsers[cut].add_argument("others", type=host_names, metavar="HOST,...")
+    parsers[drain].add_argument("group")
     args = parser.parse_args()
+    if not (args.step is grow) <= args.spare < max(args.groups, 1):
+        parser.error("--spare must leave a group, and `grow` needs one")
     if args.step is not sample and not 1 <= args.routers <= len(args.hosts) - 3:
         parser.error("there must be a machine for a router, and three for nodes")
-    if args.step in (up, load, cut) and args.index not in range(len(args.hosts)):
+    if args.step in (up, load, grow, drain, cut) and args.index not in range(len(args.hosts)):
         parser.error("--index must be this machine's place in --hosts")
     args.step(args)
 

@@ -22,13 +22,15 @@ def test_each_machine_starts_its_part_and_the_generators_share_a_job(tmp_path, m
     monkeypatch.setenv("WAYBILL_MARK_DIR", str(marks := Path(tempfile.mkdtemp(dir="/dev/shm"))))
 
     def on_each(*step):
-        layout = [sys.executable, "-S", FLEET, "--hosts", hosts, "--routers=2", "--groups=2", "--waybill", WAYBILL]
+        layout = [sys.executable, "-S", FLEET, "--hosts", hosts, "--routers=2", "--groups=3", "--spare=1", "--waybill", WAYBILL]
         commands = [[*layout, f"--index={index}", f"--logs={tmp_path / str(index)}", *step] for index in range(MACHINES)]
         assert [process.wait() for process in list(map(subprocess.Popen, commands))] == [0] * MACHINES
 
     try:
         on_each("up", "--new", "--own-address", "--data", tmp_path / "data", "--set=cache_mib=16")
         on_each("load", "--name=peak", "--", "--rate=200", "--seconds=2", "--docs=500")
+        on_each("grow")
+        on_each("drain", "g0")
     finally:
         on_each("down")
         shutil.rmtree(marks)
