@@ -26,7 +26,8 @@ def test_a_log_file_is_set_aside_at_its_limit():
 
 def aged_marks(cluster):
     marks = [Path(process["mark_file"]) for process in cluster.processes() if process["kind"] == "node"]
-    files = list(marks[0].parent.glob(".".join(marks[0].name.split(".")[:2]) + ".*"))
+    files = list(Path("/dev/shm").glob(".".join(marks[0].name.split(".")[:2]) + ".*"))
+    files += [mark for folder in files if folder.is_dir() and not folder.is_symlink() for mark in folder.iterdir()]
     assert set(marks) < set(files)
     for file in files:
         os.utime(file, (time.time() - 3600,) * 2, follow_symlinks=False)
@@ -36,6 +37,7 @@ def aged_marks(cluster):
 def test_the_marks_of_a_deleted_cluster_are_cleared_away_and_no_others():
     with Cluster.running(groups=1) as stopped:
         with Cluster.running(groups=1) as deleted:
+            deleted.run("replace", "g0-a")
             deleted.run("down")
             orphans = aged_marks(deleted)
             (deleted.directory / "cluster.toml").rename(deleted.directory / "gone")

@@ -112,12 +112,9 @@ impl Layout {
     /// Removes all but the logs of a cluster that has stopped.
     pub(crate) fn erase(&self) -> anyhow::Result<()> {
         for process in self.processes_past_and_present() {
-            let Kind::Node { group, member } = process.kind else { continue };
+            let Kind::Node { .. } = process.kind else { continue };
             Some(self.data_dir(&process)).filter(|dir| dir.exists()).map(std::fs::remove_dir_all).transpose()?;
-            Some(self.mark_file(&process, group, member))
-                .filter(|file| file.exists())
-                .map(std::fs::remove_file)
-                .transpose()?;
+            super::marks::remove(self, &process);
         }
         let _ = std::fs::remove_file(super::marks::link(self));
         Ok(std::fs::remove_file(self.file())?)

@@ -1,4 +1,5 @@
-//! Clearing away the restart marks of clusters whose directories have been deleted.
+//! Clearing away the restart marks of clusters whose directories have been deleted, and of nodes that have been
+//! replaced or removed and then deleted.
 //!
 //! Marks must outlast their processes, and live apart from the data, so deleting a cluster leaves them until a reboot.
 //! Each cluster leaves a link to its directory beside them, and every `cluster up` looks for links that lead nowhere.
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use waybill_server::MARK_DIR;
 
-use super::layout::Layout;
+use super::layout::{Kind, Layout, Process};
 
 /// A directory may be out of sight only for a moment, or only from here.
 const GRACE: Duration = Duration::from_secs(10 * 60);
@@ -29,17 +30,37 @@ pub(super) fn tidy(layout: &Layout) {
 
     let mut clusters = BTreeMap::<_, Vec<_>>::new();
     for entry in fs::read_dir(MARK_DIR).into_iter().flatten().flatten() {
-        if let ["waybill", cluster, .., "mark" | "home"] =
-            *entry.file_name().to_string_lossy().split('.').collect::<Vec<_>>()
-        {
-            clusters.entry(cluster.to_owned()).or_default().push(entry.path());
+        match *entry.file_name().to_string_lossy().split('.').collect::<Vec<_>>() {
+            ["waybill", cluster, .., "mark" | "home"] => {
+                clusters.entry(cluster.to_owned()).or_default().push(entry.path())
+            }
+            // A replacement's folder. It is listed after its mark, since it can go only once it is empty.
+            ["waybill", cluster, _] if entry.file_type().is_ok_and(|kind| kind.is_dir()) => {
+                let marks = fs::read_dir(entry.path()).into_iter().flatten().flatten().map(|mark| mark.path());
+                clusters.entry(cluster.to_owned()).or_default().extend(marks.chain([entry.path()]));
+            }
+            _ => {}
         }
     }
     for (name, mut files) in clusters {
         if is_deleted(&name) && files.iter().all(|file| is_idle(file)) {
             files.sort_by_key(|file| file.is_symlink());
-            files.iter().for_each(|file| _ = fs::remove_file(file));
+            files.iter().for_each(|file| _ = fs::remove_file(file).or_else(|_| fs::remove_dir(file)));
         }
+    }
+    let present: Vec<_> = layout.processes().into_iter().map(|process| process.name).collect();
+    for past in layout.processes_past_and_present().iter().filter(|process| !present.contains(&process.name)) {
+        if !layout.data_dir(past).exists() {
+            remove(layout, past);
+        }
+    }
+}
+
+/// For a node that will never run again.
+pub(super) fn remove(layout: &Layout, process: &Process) {
+    if let Kind::Node { group, member } = process.kind {
+        let _ = fs::remove_file(layout.mark_file(process, group, member));
+        let _ = Some(layout.mark_dir(process)).filter(|dir| dir != Path::new(MARK_DIR)).map(fs::remove_dir);
     }
 }
 

@@ -99,6 +99,7 @@ fn give_up(layout: &Layout, old: &Process, new: &Process) -> anyhow::Result<()> 
         latest.replacements.pop();
         latest.save()?;
         std::fs::remove_dir_all(layout.data_dir(new))?;
+        super::marks::remove(layout, new);
     }
     bail!("{} was not replaced: {reason}", old.name)
 }
