@@ -34,7 +34,7 @@ pub struct Arrival {
 /// The collection that had the name, and must be dropped.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Replaced {
-    id: CollectionId,
+    pub id: CollectionId,
     version: u64,
 }
 

@@ -1,5 +1,7 @@
 //! What a group knows of a collection. The catalog is the authority; routers carry its definitions to the groups.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CollectionId, Document, GlobalIndex, IndexId, Ownership, Timestamp};
@@ -66,6 +68,20 @@ pub struct Install {
     /// The router's clock, which the group's rises to. So whatever is done under a definition has a later time than
     /// the catalog's record of it, and a backup can read the catalog and the documents at one time.
     pub floor: Timestamp,
+}
+
+/// Every collection with an id up to `through` has been dropped, or will never be made, except for these.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survivors {
+    pub through: CollectionId,
+    pub ids: BTreeSet<CollectionId>,
+}
+
+impl Survivors {
+    /// No collection has the id zero.
+    pub fn rules_out(&self, id: CollectionId) -> bool {
+        (1..=self.through.0).contains(&id.0) && !self.ids.contains(&id)
+    }
 }
 
 /// The answer to `Install`, sent once it is majority-committed.

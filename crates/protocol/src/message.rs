@@ -7,8 +7,8 @@ use waybill_document::Error;
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
     Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post, Read, RequestId,
-    Roster, RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Term, Timestamp,
-    TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Roster, RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term,
+    Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +73,9 @@ pub enum Request {
     AdoptSessions(Vec<LiveSession>),
     /// A step in moving a range or removing a group. Answered with `Transferred`.
     Transfer(Box<Transfer>),
+    /// Lets a group keep a list of the old collections that are left, and not a bit for each that is gone. Answered
+    /// with `Done`.
+    DropAllBut(Survivors),
     /// Answered with `Placement`.
     Install(Install),
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that

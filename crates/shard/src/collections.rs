@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, IndexId, NameFilter, NameHash, SessionId, Timestamp,
+    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, IndexId, NameFilter, NameHash, SessionId, Survivors,
+    Timestamp,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -241,6 +242,10 @@ impl Collections {
             state.written_in = overlay.latest();
         }
         self.by_id.insert(state.id(), Arc::new(state));
+    }
+
+    pub(crate) fn condense_dropped(&mut self, overlay: &mut Overlay, survivors: &Survivors) {
+        self.dropped.condense(overlay, survivors);
     }
 
     /// A row of its own, since it changes with every step of a move.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use waybill_document::KeyPattern;
-use waybill_protocol::{Collection, CollectionId, Install, Placement, Rule, Timestamp};
+use waybill_protocol::{Collection, CollectionId, Install, Placement, Rule, Survivors, Timestamp};
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, IndexState};
@@ -14,6 +14,8 @@ use crate::shard::Shard;
 
 /// A collection with more deleted documents than this awaiting removal is not searched further, and counts as in use.
 const DELETED_EXAMINED_MAX: usize = 100_000;
+/// Bounds one request. Any more wait for the next.
+const DROPS_AT_ONCE_MAX: usize = 1000;
 
 impl Shard {
     pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
@@ -36,6 +38,16 @@ impl Shard {
         };
         self.redefine(collection.clone())?;
         Ok(self.placement(collection))
+    }
+
+    /// A group that had given all its ranges away was not told of the drop, and still has the definition.
+    pub(crate) fn drop_all_but(&mut self, survivors: &Survivors) -> Result<()> {
+        let gone = self.collections.all_live().filter(|held| survivors.rules_out(held.id())).take(DROPS_AT_ONCE_MAX);
+        for definition in gone.map(|held| held.definition.clone()).collect::<Vec<_>>() {
+            self.redefine(Collection { dropped: true, ..definition })?;
+        }
+        self.collections.condense_dropped(&mut self.overlay, survivors);
+        Ok(())
     }
 
     pub(crate) fn placement(&self, collection: Collection) -> Placement {

@@ -5,7 +5,8 @@
 //! Indexes    collection, index, key, _id, _id length  live, or dead since a time
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, its length     an entry of a global index
-//! Records    b, block                                 which of 128 collections have been dropped
+//! Records    a                                        which of the older collections have not been dropped
+//!            b, block                                 which of 128 collections have been dropped
 //!            c, collection                            its definition, and the state of its indexes
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
@@ -34,6 +35,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
 use waybill_protocol::{CollectionId, IndexId, MoveId, SessionId, Timestamp};
 
+pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const CLOSED: &[u8] = b"y";
 pub(crate) const MARKS: &[u8] = b"m";

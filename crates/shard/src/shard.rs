@@ -433,6 +433,10 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::DropAllBut(survivors) => {
+                self.drop_all_but(survivors)?;
+                (Reply::Done, self.gate_on_all())
+            }
             Request::Measure(id) => (Reply::Footprint(self.measure(store, *id)?), Gate::default()),
             Request::Post(post) => {
                 let collection = self.collections.routed(&self.overlay, post.collection)?;

@@ -3,13 +3,16 @@
 //! Invariant: a name's next entry starts above its last in revision, in the earliest time that can be read, and in the
 //! age of the retries that it accepts, whether or not the last is still there. `Forgotten` is raised before an entry is
 //! deleted; and it is read for a name only once a claim on that name is stored, which is after any such deletion.
+//!
+//! Groups are then told which of the older ids are still in use, so that they too can let go. A collection is stored
+//! over an entry that was read before its id was drawn. Once every such entry has changed or gone, no old id can come back.
 
 use std::sync::{Arc, Mutex};
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, Forgotten, Route, SystemCollection};
+use waybill_catalog::{CollectionEntry, Forgotten, Route, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{Instant, Timestamp};
+use waybill_protocol::{CollectionId, Instant, Request, Survivors, Timestamp};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -34,6 +37,8 @@ struct Steps {
 struct Batch {
     revisions: Vec<(String, u64)>,
     bound: Forgotten,
+    /// The last id that had been drawn before the entries were listed.
+    last_id: CollectionId,
 }
 
 impl Worker {
@@ -83,7 +88,7 @@ impl Worker {
     }
 
     async fn list_dropped(&self) -> Result<Batch, Cause> {
-        let mut batch = Batch::default();
+        let mut batch = Batch { last_id: self.last_collection_id().await?, ..Batch::default() };
         let add = async |document: waybill_protocol::Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
             batch.bound = batch.bound.and(&entry);
@@ -97,14 +102,34 @@ impl Worker {
 
     /// An entry that has changed since it was seen stays.
     async fn forget(&self, batch: Batch) -> Result<(), Cause> {
-        if !batch.revisions.is_empty() {
-            let filter = rawdoc! { "_id": Forgotten::ID };
-            self.upsert_in_catalog(SystemCollection::Counters, filter, batch.bound.raise()).await?;
+        if batch.revisions.is_empty() {
+            return Ok(());
         }
+        let filter = rawdoc! { "_id": Forgotten::ID };
+        self.upsert_in_catalog(SystemCollection::Counters, filter, batch.bound.raise()).await?;
         for (namespace, revision) in batch.revisions {
             let filter = rawdoc! { "_id": namespace, "revision": revision as i64, "stage": "dropped" };
             self.delete_from_catalog(SystemCollection::Collections, filter).await?;
         }
+        self.tell_survivors(batch.last_id).await
+    }
+
+    async fn tell_survivors(&self, through: CollectionId) -> Result<(), Cause> {
+        let mut survivors = Survivors { through, ids: (1..=SystemCollection::ID_MAX).map(CollectionId).collect() };
+        let add = async |document: waybill_protocol::Document| {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            // The collection that a rename replaces is served until the rename drops it.
+            let replaced = if let Stage::Arriving(arrival) = &entry.stage {
+                arrival.replaced.as_ref().map(|it| it.id)
+            } else {
+                None
+            };
+            survivors.ids.extend(replaced.into_iter().chain([entry.id]));
+            Ok(())
+        };
+        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, add).await?;
+        // A group that misses it is told the next time.
+        self.call_each(&self.active_groups().await?, |_| Request::DropAllBut(survivors.clone())).detach();
         Ok(())
     }
 }

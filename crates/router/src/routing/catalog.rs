@@ -145,8 +145,12 @@ impl Worker {
         let change = update(rawdoc! { "_id": "collections" }, rawdoc! { "$inc": { "used": 1_i64 } }, true);
         let counter =
             self.write_catalog(SystemCollection::Counters, change).await?.image.ok_or_else(unexpected_reply)?;
-        let id = trusted(&counter).get_i64("used")?.saturating_add(SystemCollection::ID_MAX.into());
-        id.try_into().map(CollectionId).map_err(|_| Cause::new(Code::Overflow, "every collection id has been used"))
+        id_in(&counter)
+    }
+
+    pub(crate) async fn last_collection_id(&self) -> Result<CollectionId, Cause> {
+        let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": "collections" }).await?;
+        found.first().map_or(Ok(CollectionId::default()), id_in)
     }
 
     pub(crate) fn write_catalog(
@@ -165,6 +169,11 @@ impl Worker {
         }
         .boxed_local()
     }
+}
+
+fn id_in(counter: &Document) -> Result<CollectionId, Cause> {
+    let id = trusted(counter).get_i64("used")?.saturating_add(SystemCollection::ID_MAX.into());
+    id.try_into().map(CollectionId).map_err(|_| Cause::new(Code::Overflow, "every collection id has been used"))
 }
 
 fn query(filter: RawDocumentBuf) -> Query {

@@ -79,7 +79,7 @@ fn send_as_of(cluster: &mut Cluster, router: usize, client_time: Timestamp, writ
 }
 
 #[test]
-fn dropped_collections_leave_a_bit_in_a_group_and_nothing_in_the_catalog() {
+fn dropped_collections_leave_nothing_in_the_end() {
     let mut cluster = Cluster::new(1);
     for number in 0..200 {
         let (name, renamed) = (format!("scratch.c{number}"), format!("scratch.d{number}"));
@@ -98,6 +98,25 @@ fn dropped_collections_leave_a_bit_in_a_group_and_nothing_in_the_catalog() {
     // Their old versions go with the rest of history.
     cluster.pass(310_000);
     assert_eq!(entries(&cluster), 0);
+    assert_eq!(cluster.rows(G0, Table::Records, b"b"), 1);
+}
+
+#[test]
+fn a_group_that_gave_a_collection_away_learns_of_its_drop_and_keeps_the_others() {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| {
+        let mut operation = client.begin().await.unwrap();
+        operation.write("scratch.roving", vec![insert(rawdoc! { "_id": 1 })], true).await.unwrap();
+        for group in ["g0", "g1", "g2"] {
+            operation.move_range("scratch.roving", RangeChoice::Everything, group).await.unwrap();
+        }
+        operation.drop_collection("scratch.roving").await.unwrap().unwrap();
+    });
+    let (counts, definitions) = (cluster.counts(), |cluster: &Cluster| cluster.rows(G0, Table::Records, b"c"));
+    let before = definitions(&cluster);
+    pass_until_forgotten(&mut cluster);
+    cluster.elect(G0);
+    assert_eq!((definitions(&cluster), cluster.counts()), (before - 1, counts));
 }
 
 #[test]
