@@ -27,6 +27,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Changing a shard key](changing-a-shard-key.md)
 - [One `_id` in two groups](twins.md)
 - [Late copies of a retryable write](late-copies.md)
+- [Changing a collection beside unrelated traffic](changes-under-load.md)
 
 **Storage**
 - [Versions as deltas, and index entries without versions](versions-and-indexes.md)

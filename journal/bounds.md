@@ -10,7 +10,7 @@ These were not. All were found by reading.
 | Deleted documents past 10,000 a second in a group, and idle sessions past 2,000 | Clearing up runs ten times as often once it is a whole cycle behind. Always hurrying would cost latency after each `deleteMany`. |
 | A router's sessions: half an hour of them, or 18 million at 10,000 new ones a second | Past 50,000 it keeps them for a minute. The groups know every outcome anyway. |
 | A router's routes, dropped collections' too | Those unused between two sweeps go. A stale route was always safe, and a missing one needs only the catalog. |
-| Each dropped collection's definition, in its groups' memory and stores | One bit. It cannot be none, or a paused router could install the collection again. |
+| Each dropped collection's definition, in its groups' memory and stores | One bit, since a paused router could otherwise install the collection again; and [later](changes-under-load.md) none. |
 | Each name ever used, in the catalog | See below. |
 | Log files, and the marks of deleted clusters | Rotated; cleared by the next `cluster up`. |
 | A router's memory while adding a group, which read every fence at once | A page at a time. |
@@ -49,6 +49,3 @@ and was still rising. We guessed at RocksDB's range deletions; flushing after ev
 out. With `cache_mib` at 1 in place of 16, it stayed between 60 and 69 MiB from 15,000 drops to 80,000. So the growth seems
 to be the cache filling, with tiny documents that cost it several times what it counts. We did not run the larger cache until
 it was full.
-
-**Still left behind.** A replacement member keeps its mark in a folder of its own, and the clearing of a deleted cluster's marks
-removes only files. So those folders stay in shared memory until a reboot; a day of tests left hundreds.
