@@ -22,8 +22,6 @@ use super::group::Group;
 use super::removed::{StandIn, stand_in};
 use crate::error::Cause;
 
-/// How long a trimmed first page's request waits for a packet that is going to its group anyway.
-const RIDE_MAX: Duration = Duration::from_millis(4);
 const SWEEP_GAP: Duration = Duration::from_millis(5);
 /// Links lose messages only when they break, which is noticed. So this is a last resort, and doubles each time.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
@@ -88,8 +86,6 @@ pub(crate) struct Links {
     /// Since when it has been in touch with no group at all.
     cut_off_since: Option<Instant>,
     outbox: Vec<Outgoing>,
-    riding: BTreeMap<GroupId, Vec<RequestId>>,
-    ride_due: Option<Instant>,
 }
 
 struct Flight {
@@ -141,8 +137,6 @@ impl Links {
             sweep_due: None,
             cut_off_since: None,
             outbox: Vec::new(),
-            riding: BTreeMap::new(),
-            ride_due: None,
         }
     }
 
@@ -260,7 +254,6 @@ impl Links {
         self.last_id.0 += 1;
         let id = self.last_id;
         let size = check_size(&request);
-        let rides = matches!(&request, Request::Read(read) if read.trimmed_limit.is_some() && !matches!(read.time, waybill_protocol::ReadTime::At(_)));
         let flight = Flight {
             group,
             message: RouterMessage::Request { id, request },
@@ -276,12 +269,7 @@ impl Links {
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
-        if rides {
-            self.riding.entry(group).or_default().push(id);
-            self.ride_due.get_or_insert(now + RIDE_MAX);
-        } else {
-            self.outbox.push(Outgoing::Request(id));
-        }
+        self.outbox.push(Outgoing::Request(id));
         if let Err(cause) = size {
             self.answer(id, Err(cause.into()));
         } else if self.removed.contains(&group) {
@@ -445,13 +433,10 @@ impl Links {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.sweep_due.filter(|_| !self.flights.is_empty()).into_iter().chain(self.ride_due).min()
+        self.sweep_due.filter(|_| !self.flights.is_empty())
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        if self.ride_due.take_if(|due| *due <= now).is_some() {
-            self.outbox.extend(std::mem::take(&mut self.riding).into_values().flatten().map(Outgoing::Request));
-        }
         if self.sweep_due.take_if(|due| *due <= now).is_none() {
             return;
         }
@@ -537,8 +522,6 @@ impl Links {
             };
             if group.primary == Some(addressee) && via == group.detour.via() {
                 group.take_riders().for_each(|rider| send(&rider));
-                let riders = self.riding.remove(&id).into_iter().flatten();
-                riders.filter_map(|rider| self.flights.get(&rider)).for_each(|flight| send(&flight.message));
             }
             send(message);
         }
