@@ -12,12 +12,14 @@
 //! cargo run -p waybill-sim --release -- --seeds 400000000..400100000    # global indexes
 //! cargo run -p waybill-sim --release -- --seeds 200000000..200100000    # joins, `$out` and expiry
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
+//! cargo run -p waybill-sim --release -- --busy-item 189,378             # latencies; see `busy_item`
 //! ```
 //!
 //! Left out, and covered by tests on real processes: sockets, threads that run at the same instant, and RocksDB.
 
 mod agenda;
 mod batch;
+mod busy_item;
 mod check;
 mod client;
 mod clock;
@@ -39,6 +41,7 @@ mod workload;
 mod world;
 
 pub use batch::{Batch, run_batch};
+pub use busy_item::BusyItem;
 pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
 pub use run::{

@@ -1,9 +1,10 @@
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Parser;
-use waybill_sim::{run, run_batch};
+use waybill_sim::{BusyItem, run, run_batch};
 
 /// Runs Waybill's cores under faults drawn from seeds, and checks every promise.
 #[derive(Parser)]
@@ -21,12 +22,22 @@ struct Arguments {
     /// One for each core, if not given.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// In place of seeds, measure moves of one item at each of these rates a second.
+    #[arg(long, value_name = "RATE,...", value_delimiter = ',', conflicts_with = "seed")]
+    busy_item: Vec<f64>,
+    /// The mean round trip for that.
+    #[arg(long, default_value_t = 1000)]
+    round_trip_us: u64,
 }
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let passed = match arguments.seed {
         Some(seed) => replay(seed, arguments.trace),
+        None if !arguments.busy_item.is_empty() => arguments.busy_item.iter().all(|&rate| {
+            let measured = BusyItem::measure(rate, Duration::from_micros(arguments.round_trip_us));
+            measured.map(|item| println!("offered {rate}: {item}")).map_err(|violation| println!("{violation}")).is_ok()
+        }),
         None => search(arguments.seeds, arguments.threads),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -15,6 +15,7 @@ impl Shape {
             workers: 1,
             has_zones: false,
             latency_max: micros(500),
+            client_latency: None,
             sync_time_max: millis(1),
             miss_chance: 0.0,
             node: NodeConfig::new(ReplicaConfig::new(GroupId(0), MemberId(1), 0)),

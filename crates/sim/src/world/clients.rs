@@ -125,7 +125,7 @@ impl World {
 
     fn call(&mut self, client: ClientId, wait: u64, router: usize, frame: Bytes, mut timeout: Duration) {
         self.record(&frame, |_| format!("{client:?} > router-{router}: {}", show(Some(&frame))));
-        let mut arrives = self.now() + self.network.latency();
+        let mut arrives = self.now() + self.shape.client_latency.unwrap_or_else(|| self.network.latency());
         if !self.routers[router].is_running() {
             timeout = self.dice.span(millis(1)..=millis(100));
         } else {
@@ -141,7 +141,7 @@ impl World {
     }
 
     pub(super) fn answer(&mut self, client: ClientId, wait: u64, reply: Option<Bytes>) {
-        let latency = self.network.latency();
+        let latency = self.shape.client_latency.unwrap_or_else(|| self.network.latency());
         self.agenda.after(latency, Event::ToClient { client, wait, reply });
     }
 

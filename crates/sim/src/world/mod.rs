@@ -45,6 +45,8 @@ pub(crate) struct Shape {
     /// Each member of a group is in a zone of its own, so routers spread the primaries.
     pub has_zones: bool,
     pub latency_max: Duration,
+    /// From a client to its router, if that is not a trip over the network.
+    pub client_latency: Option<Duration>,
     pub sync_time_max: Duration,
     /// The chance that any one row is not in memory, whatever has been prefetched.
     pub miss_chance: f64,

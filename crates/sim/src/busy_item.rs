@@ -1,0 +1,156 @@
+//! A measurement, not a check: moves of one item among its five warehouses, in simulated time and with no faults.
+//!
+//! It shows in a second what a change to locking does to the busiest item, with none of a real machine's noise. The moves
+//! have the statements of `benchmarks/stock-driver`. Computing takes no time here, so real runs are slower.
+
+use std::cell::RefCell;
+use std::fmt;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bson::{Document, doc};
+
+use crate::client::{ADMIN, DATABASE, Driver, Transaction};
+use crate::dice::{Dice, micros, seconds};
+use crate::history::Outcome;
+use crate::violation::{Promise, Violation, ensure};
+use crate::workload::place_sites;
+use crate::world::{Shape, World};
+
+const GROUPS: u32 = 5;
+const WAREHOUSES: i32 = 5;
+/// A backlog waits for one of these.
+const CLIENTS: i32 = 200;
+const WARM_UP: Duration = Duration::from_secs(8);
+const WARM_UP_MOVES: usize = 400;
+const DURATION: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct BusyItem {
+    /// When each move that has not begun is due, latest first.
+    due: Vec<Duration>,
+    latencies: Vec<Duration>,
+    reruns: usize,
+    span: (Duration, Duration),
+}
+
+impl BusyItem {
+    /// Moves arrive at random, at this rate. Each client has a router beside it, and all else is `round_trip` apart.
+    pub fn measure(moves_per_second: f64, round_trip: Duration) -> Result<Self, Violation> {
+        let mut dice = Dice::new(0);
+        let shape =
+            Shape { latency_max: round_trip, client_latency: Some(micros(100)), workers: 4, ..Shape::new(GROUPS, 2) };
+        let mut world = World::new(shape, dice.fork(), false)?;
+        world.register_groups(GROUPS)?;
+        let installer = world.spawn(world.patient_habits(), set_up);
+        world.finish(&[installer], seconds(60), "creating the collections")?;
+
+        // Routers learn which reads to lock from the other items' moves.
+        let start = world.now() + WARM_UP + seconds(1);
+        let moves = (moves_per_second * DURATION.as_secs_f64()) as usize;
+        let mut due: Vec<_> = (0..moves).map(|_| dice.span(start..=start + DURATION)).collect();
+        due.extend((0..WARM_UP_MOVES).map(|_| world.now() + dice.span(Duration::ZERO..=WARM_UP)));
+        due.sort_by(|a, b| b.cmp(a));
+        let record = Rc::new(RefCell::new(Self { due, span: (start, start), ..Self::default() }));
+        let spawn = |client| world.spawn(world.patient_habits(), |driver| work(driver, client, record.clone()));
+        let clients: Vec<_> = (0..CLIENTS).map(spawn).collect();
+        world.finish(&clients, 100 * DURATION, "the moves")?;
+        let mut record = record.take();
+        record.latencies.sort();
+        Ok(record)
+    }
+}
+
+impl fmt::Display for BusyItem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let moves = self.latencies.len();
+        let ms =
+            |per_mille: usize| self.latencies.get(moves * per_mille / 1000).map_or(0.0, |it| it.as_secs_f64() * 1e3);
+        let (rate, reruns) =
+            (moves as f64 / (self.span.1 - self.span.0).as_secs_f64(), 100.0 * self.reruns as f64 / moves as f64);
+        write!(
+            f,
+            "{rate:.0} moves/s, p50 {:.1} ms, p90 {:.1}, p99 {:.1}, {reruns:.1}% rerun",
+            ms(500),
+            ms(900),
+            ms(990)
+        )
+    }
+}
+
+async fn set_up(mut driver: Driver) -> Result<(), Violation> {
+    let mut commands = Vec::new();
+    for (collection, key) in [("stock", doc! {"site": 1}), ("papers", doc! {"_id": "hashed"})] {
+        commands.push((ADMIN, doc! {"shardCollection": format!("{DATABASE}.{collection}"), "key": key}));
+    }
+    commands.extend(place_sites(&format!("{DATABASE}.stock"), GROUPS).into_iter().map(|command| (ADMIN, command)));
+    let index = doc! {"key": {"site": 1, "item": 1}, "name": "shelf", "unique": true};
+    commands.push((DATABASE, doc! {"createIndexes": "stock", "indexes": [index]}));
+    let stock: Vec<_> =
+        (0..WAREHOUSES).map(|site| doc! {"_id": site, "site": site, "item": 0, "units": 1_000_000}).collect();
+    let papers: Vec<_> = (0..3 * CLIENTS).map(|id| doc! {"_id": id, "revision": 0}).collect();
+    commands.push((DATABASE, doc! {"insert": "stock", "documents": stock}));
+    commands.push((DATABASE, doc! {"insert": "papers", "documents": papers}));
+    for (database, command) in commands {
+        let reply = driver.call(database, command.clone()).await?;
+        ensure!(reply.success().is_some(), Promise::Progress, "{command} got {reply:?}");
+    }
+    Ok(())
+}
+
+async fn work(mut driver: Driver, client: i32, record: Rc<RefCell<BusyItem>>) -> Result<(), Violation> {
+    let next = || record.borrow_mut().due.pop();
+    while let Some(due) = next() {
+        driver.port.sleep(due.saturating_sub(driver.port.now())).await;
+        let commands = draw_move(&mut driver.dice, client);
+        let mut reruns = 0;
+        while !attempt(&mut driver, &commands).await? {
+            reruns += 1;
+        }
+        let mut record = record.borrow_mut();
+        if due >= record.span.0 {
+            record.latencies.push(driver.port.now() - due);
+            (record.reruns, record.span.1) = (record.reruns + reruns, driver.port.now());
+        }
+    }
+    Ok(())
+}
+
+async fn attempt(driver: &mut Driver, commands: &[Document]) -> Result<bool, Violation> {
+    let mut transaction: Transaction = driver.start_transaction();
+    for command in commands {
+        if driver.statement(&mut transaction, command.clone()).await?.success().is_none() {
+            return driver.abort(&transaction).await.map(|_| false);
+        }
+    }
+    Ok(driver.commit(&transaction).await?.0 == Some(Outcome::Committed))
+}
+
+/// Each client has a pallet, an invoice and a shipment of its own.
+fn draw_move(dice: &mut Dice, client: i32) -> Vec<Document> {
+    let statements = dice.pick(&[3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7]);
+    let from = dice.within(0..WAREHOUSES);
+    let to = (from + dice.within(1..WAREHOUSES)) % WAREHOUSES;
+    let revise = |id| doc! {"update": "papers", "updates": [{"q": {"_id": id}, "u": {"$inc": {"revision": 1}}}]};
+    let recount = |site, units| doc! {"q": {"site": site, "item": 0}, "u": {"$set": {"units": units}}};
+    let mut take = doc! {"q": {"site": from, "item": 0, "units": {"$gte": 1}}, "u": {"$inc": {"units": -1}}};
+    let mut put = doc! {"q": {"site": to, "item": 0}, "u": {"$inc": {"units": 1}}};
+
+    let mut commands = Vec::new();
+    commands.extend((statements >= 5).then(|| doc! {"find": "papers", "filter": {"_id": 3 * client}, "limit": 1}));
+    commands.push(revise(3 * client));
+    if statements >= 6 {
+        take = recount(from, dice.within(1_000_000..2_000_000));
+        if dice.chance(0.5) {
+            put = recount(to, dice.within(1_000_000..2_000_000));
+            commands.push(doc! {"find": "stock", "filter": {"site": {"$in": [from, to]}, "item": 0}});
+        } else {
+            commands.push(doc! {"find": "stock", "filter": {"site": from, "item": 0}, "limit": 1});
+        }
+    }
+    let batches = if statements == 3 { vec![vec![take, put]] } else { vec![vec![take], vec![put]] };
+    commands.extend(batches.into_iter().map(|updates| doc! {"update": "stock", "updates": updates}));
+    commands.push(revise(3 * client + 1));
+    commands.extend((statements == 7).then(|| revise(3 * client + 2)));
+    commands
+}
