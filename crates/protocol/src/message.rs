@@ -61,8 +61,8 @@ pub enum Request {
     Poll { id: TransactionId, attempt: Option<Attempt> },
     /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once.
     Decide { attempt: Attempt, decision: Decision },
-    /// Drops an attempt that was never sealed, and its locks. Answered with `Done`.
-    Release { attempt: Attempt },
+    /// Drops an attempt that was never sealed, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
+    Release { attempt: Attempt, floor: Timestamp },
     /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
     /// with an error if the ID is fenced or too old.
     Recall { id: TransactionId, statement: u32, collection: CollectionRef },

@@ -52,6 +52,8 @@ pub enum Rule {
     ReadDeferred,
     /// A router drops its copy of a document that a later statement may have changed.
     DropStaleCopies,
+    /// A lock that is lost while it is leased keeps other writers out until the lease ends.
+    HonourLeases,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
     /// A document that changes while its range is being copied is sent again.
@@ -144,6 +146,7 @@ impl Rule {
         Rule::CheckDeferred,
         Rule::ReadDeferred,
         Rule::DropStaleCopies,
+        Rule::HonourLeases,
         Rule::AbortOnlyOnRefusal,
         Rule::CatchUp,
         Rule::LogChanges,

@@ -163,6 +163,9 @@ pub struct Written {
     /// The statement shares its document, and takes effect on whatever that holds at the commit time. So the
     /// transaction may commit only if all its reads, earlier and later, are in some group's `Seal::pins`.
     pub shared: bool,
+    /// Every lock that the transaction has taken here is as good as held up to this time, even if it is lost: nobody
+    /// else will write those documents at or beneath it. The promise ends with the transaction's next `Write`.
+    pub locked_until: Timestamp,
     /// Entries of global indexes that `Write::posted` lacked. A transaction's statements have run, and it must post these
     /// before it commits. Otherwise the first statement that needed one has not run, nor has any after it.
     pub unposted: Vec<Posting>,

@@ -28,6 +28,8 @@ pub struct ShardConfig {
     pub session_timeout: Duration,
     /// How long a transaction's statement waits for a lock.
     pub lock_wait_max: Duration,
+    /// For how long a transaction may move its snapshot without checking its locks here; see `leases`.
+    pub lock_lease: Duration,
     /// A router silent for this long is lost.
     pub router_silence_max: Duration,
     /// A prepare or an outcome that has stood this long is reported as in doubt, even if its router is alive.
@@ -51,6 +53,7 @@ impl Default for ShardConfig {
             transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
             lock_wait_max: Duration::from_secs(2),
+            lock_lease: Duration::from_millis(50),
             router_silence_max: Duration::from_secs(2),
             decision_overdue: Duration::from_secs(1),
             activity: Activity::default(),

@@ -33,6 +33,7 @@ mod increment;
 mod index_build;
 mod kept_pages;
 mod keys;
+mod leases;
 mod lingering;
 mod live_sessions;
 mod locks;

@@ -17,6 +17,7 @@ use crate::drain::Drain;
 use crate::edit::{Edit, EntryChange, ROW_OVERHEAD_BYTES};
 use crate::halt::{Halt, Result, fail};
 use crate::keys::{DocumentKey, EntryKey};
+use crate::leases::Lease;
 use crate::locks::LockKey;
 use crate::overlay::EntryNumber;
 use crate::read_locks::ReadLocks;
@@ -38,6 +39,7 @@ pub(crate) struct Open {
     pub(crate) locks: Vec<LockKey>,
     /// Those of its locks that only a read has asked for.
     pub(crate) read_locks: ReadLocks,
+    pub(crate) lease: Option<Lease>,
     /// How many requests have been answered.
     pub(crate) sequence: u32,
     /// The results so far of a request that had to wait part-way. They are kept here and not with the request, since
@@ -213,6 +215,7 @@ impl Shard {
             writes: Writes::default(),
             locks: Vec::new(),
             read_locks: ReadLocks::default(),
+            lease: None,
             sequence,
             partial: Vec::new(),
             unposted: Vec::new(),
@@ -263,7 +266,7 @@ impl Shard {
             for key in &open.writes.shares {
                 self.escrow.withdraw(key, attempt);
             }
-            self.locks.release(open.locks, attempt);
+            self.release_after_lease(attempt, open.lease, open.locks);
             if let Some(ticket) = open.parked {
                 self.waiting.interrupt(&mut self.locks, ticket, self.now.instant);
             }

@@ -9,8 +9,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use waybill_protocol::{
-    Attempt, Change, DeferredWrite, Document, Instant, Locked, LockedDocument, Pin, Request, Rule, StatementResult,
-    Target, Timestamp,
+    Attempt, Change, DeferredWrite, Document, Instant, Locked, LockedDocument, Pin, Request, Rule, Stall,
+    StatementResult, Target, Timestamp,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -23,7 +23,7 @@ use crate::shard::Shard;
 use crate::statement::{Context, changes_shard_key, conflict, done, key_of};
 
 /// How long a reader has to make its write, once another wants the document.
-const LEASE: Duration = Duration::from_millis(100);
+const TIME_TO_WRITE: Duration = Duration::from_millis(100);
 /// A read does not wait behind a transaction whose client has been quiet for this long.
 const IDLE_HOLDER: Duration = Duration::from_millis(200);
 
@@ -33,6 +33,8 @@ pub(crate) const DEFERRED_TOO_LATE: &str =
 #[derive(Default)]
 pub(crate) struct ReadLocks {
     held: Vec<ReadLock>,
+    /// Lost, and not taken again.
+    lapsed: Vec<DocumentKey>,
     /// The request that is waiting has waited long enough, and is to go on without its lock.
     pub(crate) forgo: bool,
 }
@@ -45,6 +47,10 @@ struct ReadLock {
 }
 
 impl ReadLocks {
+    pub(crate) fn have_lapsed(&self) -> bool {
+        !self.lapsed.is_empty()
+    }
+
     /// The lock is now an ordinary one. Returns whether it was a read's, and has saved a conflict.
     fn note_written(&mut self, key: &DocumentKey) -> bool {
         let place = self.held.iter().position(|lock| lock.key == *key);
@@ -98,6 +104,8 @@ impl Shard {
             let lock = LockKey::Document(key.clone());
             if self.locks.acquire(lock.clone(), Mode::Exclusive, attempt) {
                 open.locks.push(lock);
+                // No read relies on the earlier lock, or it would have had a pin, and been declined.
+                open.read_locks.lapsed.retain(|lapsed| lapsed != key);
                 open.read_locks.held.push(ReadLock { key: key.clone(), taken: self.now.instant, fought_over });
             }
         }
@@ -216,11 +224,25 @@ impl Shard {
         holders.any(|open| self.now.instant - open.answered >= IDLE_HOLDER)
     }
 
-    /// Frees a wanted lock that its holder has only read under, if its time is up or it would otherwise be wounded.
-    pub(crate) fn lapse_read_lock(&mut self, lock: &LockKey, holder: Attempt, at_once: bool) -> bool {
-        let (LockKey::Document(key), Some(open)) = (lock, self.open.get_mut(holder)) else { return false };
-        let lapses = |held: &ReadLock| held.key == *key && (at_once || self.now.instant - held.taken >= LEASE);
+    /// Frees a wanted lock that its holder has only read under, if its time is up or it would otherwise be wounded. One
+    /// that is waiting elsewhere also gives way to a transaction of an earlier `rank`: it has probably not been shown the
+    /// document, and can queue again where the other would have to be run again. Returns whether to spare the holder.
+    pub(crate) fn lapse_read_lock(
+        &mut self,
+        lock: &LockKey,
+        holder: Attempt,
+        at_once: bool,
+        rank: Option<Timestamp>,
+    ) -> bool {
+        let (LockKey::Document(key), Some(open)) = (lock, self.open.get(holder)) else { return false };
+        let gives_way = open.stall.0 != Stall::Running && rank.is_some_and(|rank| rank < open.age);
+        let lapses = |held: &ReadLock| {
+            held.key == *key && (at_once || gives_way || self.now.instant - held.taken >= TIME_TO_WRITE)
+        };
         let Some(place) = open.read_locks.held.iter().position(lapses) else { return false };
+        let is_free = self.end_lease_if_expired(holder);
+        let Some(open) = self.open.get_mut(holder).filter(|_| is_free) else { return true };
+        open.read_locks.lapsed.push(key.clone());
         open.read_locks.held.swap_remove(place);
         open.locks.retain(|held| held != lock);
         self.locks.release(vec![lock.clone()], holder);

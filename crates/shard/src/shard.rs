@@ -22,6 +22,7 @@ use crate::halt::{Halt, Result, disk_full, fail};
 use crate::index_build::{BUILD_PAUSE, Takeovers};
 use crate::kept_pages::KeptPages;
 use crate::keys::DocumentKey;
+use crate::leases::Leases;
 use crate::live_sessions::Retirement;
 use crate::locks::{Locks, rank};
 use crate::moves::Moves;
@@ -64,6 +65,7 @@ pub struct Shard {
     pub(crate) open: OpenTransactions,
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
+    pub(crate) leases: Leases,
     pub(crate) escrow: Escrow,
     /// Documents that transactions read, and then could not write.
     pub(crate) read_then_written: Contention,
@@ -71,6 +73,8 @@ pub struct Shard {
     pub(crate) shared_in_vain: Contention,
     /// Documents on which increments have met.
     pub(crate) often_shared: Contention,
+    /// Documents that a writer has queued for.
+    pub(crate) waited_for: Contention,
     pub(crate) hotspots: crate::hot::Hotspots,
     pub(crate) waiting: Waiting,
     pub(crate) prefetches: Prefetches,
@@ -163,10 +167,12 @@ impl Shard {
             open: OpenTransactions::default(),
             sealed: SealedTransactions::default(),
             locks: Locks::default(),
+            leases: Leases::default(),
             escrow: Escrow::default(),
             read_then_written: Contention::default(),
             shared_in_vain: Contention::default(),
             often_shared: Contention::default(),
+            waited_for: Contention::default(),
             hotspots: Default::default(),
             waiting: Waiting::default(),
             prefetches: Prefetches::new(term),
@@ -266,6 +272,7 @@ impl Shard {
             self.continue_builds(store)?;
         }
         self.continue_sweeps(store)?;
+        self.expire_leases();
         self.run_woken(store)?;
         self.review_waiters(store)?;
         self.run_backlog(store)
@@ -280,6 +287,7 @@ impl Shard {
             builds,
             self.moves.poll_timeout(),
             self.linger_until,
+            self.leases.next_expiry(),
             self.waiting.next_review(),
         ]
         .into_iter()
@@ -417,7 +425,8 @@ impl Shard {
                 let known = self.decide(store, *attempt, *decision, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))
             }
-            Request::Release { attempt } => {
+            Request::Release { attempt, floor } => {
+                self.surrender_lease(*attempt, *floor);
                 self.abort_open(*attempt, "its router ended it");
                 (Reply::Done, Gate::default())
             }

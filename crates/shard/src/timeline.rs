@@ -100,6 +100,11 @@ impl Timeline {
         self.ceilings.iter().find(|&&(ceiling, _)| ceiling >= time).expect("the last ceiling covers it").1
     }
 
+    /// For a time that has been read at: the ceiling that the read's reply waits for.
+    pub(crate) fn ceiling_over(&self, time: Timestamp) -> Timestamp {
+        self.ceilings.iter().map(|&(ceiling, _)| ceiling).find(|&ceiling| ceiling >= time).unwrap_or_default()
+    }
+
     pub(crate) fn note_write(&mut self, time: Timestamp) {
         self.newest_write = self.newest_write.max(time);
     }

@@ -55,6 +55,7 @@ impl Shard {
             let unwanted = if self.disk_full { Timestamp::MAX } else { self.timeline.horizon() };
             self.collections.lingering.remove_through(&mut self.overlay, unwanted);
             self.read_then_written.forget_calm(now);
+            self.waited_for.forget_calm(self.now.instant);
             self.often_shared.forget_calm(self.now.instant);
             self.shared_in_vain.forget_calm(now);
             self.hotspots.cool();

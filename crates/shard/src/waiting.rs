@@ -168,6 +168,9 @@ impl Shard {
                 self.counters.lock_waits += 1;
                 if let LockKey::Document(document) = key {
                     self.hotspots.note(document, |heat| &mut heat.waits);
+                    if let Wait::ToWrite(_) = wait {
+                        self.waited_for.note(document, self.now.instant);
+                    }
                 }
                 let open = writer(&task.request).and_then(|(attempt, _)| self.open.get_mut(attempt));
                 // Only a transaction holds locks, so nothing else can be in a deadlock.
@@ -229,9 +232,10 @@ impl Shard {
         // A reader waits only for holders that are prepared.
         let others = others.filter(|_| matches!(wait, Wait::ToWrite(_)));
         let others: Vec<_> = others.map(|&holder| (holder, self.grounds_to_wound(holder, waiter))).collect();
+        let rank = waiter.filter(|_| matches!(wait, Wait::ToWrite(_))).map(|_| task.age);
         let (key, for_a_read, mut victims) = (key.clone(), is_read_lock(&task.request), Vec::new());
         for (holder, grounds) in others {
-            if !self.lapse_read_lock(&key, holder, grounds.is_some()) {
+            if !self.lapse_read_lock(&key, holder, grounds.is_some(), rank) {
                 victims.extend(grounds.map(|reason| (holder, reason)));
             }
         }

@@ -70,6 +70,7 @@ impl Shard {
             term: self.term,
             advanced_to: None,
             shared: false,
+            locked_until: Timestamp::ZERO,
         })
     }
 
@@ -213,6 +214,8 @@ impl Shard {
         self.check_not_closed()?;
         self.check_unpaused(collection.id(), Some(attempt))?;
         self.join(store, participation, snapshot, age)?;
+        self.surrender_lease(attempt, snapshot);
+        self.timeline.read_at(&mut self.overlay, self.now, snapshot);
         let open = self.open.get_mut(attempt).expect("just joined");
         open.parked = None;
 
@@ -227,6 +230,8 @@ impl Shard {
             reads: (liberties.pins, snapshot),
         };
         let ran = self.run_in_transaction(context, attempt, write, liberties);
+        let read_at = self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(snapshot);
+        let locked_until = if ran.is_ok() { self.grant_lease(attempt, read_at) } else { Timestamp::ZERO };
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.seen = open.seen.max(self.overlay.take_seen());
         self.overlay.note_seen(open.seen);
@@ -236,7 +241,7 @@ impl Shard {
                 let advanced_to = open.advanced_to.take();
                 let (results, shared) = (std::mem::take(&mut open.partial), !open.writes.shares.is_empty());
                 let unposted = std::mem::take(&mut open.unposted);
-                let written = Written { results, term: self.term, advanced_to, shared, unposted };
+                let written = Written { results, term: self.term, advanced_to, shared, locked_until, unposted };
                 open.sequence += 1;
                 open.last_reply = Some(written.clone());
                 if let Some(StatementResult::Failed(_)) = written.results.last() {

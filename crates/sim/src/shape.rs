@@ -45,6 +45,7 @@ impl Shape {
         vary(dice, &mut shard.overlay_bytes_max, &[2 << 10]);
         shard.share_increments = dice.chance(0.8);
         vary(dice, &mut shard.lock_wait_max, &[millis(100)]);
+        vary(dice, &mut shard.lock_lease, &[millis(5), millis(400)]);
         vary(dice, &mut shard.decision_overdue, &[millis(10), millis(200)]);
 
         vary(dice, &mut shape.router.election_wait, &[millis(500), seconds(2)]);

@@ -31,7 +31,9 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::InheritLocks => "inherited_prepare",
         Rule::RestartGate => "restart_gate",
         Rule::EscrowGuards | Rule::PinReads | Rule::IncrementsInOrder => return catch_by_seed(rule, COUNTER_SEEDS),
-        Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => return catch_by_seed(rule, COUNTER_SEEDS),
+        Rule::HonourLeases | Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => {
+            return catch_by_seed(rule, COUNTER_SEEDS);
+        }
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),
         Rule::FollowDocuments => return catch_by_seed(rule, STOCKTAKE_SEEDS.start),
         Rule::LogChanges | Rule::ResendParcel => return catch_by_seed(rule, CROWDED_SEEDS.start),

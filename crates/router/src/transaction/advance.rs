@@ -4,6 +4,7 @@
 //! raises clocks and waits for prepared writes, and must have been the same ever since the old one.
 //! What its writes showed is protected by their locks, so those must still be held: a transaction that has lost them
 //! cannot commit, but could be shown half of the one that took them.
+//! Often no group need be asked, because each has leased those locks up to the new time.
 
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
@@ -29,12 +30,17 @@ impl Operation {
     pub(crate) async fn check_advance(&self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
         let Some(transaction) = self.transaction().filter(|_| Rule::ValidateAdvance.holds()) else { return Ok(()) };
         let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
-        let has_locks = |&group: &GroupId| group != advanced_by && transaction.writes_at(group).is_some();
+        // An abort gives up the leases at the router's time. One that comes later than this does so at or above `to`.
+        let trusts_leases = self.worker.is_still_running(transaction);
+        let is_leased = |group| trusts_leases && transaction.has_lease(group, to);
+        let has_locks =
+            |&group: &GroupId| group != advanced_by && transaction.writes_at(group).is_some() && !is_leased(group);
         let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
             let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
             self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
         });
-        let reads = readings.iter().flat_map(|reading| {
+        let unlocked = readings.iter().filter(|reading| !(reading.is_locked && is_leased(reading.parts[0].0)));
+        let reads = unlocked.flat_map(|reading| {
             reading.parts.iter().map(move |&part| self.check(reading, part, transaction.snapshot, to))
         });
         try_join(try_join_all(locks), try_join_all(reads)).await.map(drop)

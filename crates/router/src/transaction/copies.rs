@@ -44,6 +44,10 @@ impl Copies {
         }
     }
 
+    pub(super) fn contains(&self, group: GroupId, key: &Pin) -> bool {
+        self.0.iter().any(|copy| (copy.group, &copy.key) == (group, key))
+    }
+
     pub(crate) fn has_room_for(&self, document: &[u8]) -> bool {
         self.0.iter().map(|copy| copy.body.len()).sum::<usize>() + document.len() <= 2 * Locked::BYTES_MAX
     }

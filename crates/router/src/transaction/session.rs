@@ -158,6 +158,12 @@ impl Worker {
         }
     }
 
+    /// Whether a transaction that is checked out has not been aborted meanwhile.
+    pub(super) fn is_still_running(&self, transaction: &Transaction) -> bool {
+        let shard = self.process().sessions.0.shard(&transaction.id.session);
+        shard.get(&transaction.id.session).is_some_and(|session| is_running(session, transaction))
+    }
+
     pub(crate) fn check_in(&self, transaction: Box<Transaction>) {
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         match shard.get_mut(&transaction.id.session).filter(|session| is_running(session, &transaction)) {

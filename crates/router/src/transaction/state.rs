@@ -54,6 +54,8 @@ pub(super) struct Participant {
     pub(super) group: GroupId,
     pub(super) sequence: u32,
     pub(super) term: Option<Term>,
+    /// As in `Written`.
+    locked_until: Timestamp,
 }
 
 pub(super) struct Reading {
@@ -63,6 +65,8 @@ pub(super) struct Reading {
     pub(super) parts: SmallVec<[(GroupId, Option<Limit>); 1]>,
     /// Only if there was one.
     pin: Option<Pin>,
+    /// The pinned document was locked as it was read.
+    pub(super) is_locked: bool,
 }
 
 /// Which documents come within a limit depends on the index that they were read by.
@@ -122,8 +126,11 @@ impl Transaction {
     }
 
     pub(crate) fn enlist(&mut self, worker: &Worker, route: &Route, group: GroupId) {
-        if !self.participants.iter().any(|participant| participant.group == group) {
-            self.participants.push(Participant { group, sequence: 0, term: None });
+        match self.participants.iter_mut().find(|participant| participant.group == group) {
+            Some(participant) => participant.locked_until = Timestamp::ZERO,
+            None => {
+                self.participants.push(Participant { group, sequence: 0, term: None, locked_until: Timestamp::ZERO })
+            }
         }
         if worker.process().config.test_commands && !self.namespaces.contains(&route.entry().namespace) {
             self.namespaces.push(route.entry().namespace.clone());
@@ -143,6 +150,11 @@ impl Transaction {
             pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),
             deferred: self.copies.deferred(group),
         }
+    }
+
+    /// Whether the group has promised that the transaction's locks there hold up to `time`.
+    pub(super) fn has_lease(&self, group: GroupId, time: Timestamp) -> bool {
+        self.participants.iter().any(|participant| participant.group == group && participant.locked_until >= time)
     }
 
     pub(super) fn is_contended(&self) -> bool {
@@ -168,6 +180,7 @@ impl Transaction {
         self.shared |= written.shared;
         for participant in self.participants.iter_mut().filter(|participant| participant.group == group) {
             participant.sequence += 1;
+            participant.locked_until = written.locked_until;
             participant.term.get_or_insert(written.term);
         }
     }
@@ -181,10 +194,11 @@ impl Transaction {
     ) {
         // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
         let checkable = |(group, limit): (_, Option<_>)| (group, limit.filter(|_| self.writes_at(group).is_none()));
-        let parts = parts.into_iter().map(checkable).collect();
+        let parts: SmallVec<[_; 1]> = parts.into_iter().map(checkable).collect();
+        let is_locked = pin.as_ref().is_some_and(|pin| self.copies.contains(parts[0].0, pin));
         match &mut self.readings {
             Some(readings) if readings.len() < READINGS_MAX => {
-                readings.push(Reading { route: route.clone(), query: query.clone(), parts, pin });
+                readings.push(Reading { route: route.clone(), query: query.clone(), parts, pin, is_locked });
             }
             readings => *readings = None,
         }
@@ -235,7 +249,8 @@ impl Transaction {
 impl Worker {
     /// Only for an attempt that will never be sealed at these groups.
     pub(super) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
-        self.call_each(groups, |_| Request::Release { attempt }).detach();
+        let floor = self.floor();
+        self.call_each(groups, |_| Request::Release { attempt, floor }).detach();
     }
 
     pub(super) fn discard(&self, transaction: &Transaction) {

@@ -14,7 +14,6 @@ use waybill_protocol::{
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::global::inserted;
 use crate::operation::Scope;
-use crate::transaction::Transaction;
 use crate::{Operation, Worker};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
@@ -242,24 +241,29 @@ impl Operation {
     }
 
     /// Queues for documents that the transaction will probably write, before the client has seen any version of them.
-    /// Gives each group's answer, and the later time that it holds at, if any. The caller must move the snapshot there.
+    /// Gives each group's answer, and when it holds if that is after `time`. The caller must move the snapshot there.
     pub(crate) async fn lock_before_reading(
         &mut self,
         route: &Arc<Route>,
         groups: &[GroupId],
         query: &Query,
         limit: u64,
+        time: Timestamp,
     ) -> Result<Vec<(Option<Box<Locked>>, Option<Timestamp>)>, Fault> {
         let (target, mut round) =
             (Target { query: Query { sort: None, ..query.clone() }, only: None }, Round::default());
         for &group in groups {
             round.push(group, Statement { number: 0, change: Change::Lock { target: target.clone(), limit } }, 0);
         }
-        let runs = self.send_round(route, round, None, true).await?;
+        let snapshot = std::mem::replace(&mut self.transaction_mut().ok_or_else(unexpected_reply)?.snapshot, time);
+        let runs = self.send_round(route, round, None, true).await;
+        let (runs, transaction) = (runs?, self.transaction_mut().ok_or_else(unexpected_reply)?);
+        transaction.snapshot = snapshot;
         if runs.iter().any(|run| run.results.is_none()) {
             // It may now hold a lock on a document that has changed since its snapshot, which no pin would notice.
-            let advanced = runs.iter().any(|run| run.advanced_to.is_some());
-            self.transaction_mut().filter(|_| advanced).into_iter().for_each(Transaction::note_uncheckable_read);
+            if time > snapshot || runs.iter().any(|run| run.advanced_to.is_some()) {
+                transaction.note_uncheckable_read();
+            }
             return Err(Fault::Moved);
         }
         let grant = |run: RunResult| match run.results.into_iter().flatten().next() {

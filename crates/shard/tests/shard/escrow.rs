@@ -82,7 +82,7 @@ fn a_writer_that_needs_the_document_to_itself_is_not_overtaken_by_a_younger_one(
     primary.pass(1);
     let mut second = Transaction { may_share: true, ..primary.begin() };
     let write = primary.send_in(&mut second, take(1), true);
-    primary.send(Request::Release { attempt: first.participation.attempt });
+    primary.send(Request::Release { attempt: first.participation.attempt, floor: first.snapshot });
     primary.await_answer(recount).unwrap();
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
 }
@@ -92,7 +92,9 @@ fn with_a_busy_document() -> Primary {
     let (mut primary, transactions) = contenders::<3>();
     for mut transaction in transactions {
         share(&mut primary, &mut transaction, take(1));
-        primary.call(Request::Release { attempt: transaction.participation.attempt }).unwrap();
+        primary
+            .call(Request::Release { attempt: transaction.participation.attempt, floor: transaction.snapshot })
+            .unwrap();
     }
     primary.pass(1);
     primary
@@ -121,7 +123,7 @@ fn a_lone_write_to_a_busy_document_is_overtaken_only_for_a_while() {
     let mut late = Transaction { may_share: true, ..primary.begin() };
     let write = primary.send_in(&mut late, take(1), true);
     for sharer in [first, soon] {
-        primary.send(Request::Release { attempt: sharer.participation.attempt });
+        primary.send(Request::Release { attempt: sharer.participation.attempt, floor: sharer.snapshot });
     }
     primary.await_answer(recount).unwrap();
     assert!(matches!(result(primary.await_answer(write)), StatementResult::Done { matched: false, .. }));
@@ -137,7 +139,7 @@ fn a_transaction_that_holds_up_a_queue_elsewhere_goes_first_unless_it_is_far_you
         primary.pass(younger_by_ms);
         let mut younger = Transaction { contended: true, ..primary.begin() };
         let writes = [primary.send_in(&mut older, recount(2), true), primary.send_in(&mut younger, recount(3), true)];
-        primary.call(Request::Release { attempt: holder.participation.attempt }).unwrap();
+        primary.call(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
         primary.pass(1);
         assert_eq!(writes.map(|write| primary.answer(write).is_some()), [!goes_first, goes_first]);
     }
@@ -189,7 +191,7 @@ fn nobody_joins_while_an_increment_is_overdue() {
 
     primary.send(Request::Decide { attempt, decision: Decision::Abort });
     primary.await_answer(write).unwrap();
-    primary.send(Request::Release { attempt: late.participation.attempt });
+    primary.send(Request::Release { attempt: late.participation.attempt, floor: late.snapshot });
     primary.pass(200);
     share(&mut primary, &mut later, take(1));
 }

@@ -116,7 +116,7 @@ fn a_busy_document_stays_contended_only_while_its_readers_go_on_to_write_it() {
             if writes {
                 assert!(is_done(primary.write_in(&mut transaction, recount(0))));
             }
-            primary.send(Request::Release { attempt: transaction.participation.attempt });
+            primary.send(Request::Release { attempt: transaction.participation.attempt, floor: transaction.snapshot });
         }
         let reader = primary.begin();
         assert_eq!(read(&mut primary, &reader).contended, writes);

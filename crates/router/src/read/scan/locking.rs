@@ -16,6 +16,7 @@ use crate::transaction::{ReadShape, Transaction, Unwritten};
 
 /// Each group that is asked for locks must later vote.
 const GROUPS_MAX: usize = 4;
+const ROUNDS_MAX: usize = 8;
 
 /// One group's answer.
 struct Grant {
@@ -61,15 +62,9 @@ impl Scan {
     }
 
     async fn lock_and_read(&mut self, operation: &mut Operation, shape: Option<ReadShape>) -> Result<Pages, Fault> {
-        let (groups, limit) = (self.groups(), self.plan.limit.unwrap_or(u64::MAX));
+        let (groups, snapshot) = (self.groups(), operation.transaction().ok_or_else(unexpected_reply)?.snapshot);
         self.streams.iter_mut().for_each(|stream| stream.trimmed_limit = None);
-        let answers = operation.lock_before_reading(&self.route, &groups, &self.plan.query, limit).await?;
-        let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
-        let (snapshot, mut grants) = (transaction.snapshot, Vec::new());
-        for (locked, advanced_to) in answers {
-            transaction.locked_to_read |= advanced_to.is_some() || locked.as_ref().is_some_and(|it| it.contended);
-            grants.push(Grant { locked: locked.filter(|_| shape.is_some()), time: advanced_to.unwrap_or(snapshot) });
-        }
+        let grants = self.lock(operation, snapshot, shape.is_some()).await?;
 
         // Others queue from the moment that a document is locked, so any further reads share a round trip with the check.
         let latest = grants.iter().map(|grant| grant.time).zip(groups.iter().copied()).max();
@@ -96,11 +91,8 @@ impl Scan {
 
         let (now, mut bodies) = (operation.worker.now().instant, Vec::new());
         let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
-        for ((grant, Fetched { page, .. }), group) in grants.into_iter().zip(&pages).zip(groups) {
-            let is_whole = page.matched < limit && page.resume.is_none();
-            let still_holds =
-                grant.time == time || (grant.time < time && is_whole && page.unchanged_since <= grant.time);
-            if let Some(locked) = grant.locked.filter(|_| still_holds) {
+        for (grant, group) in grants.into_iter().zip(groups) {
+            if let Some(locked) = grant.locked.filter(|_| grant.time == time) {
                 bodies.extend(locked.documents.iter().map(|document| document.body.clone()));
                 transaction.copies.keep(self.route.reference(), group, locked.documents, now);
             }
@@ -111,6 +103,35 @@ impl Scan {
             if bodies.is_empty() { Unwritten::Count(matched(&pages)) } else { Unwritten::Locked(bodies) },
         );
         Ok(pages)
+    }
+
+    /// A group that answers at an earlier time than another is asked again. If the transaction has had to give way there
+    /// while it waited for the other, it queues again, since its client has seen nothing yet.
+    async fn lock(
+        &self,
+        operation: &mut Operation,
+        mut time: Timestamp,
+        uses_documents: bool,
+    ) -> Result<Vec<Grant>, Fault> {
+        let mut grants: Vec<_> = self.streams.iter().map(|_| Grant { locked: None, time }).collect();
+        let (mut places, limit) = (Vec::from_iter(0..grants.len()), self.plan.limit.unwrap_or(u64::MAX));
+        for _ in 0..ROUNDS_MAX {
+            let groups: Groups = places.iter().map(|&place| self.streams[place].group).collect();
+            let answers = operation.lock_before_reading(&self.route, &groups, &self.plan.query, limit, time).await?;
+            let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
+            for (&place, (locked, advanced_to)) in places.iter().zip(answers) {
+                transaction.locked_to_read |= advanced_to.is_some() || locked.as_ref().is_some_and(|it| it.contended);
+                grants[place] = Grant { locked: locked.filter(|_| uses_documents), time: advanced_to.unwrap_or(time) };
+            }
+            time = grants.iter().map(|grant| grant.time).fold(time, Timestamp::max);
+            places = (0..grants.len())
+                .filter(|&place| grants[place].locked.is_some() && grants[place].time < time)
+                .collect();
+            if places.is_empty() {
+                break;
+            }
+        }
+        Ok(grants)
     }
 
     async fn pages_at(&self, operation: &Operation, grants: &[Grant], time: Timestamp) -> Result<Pages, Fault> {
