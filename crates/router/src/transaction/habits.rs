@@ -18,6 +18,7 @@ const READS_WATCHED_MAX: usize = 16;
 const SCORE_MAX: i16 = 64;
 /// A needless lock holds others up, so a shape must be right about nine times in ten.
 const MISS: i16 = 8;
+const CONFLICT: i16 = 4;
 /// Without locks, writes to other documents of the collection pass for hits. So a shape that locks showed to be wrong
 /// is tried again only after many more.
 const SCORE_DISPROVED: i16 = -1000;
@@ -34,7 +35,15 @@ pub(crate) struct ReadShape(usize);
 
 /// One transaction's reads, and how much of each it has yet to write.
 #[derive(Default)]
-pub(crate) struct WatchedReads(SmallVec<[(ReadShape, CollectionId, Unwritten); 2]>);
+pub(crate) struct WatchedReads(SmallVec<[WatchedRead; 2]>);
+
+struct WatchedRead {
+    shape: ReadShape,
+    collection: CollectionId,
+    unwritten: Unwritten,
+    /// A write to the same collection came after it.
+    was_followed: bool,
+}
 
 pub(crate) enum Unwritten {
     /// The router has not seen the whole documents, so it only counts statements.
@@ -53,7 +62,7 @@ impl Habits {
 
     /// From a transaction that its client has ended.
     pub(super) fn learn(&self, reads: &WatchedReads) {
-        for (shape, _, unwritten) in &reads.0 {
+        for WatchedRead { shape, unwritten, .. } in &reads.0 {
             let old = self.scores[shape.0].load(Relaxed);
             let new = match unwritten {
                 Unwritten::Count(0) => old + 1,
@@ -65,6 +74,16 @@ impl Habits {
             // With no threshold there is nothing to learn. And threads should not fight over a counter that has settled.
             if self.threshold > 0 && new.min(SCORE_MAX) != old {
                 self.scores[shape.0].store(new.min(SCORE_MAX), Relaxed);
+            }
+        }
+    }
+
+    /// On a busy document, transactions that read without a lock may never get as far as a commit.
+    pub(super) fn learn_from_conflict(&self, reads: &WatchedReads) {
+        for read in reads.0.iter().filter(|read| read.was_followed) {
+            if let Unwritten::Count(0..Locked::DOCUMENTS_MAX) = read.unwritten {
+                let score = &self.scores[read.shape.0];
+                score.store((score.load(Relaxed) + CONFLICT).min(SCORE_MAX), Relaxed);
             }
         }
     }
@@ -104,13 +123,14 @@ impl WatchedReads {
             other => other,
         };
         if self.0.len() < READS_WATCHED_MAX {
-            self.0.push((shape, collection, unwritten));
+            self.0.push(WatchedRead { shape, collection, unwritten, was_followed: false });
         }
     }
 
     pub(crate) fn note_write(&mut self, collection: CollectionId, query: &Query) {
-        for (.., unwritten) in self.0.iter_mut().filter(|(_, read_in, _)| *read_in == collection) {
-            match unwritten {
+        for read in self.0.iter_mut().filter(|read| read.collection == collection) {
+            read.was_followed = true;
+            match &mut read.unwritten {
                 Unwritten::Count(count) => *count = count.saturating_sub(1),
                 Unwritten::Locked(documents) if documents.is_empty() || query.filter.len() > FILTER_BYTES_MAX => {}
                 Unwritten::Locked(documents) => {

@@ -174,6 +174,9 @@ impl Worker {
 
     pub(crate) fn abort_checked_out(&self, transaction: Box<Transaction>, cause: &Cause) {
         self.discard(&transaction);
+        if cause.code == Code::WriteConflict {
+            self.process().habits.learn_from_conflict(&transaction.watched_reads);
+        }
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         if let Some(session) = shard.get_mut(&transaction.id.session).filter(|s| is_running(s, &transaction)) {
             session.stage = Stage::Aborted { attempt: Some(transaction.attempt), reason: cause.message.clone() };
