@@ -1,11 +1,13 @@
 //! A transaction that locks a document as it reads it, has its update answered by its router, and then moves its snapshot.
 //!
-//! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to both
-//! documents at once. The lock on A may lapse, or be lost to a wound or an election, at any moment.
+//! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to A,
+//! or to both at once. The lock on A may lapse, or be lost to a wound or an election, at any moment. It comes with a lease, within
+//! which the transaction advances without asking A's group.
 
 use stateright::{Model, Property};
 
 const RIVALS_MAX: usize = 2;
+const LEASE: u8 = 2;
 const TIME_MAX: u8 = 6;
 
 #[derive(Debug)]
@@ -17,6 +19,9 @@ pub(crate) struct ReadLocks {
 pub(crate) enum Rule {
     CheckDeferred,
     CheckReadsOnAdvance,
+    RaiseClockWhenLeaseExpires,
+    LeaseBeneathCeiling,
+    ReleaseCarriesSnapshot,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -28,6 +33,8 @@ enum Stage {
     LockedB(u8),
     ReadB,
     Committed,
+    /// Aborted after it was shown B.
+    Ended,
     Aborted,
 }
 
@@ -37,9 +44,12 @@ pub(crate) struct State {
     snapshot: u8,
     /// Of A's group, and of B's.
     clocks: [u8; 2],
-    /// The times at which rivals committed.
-    rivals: Vec<u8>,
+    /// The times at which rivals wrote A, and B.
+    rivals: [Vec<u8>; 2],
     holds_lock: bool,
+    leased_until: u8,
+    /// Where a new primary of A's group would start.
+    ceiling: u8,
     /// How many rivals' writes the client saw in A, and in B.
     seen: [usize; 2],
     a: usize,
@@ -49,18 +59,28 @@ pub(crate) struct State {
 pub(crate) enum Action {
     Step,
     Tick(usize),
-    Rival,
+    /// Whether it writes B as well.
+    Rival(bool),
+    /// A lapse or a wound, once the lease has expired.
     LoseLock,
+    Elect,
+    /// The client aborts.
+    Release,
+    RaiseCeiling,
 }
 
 impl State {
-    fn rivals_by(&self, time: u8) -> usize {
-        self.rivals.iter().filter(|&&at| at <= time).count()
+    fn rivals_by(&self, group: usize, time: u8) -> usize {
+        self.rivals[group].iter().filter(|&&at| at <= time).count()
+    }
+
+    fn unlock_at(&mut self, time: u8) {
+        (self.holds_lock, self.clocks[0]) = (false, self.clocks[0].max(time));
     }
 
     fn read_at(&mut self, group: usize, time: u8) -> usize {
         self.clocks[group] = self.clocks[group].max(time);
-        self.rivals_by(time)
+        self.rivals_by(group, time)
     }
 }
 
@@ -74,27 +94,29 @@ impl ReadLocks {
             Stage::Unstarted => {
                 (state.snapshot, state.holds_lock) = (state.clocks[0], true);
                 state.seen[0] = state.read_at(0, state.snapshot);
+                let cap = if self.holds(Rule::LeaseBeneathCeiling) { state.ceiling } else { TIME_MAX };
+                state.leased_until = (state.snapshot + LEASE).min(cap);
                 Stage::ReadA
             }
             Stage::ReadA => {
-                let has_changed = state.read_at(1, state.snapshot) < state.rivals.len();
+                let has_changed = state.read_at(1, state.snapshot) < state.rivals[1].len();
                 Stage::LockedB(if has_changed { state.clocks[1] } else { state.snapshot })
             }
             Stage::LockedB(time) => {
-                let is_checked = time > state.snapshot && self.holds(Rule::CheckReadsOnAdvance);
+                let is_checked = time > state.snapshot.max(state.leased_until) && self.holds(Rule::CheckReadsOnAdvance);
                 if is_checked && state.read_at(0, time) != state.seen[0] {
                     return Some(Stage::Aborted);
                 }
-                (state.snapshot, state.seen[1]) = (time, state.rivals_by(time));
+                (state.snapshot, state.seen[1]) = (time, state.rivals_by(1, time));
                 Stage::ReadB
             }
-            Stage::ReadB if !state.holds_lock && self.holds(Rule::CheckDeferred) => Stage::Aborted,
+            Stage::ReadB if !state.holds_lock && self.holds(Rule::CheckDeferred) => Stage::Ended,
             Stage::ReadB => {
                 (state.a, state.holds_lock) = (10 * state.seen[0] + 1, false);
                 state.clocks[0] = state.clocks[0].max(state.snapshot) + 1;
                 Stage::Committed
             }
-            Stage::Committed | Stage::Aborted => return None,
+            Stage::Committed | Stage::Ended | Stage::Aborted => return None,
         })
     }
 }
@@ -108,7 +130,8 @@ impl Model for ReadLocks {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::Step, Action::Tick(0), Action::Tick(1), Action::Rival, Action::LoseLock]);
+        actions.extend([Action::Step, Action::Tick(0), Action::Tick(1), Action::Rival(true), Action::Rival(false)]);
+        actions.extend([Action::LoseLock, Action::Elect, Action::Release, Action::RaiseCeiling]);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -116,29 +139,42 @@ impl Model for ReadLocks {
         match action {
             Action::Step => state.stage = self.step(&mut state)?,
             Action::Tick(group) => state.clocks[group] += 1,
-            Action::Rival if state.holds_lock || state.rivals.len() == RIVALS_MAX => return None,
-            Action::Rival => {
-                let time = state.clocks[0].max(state.clocks[1]) + 1;
-                (state.clocks, state.a) = ([time; 2], state.a + 10);
-                state.rivals.push(time);
+            Action::Rival(_) if state.holds_lock || state.rivals[0].len() == RIVALS_MAX => return None,
+            Action::Rival(writes_b) => {
+                let groups = 0..=usize::from(writes_b);
+                let time = state.clocks[groups.clone()].iter().max()? + 1;
+                for group in groups {
+                    state.clocks[group] = time;
+                    state.rivals[group].push(time);
+                }
+                state.a += 10;
             }
-            Action::LoseLock => state.holds_lock = false,
+            Action::LoseLock if self.holds(Rule::RaiseClockWhenLeaseExpires) => state.unlock_at(state.leased_until),
+            Action::LoseLock => state.unlock_at(0),
+            Action::Elect => state.unlock_at(state.ceiling),
+            Action::Release if state.stage != Stage::ReadB => return None,
+            Action::Release => {
+                state.stage = Stage::Ended;
+                state.unlock_at(if self.holds(Rule::ReleaseCarriesSnapshot) { state.snapshot } else { 0 });
+            }
+            Action::RaiseCeiling => state.ceiling += 1,
         }
+        state.ceiling = state.ceiling.max(state.clocks[0]);
         Some(state)
     }
 
     fn within_boundary(&self, state: &State) -> bool {
-        state.clocks.iter().all(|&clock| clock <= TIME_MAX)
+        state.ceiling.max(state.clocks[1]) <= TIME_MAX
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("all that the client is shown holds at its snapshot", |_, state: &State| {
-                !matches!(state.stage, Stage::ReadB | Stage::Committed)
-                    || state.seen == [state.rivals_by(state.snapshot); 2]
+                !matches!(state.stage, Stage::ReadB | Stage::Ended | Stage::Committed)
+                    || state.seen == [0, 1].map(|group| state.rivals_by(group, state.snapshot))
             }),
             Property::always("no update is lost", |_, state: &State| {
-                state.a == 10 * state.rivals.len() + usize::from(state.stage == Stage::Committed)
+                state.a == 10 * state.rivals[0].len() + usize::from(state.stage == Stage::Committed)
             }),
             Property::sometimes("it commits after a rival", |_, state: &State| {
                 state.stage == Stage::Committed && state.seen[0] > 0
@@ -154,7 +190,7 @@ fn an_early_answer_is_a_true_one() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::CheckDeferred, Rule::CheckReadsOnAdvance] {
+    for rule in [Rule::CheckDeferred, Rule::CheckReadsOnAdvance, Rule::RaiseClockWhenLeaseExpires, Rule::LeaseBeneathCeiling, Rule::ReleaseCarriesSnapshot] {
         crate::assert_breaks(ReadLocks { without: Some(rule) });
     }
 }
