@@ -190,7 +190,13 @@ fn an_early_answer_is_a_true_one() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::CheckDeferred, Rule::CheckReadsOnAdvance, Rule::RaiseClockWhenLeaseExpires, Rule::LeaseBeneathCeiling, Rule::ReleaseCarriesSnapshot] {
+    for rule in [
+        Rule::CheckDeferred,
+        Rule::CheckReadsOnAdvance,
+        Rule::RaiseClockWhenLeaseExpires,
+        Rule::LeaseBeneathCeiling,
+        Rule::ReleaseCarriesSnapshot,
+    ] {
         crate::assert_breaks(ReadLocks { without: Some(rule) });
     }
 }

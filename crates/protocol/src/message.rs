@@ -132,7 +132,11 @@ pub enum NodeMessage {
     },
     /// This transaction has lost its locks here while it waited elsewhere. A hint, which may be lost: without it the
     /// transaction takes its turn at that other document, and holds it for nothing until its commit is refused.
-    Wounded(Attempt),
+    /// Locks that it had leased are freed only when its router releases it, or the lease ends.
+    Wounded {
+        id: TransactionId,
+        attempt: Attempt,
+    },
     InDoubt(InDoubt),
     /// Follows `Leadership`, if the group has ever replaced a member.
     Roster(Roster),

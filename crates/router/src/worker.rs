@@ -112,7 +112,10 @@ impl Worker {
             }
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
             NodeMessage::Suspect { id, term } => self.0.links.borrow_mut().handle_suspect(from, id, term),
-            NodeMessage::Wounded(attempt) => self.0.links.borrow_mut().handle_wound(attempt),
+            NodeMessage::Wounded { id, attempt } => {
+                self.0.links.borrow_mut().handle_wound(attempt);
+                self.abort_wounded(id, attempt);
+            }
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),

@@ -53,7 +53,7 @@ impl Default for ShardConfig {
             transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
             lock_wait_max: Duration::from_secs(2),
-            lock_lease: Duration::from_millis(50),
+            lock_lease: Duration::from_millis(100),
             router_silence_max: Duration::from_secs(2),
             decision_overdue: Duration::from_secs(1),
             activity: Activity::default(),

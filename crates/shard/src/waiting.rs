@@ -249,8 +249,8 @@ impl Shard {
                 // One that is stranded is not told: its reruns would only be stranded in their turn.
                 let queued_elsewhere =
                     self.open.get(holder).filter(|it| it.stall.0 == Stall::Waiting && it.parked.is_none());
-                if let Some(link) = queued_elsewhere.and_then(|open| open.link) {
-                    self.outbox.send(link, NodeMessage::Wounded(holder), Gate::default());
+                if let Some((link, id)) = queued_elsewhere.and_then(|open| Some((open.link?, open.id))) {
+                    self.outbox.send(link, NodeMessage::Wounded { id, attempt: holder }, Gate::default());
                 }
                 self.abort_open(holder, reason);
             }

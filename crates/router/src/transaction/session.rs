@@ -46,6 +46,7 @@ pub(super) enum Stage {
         attempt: Attempt,
         groups: Groups,
         snapshot: Timestamp,
+        age: Timestamp,
         expires: Instant,
     },
     Committing(Attempt),
@@ -142,6 +143,7 @@ impl Worker {
                 attempt: open.attempt,
                 groups: open.groups(),
                 snapshot: open.snapshot,
+                age: open.age,
                 expires: open.expires,
             },
             Stage::Running { .. } => return Ok(None),
@@ -229,6 +231,17 @@ impl Worker {
         let mut shard = self.process().sessions.0.shard(&id.session);
         if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
             self.abort_session(session, reason);
+        }
+    }
+
+    /// Frees its locks at once, even if its statement is waiting on another thread.
+    pub(crate) fn abort_wounded(&self, id: TransactionId, wounded: Attempt) {
+        if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session)
+            && let Stage::Running { attempt, age, .. } = session.stage
+            && attempt == wounded
+        {
+            self.abort_session(session, "another transaction took a lock that it held while it waited");
+            session.age = Some(age);
         }
     }
 
