@@ -18,8 +18,12 @@ use crate::outbox::Gate;
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
-/// A transaction that has waited this long for a lock counts as stalled, and an older waiter may wound it.
+/// A transaction that has waited this long for a lock counts as stalled, and its read locks give way.
 const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
+
+/// An older waiter may wound one that has been stalled for this long. Most stalls are behind a transaction that is about
+/// to commit, and on a busy document each needless wound brings a rerun that is older still, and wounds in its turn.
+const WOUND_AFTER: Duration = Duration::from_millis(5);
 
 /// After this long any waiter may. It is probably behind a transaction that needs an electing group, and the queue
 /// that forms behind it would spread that outage to healthy groups.
@@ -231,6 +235,10 @@ impl Shard {
             self.locks.holders(key).iter().filter(|&&holder| waiter.is_none_or(|(attempt, _)| attempt != holder));
         // A reader waits only for holders that are prepared.
         let others = others.filter(|_| matches!(wait, Wait::ToWrite(_)));
+        let stalls = others.clone().filter_map(|&holder| Some(self.open.get(holder)?.stall));
+        let woundable_at = stalls.filter(|(stall, _)| *stall == Stall::Waiting).map(|(_, since)| since + WOUND_AFTER);
+        let review_at = self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE);
+        let review_at = woundable_at.filter(|&at| at > self.now.instant).fold(review_at, Instant::min);
         let others: Vec<_> = others.map(|&holder| (holder, self.grounds_to_wound(holder, waiter))).collect();
         let rank = waiter.filter(|_| matches!(wait, Wait::ToWrite(_))).map(|_| task.age);
         let (key, for_a_read, mut victims) = (key.clone(), is_read_lock(&task.request), Vec::new());
@@ -239,7 +247,7 @@ impl Shard {
                 victims.extend(grounds.map(|reason| (holder, reason)));
             }
         }
-        self.waiting.review(ticket, self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE));
+        self.waiting.review(ticket, review_at);
         if let Some(attempt) = newly_stalled {
             self.note_stall(attempt, stall);
         }
@@ -296,6 +304,7 @@ impl Shard {
         match open.stall {
             (Stall::Running, _) => None,
             (Stall::Stranded, _) => Some("it held a lock while it waited for a group that was not answering"),
+            (Stall::Waiting, since) if self.now.instant - since < WOUND_AFTER => None,
             (Stall::Waiting, _) if waiter.is_some_and(|(attempt, age)| (age, attempt) < (open.age, holder)) => {
                 Some("it may have been in a deadlock with an older transaction")
             }

@@ -131,7 +131,8 @@ impl Operation {
         }
         // A lock protects the document that a statement found, but not its coming first.
         let (this, movable) = (&*self, round.statements == 1 || !changes().any(is_sorted));
-        let several = round.runs.len() > 1;
+        // A read's locks give way while it waits for the rest, so they earn it no place in queues.
+        let several = round.runs.len() > 1 && !only_locks;
         let mut requests = round.runs.into_iter().zip(needed).map(|((group, statements), needed)| async move {
             let scope = match (this.transaction(), id) {
                 (Some(transaction), _) => transaction.write_scope(group, movable, several),
