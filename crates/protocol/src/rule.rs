@@ -54,6 +54,8 @@ pub enum Rule {
     DropStaleCopies,
     /// A lock that is lost while it is leased keeps other writers out until the lease ends.
     HonourLeases,
+    /// An increment that follows a prepared write holds whether or not that commits.
+    FollowEitherOutcome,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
     /// A document that changes while its range is being copied is sent again.
@@ -147,6 +149,7 @@ impl Rule {
         Rule::ReadDeferred,
         Rule::DropStaleCopies,
         Rule::HonourLeases,
+        Rule::FollowEitherOutcome,
         Rule::AbortOnlyOnRefusal,
         Rule::CatchUp,
         Rule::LogChanges,

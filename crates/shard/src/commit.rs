@@ -48,7 +48,11 @@ impl Shard {
             Some(vote) => return Ok(vote),
             None => {}
         }
-        if let Some(reason) = self.grounds_to_refuse(store, seal)? {
+        let grounds = match self.await_followed(store, attempt)? {
+            true => self.grounds_to_refuse(store, seal)?,
+            false => Some("it incremented a document behind a transaction whose outcome is overdue"),
+        };
+        if let Some(reason) = grounds {
             self.abort_open(attempt, reason);
             return Ok(self.refuse(store, id, reason)?);
         }
@@ -75,6 +79,8 @@ impl Shard {
             return Ok(Vote::Committed { time: Some(time) });
         }
         let ballot = Ballot { id, attempt, groups: seal.groups.clone() };
+        let documents = contents.locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
+        documents.for_each(|lock| self.locks.note_prepared(lock));
         self.prepare(ballot.clone(), time, contents);
         Ok(Vote::Prepared { ballot, time })
     }

@@ -7,6 +7,8 @@
 //!   that increments a shared document in order to force a conflict is as safe as it would be with an exclusive lock.
 //! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
 //!   for every increment that might commit before it.
+//! - An increment may *follow* a prepared transaction that has the document to itself, if it holds on either outcome. Its
+//!   transaction goes on with its statements, and is prepared here only after that one is decided.
 //!
 //! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
 //! lately happened several times. A quiet document never pays for it.
@@ -175,6 +177,14 @@ impl Shard {
             return Ok(false);
         }
         let Some(body) = self.documents.latest(self.overlay.view(context.store), &key)?.body else { return Ok(false) };
+        // Behind a prepared write, it must hold whether or not that commits.
+        let followed_body = match self.sealed.prepared_body(&key) {
+            _ if self.locks.is_held_alone(&lock) && self.is_stuck(&lock) => return Ok(false),
+            Some(_) if !Rule::FollowEitherOutcome.holds() => None,
+            Some(body) if filter.matches(trusted(body)) == Ok(true) && increment.apply(body).is_ok() => Some(body),
+            None if self.sealed.edit_of(&key).is_none() => None,
+            _ => return Ok(false),
+        };
         // Even a transaction that goes on to abort must be told only what was true at its snapshot.
         let at_snapshot = self.documents.at(self.overlay.view(context.store), &key, context.snapshot, true)?.body;
         if !at_snapshot.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
@@ -183,8 +193,9 @@ impl Shard {
         let pool = self.escrow.pools.get(&key);
         let mut roles = pool.map(|pool| pool.roles.clone()).unwrap_or_default();
         let Some(terms) = increment.terms(&mut roles) else { return Ok(false) };
-        let pending = pool.into_iter().flat_map(|pool| &pool.shares).map(|share| &share.terms).chain([&terms]);
-        let guards_hold = roles.all_hold(&body, pending) || !Rule::EscrowGuards.holds();
+        let pending = || pool.into_iter().flat_map(|pool| &pool.shares).map(|share| &share.terms).chain([&terms]);
+        let guards_hold = followed_body.into_iter().chain([&body]).all(|body| roles.all_hold(body, pending()))
+            || !Rule::EscrowGuards.holds();
         // Nor could a validator be asked about a result that is not known.
         if !guards_hold
             || context.validator.is_some()
@@ -215,6 +226,21 @@ impl Shard {
         Ok(true)
     }
 
+    /// An increment is prepared only once the write that it follows has been decided, since it must commit later.
+    /// Returns false if that is taking too long: the transaction's other groups may have prepared it already.
+    pub(crate) fn await_followed(&mut self, store: &dyn Store, attempt: Attempt) -> Result<bool> {
+        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
+            let lock = LockKey::Document(key.clone());
+            if self.locks.is_follower(&lock, attempt) {
+                self.counters.votes_behind_writes += 1;
+                return if self.is_stuck(&lock) { Ok(false) } else { Err(Wait::ToRead(lock).into()) };
+            }
+            let body = self.documents.latest(self.overlay.view(store), key)?.body;
+            self.escrow.pools.get_mut(key).into_iter().zip(body).for_each(|(pool, body)| pool.body = body);
+        }
+        Ok(true)
+    }
+
     fn age_of(&self, attempt: Attempt) -> Timestamp {
         self.open.get(attempt).map_or(Timestamp::MAX, |open| open.age)
     }
@@ -237,7 +263,7 @@ impl Shard {
         Ok(found.map(|key| (key, search.filter)))
     }
 
-    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues, so it is now or never.
+    /// Whether these documents can be held as they were at `snapshot`. A prepare never queues for an open transaction, so it is now or never.
     pub(crate) fn may_pin(
         &mut self,
         store: &dyn Store,

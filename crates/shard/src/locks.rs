@@ -61,6 +61,10 @@ pub(crate) struct Locks {
 struct Lock {
     holders: SmallVec<[Attempt; 1]>,
     mode: Mode,
+    /// Its exclusive holder is prepared, so increments may line up to follow it.
+    is_prepared: bool,
+    /// They become the holders when that one is decided.
+    followers: Vec<Attempt>,
     readers: Vec<Ticket>,
     /// Oldest first. In order of arrival, a transaction that holds one busy document would queue for the next behind
     /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
@@ -99,7 +103,9 @@ impl Locks {
     /// Nobody joins ahead of an older waiter for long, or a writer that needs the document to itself would never get it.
     pub(crate) fn may_share(&self, key: &LockKey, mode: Mode, attempt: Attempt, age: Timestamp) -> bool {
         self.by_key.get(key).is_none_or(|lock| {
-            let compatible = lock.holders.is_empty() || (lock.mode == mode && !lock.holders.contains(&attempt));
+            let may_follow = lock.is_prepared && mode == Mode::Increment && !lock.followers.contains(&attempt);
+            let compatible =
+                lock.holders.is_empty() || may_follow || (lock.mode == mode && !lock.holders.contains(&attempt));
             let mut older = lock.writers.iter().take_while(|&(&(waiter, _), _)| waiter < age);
             compatible && older.all(|(_, &yields_to)| age <= yields_to)
         })
@@ -110,6 +116,9 @@ impl Locks {
         let lock = self.by_key.entry(key).or_default();
         if lock.holders.contains(&holder) {
             return false;
+        } else if lock.is_prepared && mode == Mode::Increment {
+            lock.followers.push(holder);
+            return true;
         }
         let compatible = lock.holders.is_empty() || (lock.mode == mode && mode != Mode::Exclusive);
         assert!(compatible, "{holder:?} took a lock that {:?} hold", lock.holders);
@@ -122,6 +131,10 @@ impl Locks {
         for key in keys {
             let Some(lock) = self.by_key.get_mut(&key) else { continue };
             lock.holders.retain(|other| *other != holder);
+            lock.followers.retain(|other| *other != holder);
+            if lock.holders.is_empty() && std::mem::take(&mut lock.is_prepared) {
+                (lock.holders, lock.mode) = (lock.followers.drain(..).collect(), Mode::Increment);
+            }
             self.woken_readers.extend(lock.readers.drain(..));
             if !lock.writers.is_empty() {
                 self.released.push_back(key);
@@ -129,6 +142,22 @@ impl Locks {
                 self.by_key.remove(&key);
             }
         }
+    }
+
+    /// From now on, increments may follow the holder of an exclusive lock.
+    pub(crate) fn note_prepared(&mut self, key: &LockKey) {
+        if let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode == Mode::Exclusive) {
+            lock.is_prepared = true;
+            self.released.extend((!lock.writers.is_empty()).then(|| key.clone()));
+        }
+    }
+
+    pub(crate) fn is_held_alone(&self, key: &LockKey) -> bool {
+        self.by_key.get(key).is_some_and(|lock| lock.mode == Mode::Exclusive && !lock.holders.is_empty())
+    }
+
+    pub(crate) fn is_follower(&self, key: &LockKey, attempt: Attempt) -> bool {
+        self.by_key.get(key).is_some_and(|lock| lock.followers.contains(&attempt))
     }
 
     pub(crate) fn wake_readers(&mut self, key: &LockKey) {
@@ -170,7 +199,7 @@ impl Locks {
         loop {
             let key = self.released.front()?;
             if let Some(lock) = self.by_key.get_mut(key) {
-                let may_be_had = lock.holders.is_empty() || lock.mode == Mode::Increment;
+                let may_be_had = lock.holders.is_empty() || lock.mode == Mode::Increment || lock.is_prepared;
                 if may_be_had && let Some(((_, ticket), _)) = lock.writers.pop_first() {
                     self.turn = Some(key.clone());
                     return Some(ticket);

@@ -39,6 +39,8 @@ pub struct ShardCounters {
     /// Locks taken for a read that were given up to a waiter.
     pub read_locks_lapsed: u64,
     pub deferred_writes: u64,
+    pub votes_behind_writes: u64,
+    pub writes_between_shares: u64,
     pub inherited_increments: u64,
     /// Times that a decided increment waited for one that might commit before it.
     pub increments_out_of_turn: u64,

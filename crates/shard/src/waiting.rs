@@ -222,6 +222,10 @@ impl Shard {
         let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
             return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run_or_defer(store, task));
         };
+        // A vote gives up on a write that it follows, if that is overdue.
+        if matches!(task.request, Request::Seal(_)) && self.is_stuck(key) {
+            return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run(store, task));
+        }
         let mut newly_stalled = None;
         let (waiter, waited) = (writer(&task.request), self.now.instant - task.arrived);
         let stall = if waiter.is_some() && self.is_stuck(key) { Stall::Stranded } else { Stall::Waiting };

@@ -97,6 +97,8 @@ paths! {
     PinRefused,
     LockedWhenRead,
     ReadLockLapsed,
+    VoteBehindWrite,
+    WriteBetweenShares,
     DeferredWrite,
     DeferredToSeal,
     DeferredTooLate,

@@ -274,6 +274,8 @@ impl World {
             coverage.add(Path::InheritedIncrement, shard.inherited_increments);
             coverage.add(Path::IncrementOutOfTurn, shard.increments_out_of_turn);
             coverage.add(Path::ReadLockLapsed, shard.read_locks_lapsed);
+            coverage.add(Path::VoteBehindWrite, shard.votes_behind_writes);
+            coverage.add(Path::WriteBetweenShares, shard.writes_between_shares);
             coverage.add(Path::DeferredWrite, shard.deferred_writes);
             coverage.add(Path::Wounded, shard.wounds);
             coverage.add(Path::Abandoned, shard.abandoned);
