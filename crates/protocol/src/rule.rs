@@ -56,6 +56,8 @@ pub enum Rule {
     HonourLeases,
     /// An increment that follows a prepared write holds whether or not that commits.
     FollowEitherOutcome,
+    /// A write goes ahead of pending increments only if they all hold on its result.
+    SpareShares,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
     /// A document that changes while its range is being copied is sent again.
@@ -150,6 +152,7 @@ impl Rule {
         Rule::DropStaleCopies,
         Rule::HonourLeases,
         Rule::FollowEitherOutcome,
+        Rule::SpareShares,
         Rule::AbortOnlyOnRefusal,
         Rule::CatchUp,
         Rule::LogChanges,

@@ -9,6 +9,7 @@
 //!   for every increment that might commit before it.
 //! - An increment may *follow* a prepared transaction that has the document to itself, if it holds on either outcome. Its
 //!   transaction goes on with its statements, and is prepared here only after that one is decided.
+//! - A write outside a transaction may go ahead of increments that are not yet prepared, if they all hold on its result.
 //!
 //! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
 //! lately happened several times. A quiet document never pays for it.
@@ -18,18 +19,18 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use waybill_document::{Code, Filter, field, trusted};
-use waybill_protocol::{Attempt, Change, CollectionId, Document, Rule, Target, Timestamp};
+use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Rule, Target, Timestamp};
 use waybill_storage::{Store, StoreError};
 
 use crate::collections::CollectionState;
 use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
-use crate::halt::{Result, damaged, fail};
+use crate::halt::{Halt, Result, damaged, fail};
 use crate::increment::{Increment, Roles, Terms, root};
 use crate::keys::DocumentKey;
-use crate::locks::{LockKey, Mode};
+use crate::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
 use crate::search::{Searched, Source};
 use crate::shard::Shard;
-use crate::statement::Context;
+use crate::statement::{Context, Executed};
 use crate::waiting::Wait;
 
 /// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
@@ -76,6 +77,13 @@ impl Pool {
     pub(crate) fn may_sway(&self, filter: &[u8]) -> bool {
         let mentions = |word: &str| filter.windows(word.len().max(1)).any(|window| window == word.as_bytes());
         filter.len() > SEARCHED_FILTER_BYTES_MAX || self.roles.changing().chain(["$expr", "$jsonSchema"]).any(mentions)
+    }
+
+    /// Whether every increment would still match, and hold, after this edit.
+    fn tolerates(&self, edit: &Edit) -> bool {
+        let (Some(before), Some(after)) = (&edit.before.body, &edit.after) else { return false };
+        let pending = self.shares.iter().map(|share| &share.terms);
+        !Rule::SpareShares.holds() || self.roles.allow_change(before, after) && self.roles.all_hold(after, pending)
     }
 
     pub(crate) fn body(&self) -> &Document {
@@ -239,6 +247,35 @@ impl Shard {
             self.escrow.pools.get_mut(key).into_iter().zip(body).for_each(|(pool, body)| pool.body = body);
         }
         Ok(true)
+    }
+
+    /// Runs a statement outside any transaction. It takes no time, so it needs only a moment at which no transaction is
+    /// prepared on its document, and for a while it waits for one outside the queue. In the queue it would hold up everyone
+    /// behind it until the document was free.
+    pub(crate) fn execute_alone(
+        &mut self,
+        context: Context<'_>,
+        change: &Change,
+        first_blocked: &mut Option<Instant>,
+    ) -> Result<Executed> {
+        let key = match self.execute(context, change) {
+            Err(Halt::Wait(Wait::ToWrite(LockKey::Document(key)))) => key,
+            executed => return executed,
+        };
+        let (lock, pool) = (LockKey::Document(key.clone()), self.escrow.pool(&key));
+        let is_patient = self.now.instant - *first_blocked.get_or_insert(self.now.instant) < LONE_WRITE_PATIENCE;
+        if self.locks.is_prepared(&lock) || pool.is_some_and(|pool| pool.first_prepared().is_some()) {
+            return Err(if is_patient { Wait::ToRead(lock) } else { Wait::ToWrite(lock) }.into());
+        }
+        if pool.is_some() {
+            let executed = self.execute(Context { passes_shares: Some(&key), ..context }, change)?;
+            let is_harmless = |edit: &Edit| edit.key == key && self.escrow.pools[&key].tolerates(edit);
+            if executed.edit.as_ref().is_some_and(is_harmless) {
+                self.counters.writes_between_shares += 1;
+                return Ok(executed);
+            }
+        }
+        Err(Wait::ToWrite(lock).into())
     }
 
     fn age_of(&self, attempt: Attempt) -> Timestamp {

@@ -115,6 +115,13 @@ impl Roles {
         self.0.iter().filter(|(_, role)| *role != Role::Fixed).map(|(name, _)| name.as_str())
     }
 
+    /// Whether another write leaves alone the fields that filters test, and grows the document no more than an increment can.
+    pub(crate) fn allow_change(&self, before: &[u8], after: &[u8]) -> bool {
+        let mut fixed = self.0.iter().filter(|(_, role)| *role == Role::Fixed);
+        after.len() <= before.len() + STATEMENT_BYTES_MAX
+            && fixed.all(|(name, _)| field(trusted(before), name) == field(trusted(after), name))
+    }
+
     /// Whether every guard holds, and no counter overflows, whichever of these increments commit and in any order.
     pub(crate) fn all_hold<'a>(&self, body: &[u8], pending: impl Iterator<Item = &'a Terms> + Clone) -> bool {
         let holds = |counter: usize, name: &str| {

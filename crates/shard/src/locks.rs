@@ -74,7 +74,7 @@ struct Lock {
 
 /// A write outside a transaction holds nothing while it waits, and those that queue behind it do. So on a busy
 /// document it lets them share for this long, and waits for a gap.
-const LONE_WRITE_PATIENCE: Duration = Duration::from_millis(50);
+pub(crate) const LONE_WRITE_PATIENCE: Duration = Duration::from_millis(50);
 
 /// A transaction's place in queues. One that holds a busy document counts as older, since a whole queue waits as long
 /// as it does. The head start is bounded, so that the others still get their turn.
@@ -154,6 +154,10 @@ impl Locks {
 
     pub(crate) fn is_held_alone(&self, key: &LockKey) -> bool {
         self.by_key.get(key).is_some_and(|lock| lock.mode == Mode::Exclusive && !lock.holders.is_empty())
+    }
+
+    pub(crate) fn is_prepared(&self, key: &LockKey) -> bool {
+        self.by_key.get(key).is_some_and(|lock| lock.is_prepared)
     }
 
     pub(crate) fn is_follower(&self, key: &LockKey, attempt: Attempt) -> bool {

@@ -189,6 +189,7 @@ impl Shard {
             snapshot,
             prepared_by: snapshot,
             reads: (&[], snapshot),
+            passes_shares: None,
         };
         let before = self.claim(context, &key)?;
         let own = self.open.get(attempt).ok_or_else(conflict)?.writes.edits.get(&key);

@@ -122,6 +122,8 @@ pub(crate) struct Progress {
     pub(crate) read_time: Option<Timestamp>,
     pub(crate) results: Vec<StatementResult>,
     pub(crate) last_statement_logged: bool,
+    /// When a write outside a transaction first met a lock.
+    pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
     disk_waits: usize,
 }

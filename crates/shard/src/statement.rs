@@ -45,6 +45,8 @@ pub(crate) struct Context<'a> {
     pub(crate) prepared_by: Timestamp,
     /// The documents that its transaction has read, and the time that it read them at.
     pub(crate) reads: (&'a [Pin], Timestamp),
+    /// A document whose pending increments need not be waited for; see `Shard::execute_alone`.
+    pub(crate) passes_shares: Option<&'a DocumentKey>,
 }
 
 impl Context<'_> {
@@ -270,7 +272,9 @@ impl Shard {
             self.hotspots.note(key, |heat| &mut heat.conflicts);
             return Err(conflict());
         }
-        self.locks.check_free(LockKey::Document(key.clone()), context.attempt)?;
+        if context.passes_shares != Some(key) {
+            self.locks.check_free(LockKey::Document(key.clone()), context.attempt)?;
+        }
         if latest.time > context.snapshot { Err(conflict()) } else { Ok(latest) }
     }
 

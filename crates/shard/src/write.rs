@@ -106,6 +106,7 @@ impl Shard {
             snapshot: Timestamp::MAX,
             prepared_by,
             reads: (&[], Timestamp::MAX),
+            passes_shares: None,
         };
         let (effort_before, mut receipt_bytes) = (self.effort, session.receipt_bytes(id.number));
         for statement in &write.statements[progress.results.len()..] {
@@ -127,7 +128,8 @@ impl Shard {
                 continue;
             }
             let context = Context { explains: receipt_bytes.has_room_for_errors(), ..context };
-            let Executed { result, edit, .. } = self.execute(context, &statement.change).or_else(as_result)?;
+            let executed = self.execute_alone(context, &statement.change, &mut progress.first_blocked);
+            let Executed { result, edit, .. } = executed.or_else(as_result)?;
             if context.explains
                 && matches!(&result, StatementResult::Failed(error) if error.code == Code::DocumentValidationFailure)
             {
@@ -228,6 +230,7 @@ impl Shard {
             snapshot,
             prepared_by: snapshot,
             reads: (liberties.pins, snapshot),
+            passes_shares: None,
         };
         let ran = self.run_in_transaction(context, attempt, write, liberties);
         let read_at = self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(snapshot);

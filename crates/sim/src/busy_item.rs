@@ -21,7 +21,10 @@ const GROUPS: u32 = 5;
 const WAREHOUSES: i32 = 5;
 /// A backlog waits for one of these.
 const CLIENTS: i32 = 200;
-const WARM_UP: Duration = Duration::from_secs(8);
+/// As in `waybill bench`, which counts the stock of busy items more often.
+const COUNTS_PER_MOVE: f64 = 0.43;
+const COUNT_PAUSE: Duration = Duration::from_millis(200);
+const WARM_UP: Duration = Duration::from_secs(20);
 const WARM_UP_MOVES: usize = 400;
 const DURATION: Duration = Duration::from_secs(20);
 
@@ -45,7 +48,7 @@ impl BusyItem {
         let installer = world.spawn(world.patient_habits(), set_up);
         world.finish(&[installer], seconds(60), "creating the collections")?;
 
-        // Routers learn which reads to lock from the other items' moves.
+        // By then routers have learned which reads to lock, and have spread the primaries.
         let start = world.now() + WARM_UP + seconds(1);
         let moves = (moves_per_second * DURATION.as_secs_f64()) as usize;
         let mut due: Vec<_> = (0..moves).map(|_| dice.span(start..=start + DURATION)).collect();
@@ -54,6 +57,9 @@ impl BusyItem {
         let record = Rc::new(RefCell::new(Self { due, span: (start, start), ..Self::default() }));
         let spawn = |client| world.spawn(world.patient_habits(), |driver| work(driver, client, record.clone()));
         let clients: Vec<_> = (0..CLIENTS).map(spawn).collect();
+        for _ in 0..(moves_per_second * COUNTS_PER_MOVE * COUNT_PAUSE.as_secs_f64()) as usize {
+            world.spawn(world.patient_habits(), |driver| count_stock(driver, start + DURATION));
+        }
         world.finish(&clients, 100 * DURATION, "the moves")?;
         let mut record = record.take();
         record.latencies.sort();
@@ -112,6 +118,16 @@ async fn work(mut driver: Driver, client: i32, record: Rc<RefCell<BusyItem>>) ->
             record.latencies.push(driver.port.now() - due);
             (record.reruns, record.span.1) = (record.reruns + reruns, driver.port.now());
         }
+    }
+    Ok(())
+}
+
+async fn count_stock(mut driver: Driver, until: Duration) -> Result<(), Violation> {
+    while driver.port.now() < until {
+        let (pause, site) = (driver.dice.span(Duration::ZERO..=2 * COUNT_PAUSE), driver.dice.within(0..WAREHOUSES));
+        driver.port.sleep(pause).await;
+        let count = doc! {"q": {"site": site, "item": 0}, "u": {"$inc": {"counts": 1}}};
+        driver.call(DATABASE, doc! {"update": "stock", "updates": [count]}).await?;
     }
     Ok(())
 }

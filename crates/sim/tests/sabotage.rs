@@ -30,7 +30,11 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::RetireBeforeRemoval => "retiring_generation",
         Rule::InheritLocks => "inherited_prepare",
         Rule::RestartGate => "restart_gate",
-        Rule::EscrowGuards | Rule::FollowEitherOutcome | Rule::PinReads | Rule::IncrementsInOrder => {
+        Rule::SpareShares
+        | Rule::EscrowGuards
+        | Rule::FollowEitherOutcome
+        | Rule::PinReads
+        | Rule::IncrementsInOrder => {
             return catch_by_seed(rule, COUNTER_SEEDS);
         }
         Rule::HonourLeases | Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => {

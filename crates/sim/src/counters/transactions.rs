@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use bson::{Document, doc};
+use bson::{Document, bson, doc};
 
 use super::client::Client;
 use super::model::{ANY_BALANCE, COUNTERS, Event, RECEIPTS, ReadTime, Row, Step, guarded, is_permanent, site_of};
@@ -147,10 +147,20 @@ impl Client {
         let step = if self.driver.dice.chance(0.5) { self.debit() } else { self.credit() };
         let (Event::Added(amount), true) = (&step.event, is_permanent(step.counter)) else { return Ok(()) };
         let (number, id) = (self.begin(ReadTime::Any), self.driver.next_id());
-        let update = doc! {
-            "$inc": {"balance": amount},
-            "$rename": {"since": format!("before{number}")},
-            "$push": {"plain": number as i64},
+        // Only the second leaves `since` a number, and so can go ahead of pending increments.
+        let update = if self.driver.dice.chance(0.3) {
+            bson!({
+                "$inc": {"balance": amount},
+                "$rename": {"since": format!("before{number}")},
+                "$push": {"plain": number as i64},
+            })
+        } else {
+            bson!([{"$set": {
+                "balance": {"$add": ["$balance", amount]},
+                format!("before{number}"): "$since",
+                "since": {"$literal": 0_i64},
+                "plain": {"$concatArrays": [{"$ifNull": ["$plain", []]}, [number as i64]]},
+            }}])
         };
         let filter = guarded(self.filter_on(step.counter), &step.guard);
         self.operation(number).is_plain_write = true;
