@@ -190,8 +190,9 @@ impl Locks {
         }
     }
 
-    pub(crate) fn oldest_writer(&self, key: &LockKey) -> Option<Ticket> {
-        self.by_key.get(key)?.writers.first_key_value().map(|(&(_, ticket), _)| ticket)
+    /// Enough to reach past those with a head start, to the one that is really the oldest.
+    pub(crate) fn first_writers(&self, key: &LockKey) -> impl Iterator<Item = Ticket> {
+        self.by_key.get(key).into_iter().flat_map(|lock| lock.writers.keys().map(|&(_, ticket)| ticket)).take(8)
     }
 
     /// The next waiter to run. Call it until there is none.

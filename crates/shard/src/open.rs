@@ -55,6 +55,8 @@ pub(crate) struct Open {
     pub(crate) seen: EntryNumber,
     /// As last seen here or reported by its router, and since when.
     pub(crate) stall: (Stall, Instant),
+    /// What its router has reported since its last write was answered.
+    pub(crate) stall_elsewhere: Stall,
     /// Its request that is waiting for a lock here.
     pub(crate) parked: Option<Ticket>,
     /// Where its latest write came from.
@@ -223,6 +225,7 @@ impl Shard {
             last_reply: None,
             seen: EntryNumber::NONE,
             stall: (Stall::Running, self.now.instant),
+            stall_elsewhere: Stall::Running,
             parked: None,
             link: None,
         };

@@ -233,7 +233,7 @@ impl Shard {
             // The node has dealt with it.
             RouterMessage::HandOver { .. } => {}
             RouterMessage::Cancel { id } => self.waiting.cancel(&mut self.locks, link, id),
-            RouterMessage::Stalled { attempt, stall } => self.note_stall(attempt, stall),
+            RouterMessage::Stalled { attempt, stall } => self.note_stall_elsewhere(attempt, stall),
             RouterMessage::Abandon { id } => self.abandon_open(id),
             RouterMessage::Sighted(sightings) => sightings.into_iter().for_each(|it| self.sightings.note(it)),
             RouterMessage::Forget { attempt } => self.sealed.forget(&mut self.overlay, attempt),

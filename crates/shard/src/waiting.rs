@@ -281,12 +281,18 @@ impl Shard {
         Ok(())
     }
 
+    /// As its router reports. It may outlast a wait here, if the transaction has sent to several groups at once.
+    pub(crate) fn note_stall_elsewhere(&mut self, attempt: Attempt, stall: Stall) {
+        self.open.get_mut(attempt).into_iter().for_each(|open| open.stall_elsewhere = stall);
+        self.note_stall(attempt, stall);
+    }
+
     /// Whoever is first in line for a stalled transaction's locks looks at once at whether it may wound it.
     pub(crate) fn note_stall(&mut self, attempt: Attempt, stall: Stall) {
         let Some(open) = self.open.get_mut(attempt).filter(|open| open.stall.0 != stall) else { return };
         open.stall = (stall, self.now.instant);
         for ticket in
-            open.locks.iter().filter(|_| stall != Stall::Running).filter_map(|key| self.locks.oldest_writer(key))
+            open.locks.iter().filter(|_| stall != Stall::Running).flat_map(|key| self.locks.first_writers(key))
         {
             self.waiting.review(ticket, self.now.instant);
         }

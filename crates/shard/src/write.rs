@@ -247,6 +247,8 @@ impl Shard {
                 let written = Written { results, term: self.term, advanced_to, shared, locked_until, unposted };
                 open.sequence += 1;
                 open.last_reply = Some(written.clone());
+                let stall = std::mem::take(&mut open.stall_elsewhere);
+                self.note_stall(attempt, stall);
                 if let Some(StatementResult::Failed(_)) = written.results.last() {
                     self.abort_open(attempt, "one of its statements failed");
                 }
