@@ -3,17 +3,22 @@
 //! Each transaction may also read one of two flags and clear the other, provided that the one it read is set: the
 //! classic write skew, which an application prevents by incrementing a shared document. Commit times are the highest of
 //! several groups' prepare times, so they arrive in any order.
+//!
+//! With `other_writers`, the first transaction has the counter to itself, and the last is a write outside any transaction.
 
 use stateright::{Model, Property};
 
+const EXCLUSIVE: usize = 0;
+const LONE: usize = 3;
 const START: i8 = 2;
-const AMOUNTS: [i8; 4] = [-2, -1, 1, -1];
+const AMOUNTS: [i8; 4] = [-2, -1, 1, -2];
 /// How far another group's clock may put a commit above the local prepare.
 const LEADS: [u8; 2] = [0, 2];
 
 #[derive(Debug)]
 pub(crate) struct Escrow {
     pub(crate) transactions: usize,
+    pub(crate) other_writers: bool,
     pub(crate) without: Option<Rule>,
 }
 
@@ -23,6 +28,10 @@ pub(crate) enum Rule {
     PinReads,
     ApplyInCommitOrder,
     ReadersWaitForPrepared,
+    FollowEitherOutcome,
+    FollowersPrepareLater,
+    LoneWriteSparesShares,
+    LoneWriteWaitsForPrepared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -42,6 +51,8 @@ pub(crate) struct State {
     clock: u8,
     /// The counter's versions as they were written: a time and a value.
     versions: Vec<(u8, i8)>,
+    /// What the exclusive writer has worked out.
+    assigned: i8,
     /// The time that the reader chose, and what it saw.
     read: Option<(u8, Option<i8>)>,
 }
@@ -96,10 +107,40 @@ impl Escrow {
         self.without != Some(rule)
     }
 
+    fn write_alone(&self, state: &mut State) -> Option<Stage> {
+        let is_prepared = state.stages.iter().any(|stage| stage.earliest_commit().is_some());
+        let pending = (0..state.stages.len()).filter(|&it| state.stages[it].is_pending());
+        let worst: i8 = pending.filter(|_| self.holds(Rule::LoneWriteSparesShares)).map(|it| AMOUNTS[it].min(0)).sum();
+        let value = state.latest() + AMOUNTS[LONE];
+        state.clock += 1;
+        state.versions.push((state.clock, value));
+        (value + worst >= 0 && !(is_prepared && self.holds(Rule::LoneWriteWaitsForPrepared)))
+            .then_some(Stage::Applied(state.clock))
+    }
+
     fn step(&self, state: &mut State, transaction: usize) -> Option<Stage> {
+        let exclusive = if self.other_writers { state.stages[EXCLUSIVE] } else { Stage::Unstarted };
         match state.stages[transaction] {
+            Stage::Unstarted if self.other_writers && transaction == EXCLUSIVE => {
+                state.assigned = state.latest() + AMOUNTS[EXCLUSIVE];
+                (state.assigned >= 0 && !state.stages.iter().any(|it| it.is_pending())).then_some(Stage::Open)
+            }
+            Stage::Decided(time) if self.other_writers && transaction == EXCLUSIVE => {
+                state.versions.push((time, state.assigned));
+                Some(Stage::Applied(time))
+            }
+            Stage::Unstarted if self.other_writers && transaction == LONE => {
+                (!exclusive.is_pending()).then(|| self.write_alone(state))?
+            }
+            Stage::Unstarted if exclusive == Stage::Open => None,
+            Stage::Open
+                if transaction != EXCLUSIVE && exclusive.is_pending() && self.holds(Rule::FollowersPrepareLater) =>
+            {
+                None
+            }
             Stage::Unstarted => {
-                let pending = (0..state.stages.len()).filter(|&it| state.stages[it].is_pending());
+                let counts = |it: usize| it != EXCLUSIVE || self.holds(Rule::FollowEitherOutcome);
+                let pending = (0..state.stages.len()).filter(|&it| state.stages[it].is_pending() && counts(it));
                 let worst: i8 = pending
                     .filter(|_| self.holds(Rule::GuardsHoldUnderEveryOutcome))
                     .map(|it| AMOUNTS[it].min(0))
@@ -134,7 +175,13 @@ impl Model for Escrow {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { stages: vec![Stage::Unstarted; self.transactions], clock: 0, versions: Vec::new(), read: None }]
+        vec![State {
+            stages: vec![Stage::Unstarted; self.transactions],
+            clock: 0,
+            versions: Vec::new(),
+            assigned: 0,
+            read: None,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -186,8 +233,10 @@ impl Model for Escrow {
             Property::always("there is no write skew", |_, state: &State| {
                 commits(state).filter(|(_, it)| matches!(it, 1 | 2)).count() < 2
             }),
-            Property::sometimes("two commits are decided at once", |_, state: &State| {
-                state.stages.iter().filter(|stage| matches!(stage, Stage::Decided(_))).count() > 1
+            Property::sometimes("two transactions overlap as far as they may", |model: &Self, state: &State| {
+                let decided = state.stages.iter().filter(|stage| matches!(stage, Stage::Decided(_))).count();
+                let is_followed = matches!(state.stages[..], [Stage::Decided(_), _, Stage::Open, _]);
+                if model.other_writers { is_followed } else { decided > 1 }
             }),
         ]
     }
@@ -195,7 +244,9 @@ impl Model for Escrow {
 
 #[test]
 fn sharing_is_invisible() {
-    crate::report(Escrow { transactions: 4, without: None });
+    for other_writers in [false, true] {
+        crate::report(Escrow { transactions: 4, other_writers, without: None });
+    }
 }
 
 #[test]
@@ -203,6 +254,14 @@ fn each_rule_is_needed() {
     for rule in
         [Rule::GuardsHoldUnderEveryOutcome, Rule::PinReads, Rule::ApplyInCommitOrder, Rule::ReadersWaitForPrepared]
     {
-        crate::assert_breaks(Escrow { transactions: 4, without: Some(rule) });
+        crate::assert_breaks(Escrow { transactions: 4, other_writers: false, without: Some(rule) });
+    }
+    for rule in [
+        Rule::FollowEitherOutcome,
+        Rule::FollowersPrepareLater,
+        Rule::LoneWriteSparesShares,
+        Rule::LoneWriteWaitsForPrepared,
+    ] {
+        crate::assert_breaks(Escrow { transactions: 4, other_writers: true, without: Some(rule) });
     }
 }

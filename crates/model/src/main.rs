@@ -21,7 +21,8 @@ use stateright::{Checker, Expectation, Model};
 fn main() {
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
-    report(escrow::Escrow { transactions: 4, without: None });
+    report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
+    report(escrow::Escrow { transactions: 4, other_writers: true, without: None });
     report(read_locks::ReadLocks { without: None });
     report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, without: None });
     report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, without: None });

@@ -1,6 +1,6 @@
 //! A transaction that locks a document as it reads it, has its update answered by its router, and then moves its snapshot.
 //!
-//! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to A,
+//! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to either,
 //! or to both at once. The lock on A may lapse, or be lost to a wound or an election, at any moment. It comes with a lease, within
 //! which the transaction advances without asking A's group.
 
@@ -59,8 +59,8 @@ pub(crate) struct State {
 pub(crate) enum Action {
     Step,
     Tick(usize),
-    /// Whether it writes B as well.
-    Rival(bool),
+    /// It writes the documents from the first of these to the second.
+    Rival(usize, usize),
     /// A lapse or a wound, once the lease has expired.
     LoseLock,
     Elect,
@@ -130,7 +130,14 @@ impl Model for ReadLocks {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::Step, Action::Tick(0), Action::Tick(1), Action::Rival(true), Action::Rival(false)]);
+        actions.extend([
+            Action::Step,
+            Action::Tick(0),
+            Action::Tick(1),
+            Action::Rival(0, 0),
+            Action::Rival(0, 1),
+            Action::Rival(1, 1),
+        ]);
         actions.extend([Action::LoseLock, Action::Elect, Action::Release, Action::RaiseCeiling]);
     }
 
@@ -139,15 +146,16 @@ impl Model for ReadLocks {
         match action {
             Action::Step => state.stage = self.step(&mut state)?,
             Action::Tick(group) => state.clocks[group] += 1,
-            Action::Rival(_) if state.holds_lock || state.rivals[0].len() == RIVALS_MAX => return None,
-            Action::Rival(writes_b) => {
-                let groups = 0..=usize::from(writes_b);
+            Action::Rival(0, _) if state.holds_lock => return None,
+            Action::Rival(..) if state.rivals.concat().len() > RIVALS_MAX => return None,
+            Action::Rival(first, last) => {
+                let groups = first..=last;
                 let time = state.clocks[groups.clone()].iter().max()? + 1;
                 for group in groups {
                     state.clocks[group] = time;
                     state.rivals[group].push(time);
                 }
-                state.a += 10;
+                state.a += if first == 0 { 10 } else { 0 };
             }
             Action::LoseLock if self.holds(Rule::RaiseClockWhenLeaseExpires) => state.unlock_at(state.leased_until),
             Action::LoseLock => state.unlock_at(0),
