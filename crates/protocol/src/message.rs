@@ -131,11 +131,12 @@ pub enum NodeMessage {
         stall: Stall,
     },
     /// This transaction has lost its locks here while it waited elsewhere. A hint, which may be lost: without it the
-    /// transaction takes its turn at that other document, and holds it for nothing until its commit is refused.
-    /// Locks that it had leased are freed only when its router releases it, or the lease ends.
+    /// transaction takes its turn at that other document, and holds it for nothing until its commit is refused. Any locks
+    /// that it had leased here are freed when its router releases it, or else when the lease ends.
     Wounded {
         id: TransactionId,
         attempt: Attempt,
+        stall: Stall,
     },
     InDoubt(InDoubt),
     /// Follows `Leadership`, if the group has ever replaced a member.

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, IndexId, Instant, MemberId, NodeMessage, Now, RouterMessage, Timestamp,
+    Attempt, CollectionId, GroupId, IndexId, Instant, MemberId, NodeMessage, Now, RouterMessage, Stall, Timestamp,
     TransactionId, decode,
 };
 
@@ -112,9 +112,12 @@ impl Worker {
             }
             NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
             NodeMessage::Suspect { id, term } => self.0.links.borrow_mut().handle_suspect(from, id, term),
-            NodeMessage::Wounded { id, attempt } => {
-                self.0.links.borrow_mut().handle_wound(attempt);
-                self.abort_wounded(id, attempt);
+            NodeMessage::Wounded { id, attempt, stall } => {
+                // One that is stranded goes on waiting: its reruns would only be stranded in their turn.
+                if stall != Stall::Stranded {
+                    self.0.links.borrow_mut().handle_wound(attempt);
+                }
+                self.abort_wounded(from.group, id, attempt);
             }
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),

@@ -258,11 +258,11 @@ impl Shard {
         if !victims.is_empty() {
             self.counters.wounds += victims.len() as u64;
             for (holder, reason) in victims {
-                // One that is stranded is not told: its reruns would only be stranded in their turn.
-                let queued_elsewhere =
-                    self.open.get(holder).filter(|it| it.stall.0 == Stall::Waiting && it.parked.is_none());
-                if let Some((link, id)) = queued_elsewhere.and_then(|open| Some((open.link?, open.id))) {
-                    self.outbox.send(link, NodeMessage::Wounded { id, attempt: holder }, Gate::default());
+                if let Some(open) = self.open.get(holder).filter(|open| open.parked.is_none())
+                    && let Some(link) = open.link
+                {
+                    let message = NodeMessage::Wounded { id: open.id, attempt: holder, stall: open.stall.0 };
+                    self.outbox.send(link, message, Gate::default());
                 }
                 self.abort_open(holder, reason);
             }

@@ -235,13 +235,21 @@ impl Worker {
     }
 
     /// Frees its locks at once, even if its statement is waiting on another thread.
-    pub(crate) fn abort_wounded(&self, id: TransactionId, wounded: Attempt) {
-        if let Some(session) = self.process().sessions.0.shard(&id.session).get_mut(&id.session)
-            && let Stage::Running { attempt, age, .. } = session.stage
-            && attempt == wounded
-        {
-            self.abort_session(session, "another transaction took a lock that it held while it waited");
-            session.age = Some(age);
+    pub(crate) fn abort_wounded(&self, group: GroupId, id: TransactionId, attempt: Attempt) {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let session = shard.get_mut(&id.session).filter(|session| session.stage.attempt() == Some(attempt));
+        let age = session.as_ref().and_then(|session| match &session.stage {
+            Stage::Open(open) => Some(open.age),
+            Stage::Running { age, .. } => Some(*age),
+            _ => None,
+        });
+        match session.zip(age) {
+            Some((session, age)) => {
+                self.abort_session(session, "another transaction took a lock that it held while it waited");
+                session.age = Some(age);
+            }
+            // It relies on no lease, and that group will refuse it.
+            None => self.release(attempt, &[group]),
         }
     }
 

@@ -131,7 +131,7 @@ fn a_lone_write_to_a_busy_document_is_overtaken_only_for_a_while() {
 
 #[test]
 fn a_transaction_that_holds_up_a_queue_elsewhere_goes_first_unless_it_is_far_younger() {
-    for (younger_by_ms, goes_first) in [(1, true), (600, false)] {
+    for (younger_by_ms, goes_first) in [(1, true), (2100, false)] {
         let (mut primary, []) = contenders();
         let recount = |count: i32| update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": count } });
         let (mut holder, mut older) = (primary.begin(), primary.begin());
@@ -194,4 +194,47 @@ fn nobody_joins_while_an_increment_is_overdue() {
     primary.send(Request::Release { attempt: late.participation.attempt, floor: late.snapshot });
     primary.pass(200);
     share(&mut primary, &mut later, take(1));
+}
+
+#[test]
+fn an_increment_follows_a_prepared_write_only_if_it_holds_either_way_and_votes_after_it() {
+    let (mut primary, [mut small, mut large]) = contenders();
+    let mut writer = primary.begin();
+    primary.write_in(&mut writer, update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 3 } }));
+    let (attempt, time) = prepare(&mut primary, &writer);
+    share(&mut primary, &mut small, take(2));
+    let too_much = primary.send_in(&mut large, take(5), true);
+    let vote = primary.send(primary.seal_request(&small, &TWO_GROUPS, Vec::new()));
+    primary.pass(20);
+    assert!(primary.answer(too_much).is_none() && primary.answer(vote).is_none());
+
+    let committed_at = time.after(Duration::from_secs(1));
+    primary.send(Request::Decide { attempt, decision: Decision::Commit(committed_at) });
+    let Ok(Reply::Vote(Vote::Prepared { ballot, time })) = primary.await_answer(vote) else { panic!("refused") };
+    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) });
+    assert_eq!([committed_at, time].map(|time| count_at(&mut primary, time)), [3, 1]);
+}
+
+#[test]
+fn a_vote_does_not_wait_out_an_election_behind_the_write_that_it_follows() {
+    let (mut primary, [mut follower]) = contenders();
+    let mut writer = primary.begin();
+    primary.write_in(&mut writer, update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 3 } }));
+    prepare(&mut primary, &writer);
+    share(&mut primary, &mut follower, take(2));
+    assert!(matches!(primary.seal(&follower, &TWO_GROUPS), Vote::Refused { .. }));
+}
+
+#[test]
+fn a_lone_write_passes_open_increments_only_if_their_guards_survive_it() {
+    let (mut primary, [mut sharer]) = contenders();
+    share(&mut primary, &mut sharer, take(7));
+    primary.write(take(3));
+    let too_much = primary.alone(take(1));
+    let too_much = primary.send(too_much);
+    primary.pass(200);
+    assert!(primary.answer(too_much).is_none());
+    let (attempt, time) = prepare(&mut primary, &sharer);
+    primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
+    assert_eq!(result(primary.await_answer(too_much)), StatementResult::NO_MATCH);
 }

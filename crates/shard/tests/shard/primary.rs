@@ -234,8 +234,17 @@ impl Primary {
         groups: &[GroupId],
         deferred: Vec<DeferredWrite>,
     ) -> Vote {
+        vote(self.call(self.seal_request(transaction, groups, deferred)))
+    }
+
+    pub(crate) fn seal_request(
+        &self,
+        transaction: &Transaction,
+        groups: &[GroupId],
+        deferred: Vec<DeferredWrite>,
+    ) -> Request {
         let Transaction { participation, snapshot, .. } = *transaction;
-        vote(self.call(Request::Seal(Seal {
+        Request::Seal(Seal {
             contended: false,
             participation,
             groups: groups.to_vec(),
@@ -244,7 +253,7 @@ impl Primary {
             posted_at: Timestamp::ZERO,
             pins: Vec::new(),
             deferred,
-        })))
+        })
     }
 
     pub(crate) fn read_request(&self, query: Query, time: ReadTime, transaction: Option<&Transaction>) -> Read {

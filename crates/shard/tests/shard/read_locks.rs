@@ -148,3 +148,22 @@ fn a_deferred_write_commits_only_under_the_lock_that_it_was_worked_out_under() {
         assert_eq!(matches!(vote, Vote::Committed { .. }), is_kept);
     }
 }
+
+#[test]
+fn nothing_is_written_beneath_a_lease_however_its_lock_is_lost() {
+    for fails_over in [false, true] {
+        let mut primary = primary();
+        let mut holder = primary.begin();
+        let write = primary.send_in(&mut holder, recount(1), true);
+        let Ok(Reply::Written(Written { locked_until, .. })) = primary.await_answer(write) else { panic!("it failed") };
+        assert!(locked_until > holder.snapshot);
+        if fails_over {
+            primary.fail_over();
+        } else {
+            primary.tell(RouterMessage::Abandon { id: holder.participation.id });
+        }
+        primary.write(recount(2));
+        let leased = read(&mut primary, &Transaction { snapshot: locked_until, ..holder });
+        assert_eq!(leased.documents, [bytes(rawdoc! { "_id": 1, "count": 0 })]);
+    }
+}
