@@ -37,8 +37,10 @@ snapshot while writers post to both, and then the old one is dropped as a range 
 never expires, a late copy of a posting is harmless, and the races between cleaning and writing that the paper listed do not exist. Cleaning
 waits until half the entries are stale, so it costs about two reads and two postings for each death.
 
-**The price:** removing one group reads the whole collection once, for each global index, where moving that keeper's entries would have read a
-sixtieth of one index. A fill is not resumed if its router dies. Both would be the next things to mend.
+At first, removing one group therefore read the whole collection, once for each global index. Now a generation that only changes its keepers
+copies its predecessor's entries, which are tens of bytes where the documents are thousands.
+
+**The price** is that it still copies every keeper's entries, and not just those of the one that leaves. And a fill is not resumed if its router dies.
 
 ## Updates find out by being refused
 

@@ -35,6 +35,8 @@ pub struct GlobalIndex {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GlobalEntry {
     pub key: Bytes,
+    /// How much of the key is the index's first field, which chooses the keepers.
+    pub value_bytes: u16,
     /// Encoded. It names no group, so moving a range changes no entry.
     pub shard_key: Bytes,
 }
@@ -106,16 +108,25 @@ impl GlobalIndex {
         let Some(key) = keys.keys.pop() else { return Ok(Vec::new()) };
         let shard_key = shard_key.shard_key(document)?;
         let is_regular = !keys.multikey && key.len() + shard_key.len() <= GLOBAL_ENTRY_BYTES_MAX;
-        let entry = is_regular.then(|| GlobalEntry { key: key.into(), shard_key: shard_key.into() });
-        let posting = |value: Vec<u8>| Posting {
-            keepers: self.keepers_of(&value),
-            generation: self.generation,
-            entry: entry.clone(),
+        let (key, shard_key) = (Bytes::from(key), Bytes::from(shard_key));
+        let posting = |value: Vec<u8>| {
+            let entry = GlobalEntry { key: key.clone(), value_bytes: value.len() as u16, shard_key: shard_key.clone() };
+            Posting {
+                keepers: self.keepers_of(&value),
+                generation: self.generation,
+                entry: is_regular.then_some(entry),
+            }
         };
         let mut postings: Vec<_> = spec.pattern().leading_values_of(document)?.into_iter().map(posting).collect();
         postings.sort_unstable();
         postings.dedup();
         Ok(postings)
+    }
+
+    /// For an entry of another generation.
+    pub fn posting_of(&self, entry: GlobalEntry) -> Posting {
+        let value = &entry.key[..entry.key.len().min(entry.value_bytes.into())];
+        Posting { keepers: self.keepers_of(value), generation: self.generation, entry: Some(entry) }
     }
 }
 

@@ -4,7 +4,7 @@
 //! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
 //! Indexes    collection, index, key, _id, _id length  live, or dead since a time
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
-//!            collection, generation, key, shard key, its length     an entry of a global index
+//!            collection, generation, key, shard key, two lengths    an entry of a global index
 //! Records    a                                        which of the older collections have not been dropped
 //!            b, block                                 which of 128 collections have been dropped
 //!            c, collection                            its definition, and the state of its indexes

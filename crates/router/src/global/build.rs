@@ -8,8 +8,10 @@ use std::time::Duration;
 use bson::RawDocumentBuf;
 use bson::raw::CStr;
 use waybill_catalog::{Circumstances, CollectionEntry, GlobalRoute, Phase, Route};
-use waybill_document::{Code, KeyPattern, trusted};
-use waybill_protocol::{GlobalIndex, GroupId, IndexId, Query, Request, Rule, Timestamp, Yield};
+use waybill_document::{Code, KeyPattern, KeyRange, trusted};
+use waybill_protocol::{
+    GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp, Yield,
+};
 
 use crate::Worker;
 use crate::error::{Cause, Fault};
@@ -74,10 +76,11 @@ impl Builder<'_> {
         let worker = self.worker;
         let (collection, time) = loop {
             let Some(route) = worker.load_ready(self.namespace).await? else { return Ok(()) };
-            let filling =
-                route.global_indexes().iter().find(|it| it.definition == *generation && it.phase == Phase::Filling);
-            let Some(filling) = filling else { return Ok(()) };
+            let Some(filling) = find(&route, generation).filter(|it| it.phase == Phase::Filling) else { return Ok(()) };
             worker.install_everywhere(route.entry()).await?;
+            if let Some(time) = self.copy_predecessor(&route, generation).await? {
+                break (route.entry().id, time);
+            }
             if let Some(time) = Fault::unless_moved(self.post_all(&route, filling).await)? {
                 break (route.entry().id, time);
             }
@@ -116,24 +119,73 @@ impl Builder<'_> {
                 return Ok(operation.read_time);
             }
             operation.poster.post(&operation, route, postings).await?;
-            let route = self.worker.load_ready(self.namespace).await?;
-            let is_filling = |route: Arc<Route>| {
-                route
-                    .entry()
-                    .generations
-                    .iter()
-                    .any(|it| it.definition == global.definition && it.phase == Phase::Filling)
-            };
-            if !route.is_some_and(is_filling) {
-                return Err(Cause::new(Code::IndexBuildAborted, "the global index is no longer being filled").into());
+            self.route_while_filling(route, &global.definition).await?;
+        }
+    }
+
+    /// A generation that only changes the keepers need not read the documents: whatever was written without posting to it
+    /// had been posted to the ready one. Returns the time that both serve from, or `None` if there is none to copy.
+    async fn copy_predecessor(&self, route: &Arc<Route>, target: &GlobalIndex) -> Result<Option<Timestamp>, Cause> {
+        let predecessor = route.global_indexes().iter().find_map(|it| match it.phase {
+            // With the same keepers, the point is to leave its stale entries behind.
+            Phase::Ready(from) if it.definition.index == target.index && it.definition.keepers != target.keepers => {
+                Some((&it.definition, from))
+            }
+            _ => None,
+        });
+        let Some((source, from)) = predecessor else { return Ok(None) };
+        let operation = self.worker.operation(Scope::Plain);
+        for &keeper in &source.keepers {
+            let mut unread = Some(KeyRange::full()).filter(|_| Rule::FillBeforeReady.holds());
+            while let Some(keys) = unread.clone() {
+                let route = self.route_while_filling(route, target).await?;
+                if find(&route, source).is_none_or(|it| it.phase != Phase::Ready(from)) {
+                    return Ok(None);
+                }
+                let lookup = Lookup {
+                    collection: route.reference(),
+                    generation: source.generation,
+                    ranges: vec![keys],
+                    reverse: false,
+                    entries_max: POSTINGS_AT_ONCE as u32,
+                    time: ReadTime::Fresh { floor: self.worker.floor() },
+                    spares: 0,
+                };
+                let page = match Fault::unless_moved(operation.ask(&route, keeper, Request::LookUp(lookup)).await)? {
+                    Some((_, Reply::Entries(Some(page)))) => page,
+                    // Only the documents say which keepers an irregular one concerns.
+                    Some(_) => return Ok(None),
+                    None => continue,
+                };
+                let rest = page.next.and(page.entries.last()).map(|last| KeyRange {
+                    start: KeyRange::prefixed([&last.key[..], &last.shard_key].concat()).end,
+                    ..KeyRange::full()
+                });
+                let postings = page.entries.into_iter().map(|entry| target.posting_of(entry)).collect();
+                if Fault::unless_moved(operation.poster.post(&operation, &route, postings).await)?.is_some() {
+                    unread = rest;
+                }
             }
         }
+        Ok(Some(from))
+    }
+
+    /// The collection's latest route. Fails if the generation has been retired, or another router has filled it.
+    async fn route_while_filling(&self, first: &Route, generation: &GlobalIndex) -> Result<Arc<Route>, Cause> {
+        let route = self.worker.load_ready(self.namespace).await?.filter(|route| {
+            route.entry().id == first.entry().id && find(route, generation).is_some_and(|it| it.phase == Phase::Filling)
+        });
+        route.ok_or_else(|| Cause::new(Code::IndexBuildAborted, "the global index is no longer being filled"))
     }
 
     /// Routers learn of a change when a group turns their route away.
     fn announce(&self, entry: &CollectionEntry, groups: &[GroupId]) {
         self.worker.call_each(groups, |_| Request::Install(entry.install())).detach();
     }
+}
+
+fn find<'r>(route: &'r Route, generation: &GlobalIndex) -> Option<&'r GlobalRoute> {
+    route.global_indexes().iter().find(|it| it.definition == *generation)
 }
 
 fn needed_fields(global: &GlobalRoute, shard_key: &KeyPattern) -> Result<Yield, Cause> {

@@ -1,7 +1,7 @@
 //! Races with global indexes that are too narrow for the simulator's seeds to be relied on.
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_protocol::{ReadTime, Request};
+use waybill_protocol::{ReadTime, Request, Yield};
 use waybill_router::*;
 
 use crate::client::*;
@@ -61,4 +61,38 @@ fn a_transaction_looks_for_its_own_entries_only_where_a_keeper_proves_that_it_le
         _ => None,
     });
     assert_eq!(is_fresh.collect::<Vec<_>>(), [true; 2]);
+}
+
+#[test]
+fn a_generation_with_new_keepers_copies_every_entry_and_reads_no_document() {
+    const ORDERS: i32 = 5000;
+    let mut cluster = Cluster::with_balancer(4, Some(std::time::Duration::from_millis(200)));
+    let key = bytes(rawdoc! { "_id": "hashed" });
+    cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
+    // One key has more entries than a page of them.
+    let order = |id: i32| insert(rawdoc! { "_id": id, "customer": (id - 1500).max(0) / 50, "day": (id - 1500).max(0) });
+    cluster.run(0, async move |client| client.write_all((0..ORDERS).map(order).collect(), false).await).unwrap();
+
+    cluster.requests.clear();
+    while cluster.run(0, async |client| client.begin().await?.remove_group("g3").await).unwrap().state
+        != RemovalState::Completed
+    {
+        cluster.pass(200);
+    }
+    let is_scan =
+        |request: &Request| matches!(request, Request::Read(read) if matches!(read.yields, Yield::Projected(_)));
+    assert!(!cluster.requests.iter().any(|(_, request)| is_scan(request)));
+    let posted = cluster.requests.iter().flat_map(|(_, request)| match request {
+        Request::Post(post) => &post.postings[..],
+        _ => &[],
+    });
+    assert_eq!(posted.collect::<std::collections::BTreeSet<_>>().len(), ORDERS as usize);
+    for customer in 1..70 {
+        let mut page = first_two_orders();
+        page.query.filter = bytes(rawdoc! { "customer": customer });
+        let found = cluster.run(1, async |client| client.find(page).await).unwrap();
+        assert_eq!(numbers(&found, "day"), [50 * customer, 50 * customer + 1]);
+    }
+    assert_eq!(cluster.worker(1).router().stats().reads_narrowed, 69);
 }

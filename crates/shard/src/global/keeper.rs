@@ -91,16 +91,17 @@ pub(crate) fn remove(overlay: &mut Overlay, collection: CollectionId, generation
     overlay.delete_record(keys::kept(collection, generation));
 }
 
-fn row_of(prefix: &[u8], GlobalEntry { key, shard_key }: &GlobalEntry) -> Result<Bytes> {
+fn row_of(prefix: &[u8], GlobalEntry { key, value_bytes, shard_key }: &GlobalEntry) -> Result<Bytes> {
     if key.len() + shard_key.len() > GLOBAL_ENTRY_BYTES_MAX {
         return Err(fail(Code::BadValue, "an entry of a global index is too long"));
     }
-    Ok([prefix, key, shard_key, &(shard_key.len() as u16).to_be_bytes()].concat().into())
+    Ok([prefix, key, shard_key, &value_bytes.to_be_bytes(), &(shard_key.len() as u16).to_be_bytes()].concat().into())
 }
 
 fn entry_of(row: &[u8]) -> Option<GlobalEntry> {
-    let (keys, shard_key_bytes) = row.split_last_chunk()?;
+    let (rest, shard_key_bytes) = row.split_last_chunk()?;
+    let (keys, value_bytes) = rest.split_last_chunk()?;
     let key_bytes = keys.len().checked_sub(u16::from_be_bytes(*shard_key_bytes).into())?;
     let mut key = Bytes::copy_from_slice(keys);
-    Some(GlobalEntry { shard_key: key.split_off(key_bytes), key })
+    Some(GlobalEntry { shard_key: key.split_off(key_bytes), key, value_bytes: u16::from_be_bytes(*value_bytes) })
 }
