@@ -82,19 +82,20 @@ pub enum Transferred {
     Offered(Term),
     /// If false, ask again later.
     Ready(bool),
-    /// `busy` says that the group has live traffic.
+    /// A group that has live traffic gives a `rest`: how long to wait before the next parcel, which may be no time.
     Parcel {
         parcel: Parcel,
         left: Backlog,
-        busy: bool,
+        rest: Option<Duration>,
     },
     /// `bytes` is all that it holds of the range.
     Imported {
-        busy: bool,
+        rest: Option<Duration>,
         #[serde(deserialize_with = "crate::checked::amount")]
         bytes: u64,
     },
     /// `bytes` is about how much the page covered, judged by the collection's mean document.
+    /// `busy` says that the group has live traffic.
     Samples {
         samples: Vec<Sample>,
         #[serde(deserialize_with = "crate::checked::amount")]

@@ -18,6 +18,7 @@ pub struct Settings {
     pub log_retention_mib: u64,
     pub disk_reserve_mib: u64,
     pub resync_mib_per_s: u64,
+    pub move_mib_per_s: u64,
     pub election_timeout_ms: u64,
     pub router_threads: usize,
     pub connections_max: usize,
@@ -57,6 +58,7 @@ impl Default for Settings {
             log_retention_mib: 1024,
             disk_reserve_mib: 256,
             resync_mib_per_s: 64,
+            move_mib_per_s: 12,
             election_timeout_ms: 1000,
             // Those beyond the first are used only as clients multiply.
             router_threads: (cores / 8).clamp(1, 4),
@@ -93,6 +95,7 @@ history_s            how long old versions stay readable, and a backup can go wi
 log_retention_mib    log kept for a member that is away, before it must resync [1024; likewise]
 disk_reserve_mib     free space below which a group refuses writes [256]
 resync_mib_per_s     the pace of copying a store to another member [64]
+move_mib_per_s       the pace of moving ranges into or out of a group that has traffic [12]
 election_timeout_ms  silence after which a backup stands for election [1000]
 router_threads       the most threads that serve a router's clients [one for each 8 cores, from 1 to 4]
 connections_max      clients of one router [65536]
@@ -164,6 +167,7 @@ test_commands        allow fail points; never in production [false]";
             ("log_retention_mib", settings.log_retention_mib, 1..=1 << 24),
             ("disk_reserve_mib", settings.disk_reserve_mib, 0..=1 << 24),
             ("resync_mib_per_s", settings.resync_mib_per_s, 1..=1 << 24),
+            ("move_mib_per_s", settings.move_mib_per_s, 1..=1 << 24),
             ("election_timeout_ms", settings.election_timeout_ms, 300..=60_000),
             ("log_file_mib", settings.log_file_mib, 0..=1 << 24),
             ("cursor_history_hours", settings.cursor_history_hours, 1..=1 << 16),

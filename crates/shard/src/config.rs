@@ -18,6 +18,8 @@ pub struct ShardConfig {
     pub deltas_max: u8,
     /// How many rows one request may examine before others get a turn. Beside live traffic, fewer; see `turns`.
     pub rows_per_turn: u32,
+    /// For all the ranges that it sends and receives, while it has live traffic.
+    pub move_bytes_per_second: u64,
     /// Writes are refused while this much waits for a majority.
     pub overlay_bytes_max: usize,
     /// Whether transactions may increment one document at once; see `escrow`.
@@ -47,6 +49,7 @@ impl Default for ShardConfig {
             ceiling_lead: Duration::from_millis(500),
             deltas_max: 16,
             rows_per_turn: 1000,
+            move_bytes_per_second: 12 << 20,
             overlay_bytes_max: 64 << 20,
             share_increments: true,
             transaction_bytes_max: 32 << 20,

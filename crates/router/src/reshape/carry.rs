@@ -18,6 +18,8 @@ const LEASE_MAX: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// If writes outrun this many parcels of changes, they are paused all the same.
 const CATCH_UP_PARCELS_MAX: u32 = 100;
+/// Well within the time after which a donor takes its router to have gone.
+const REST_MAX: Duration = Duration::from_secs(2);
 const TURN_PAUSE: Duration = Duration::from_millis(20);
 /// Another move's turn is ended after this long. It doubles each time, so that slow handovers do not starve each other.
 const FIRST_TURN_MAX: Duration = Duration::from_secs(3);
@@ -161,19 +163,27 @@ impl Carrier<'_> {
     async fn carry_parcel(&mut self) -> Result<Backlog, Cause> {
         let (worker, began) = (self.worker, self.now());
         let export = Transfer::Export { step: self.step, gentle: self.recipient_is_busy, last_took: self.last_took };
-        let Transferred::Parcel { parcel, left, busy } = worker.transfer(self.current.donor, export).await? else {
+        let Transferred::Parcel { parcel, left, mut rest } = worker.transfer(self.current.donor, export).await? else {
             return Err(unexpected_reply());
         };
         if !(parcel.documents.is_empty() && parcel.departed.is_empty() && parcel.sessions.is_empty()) {
             let import = Transfer::Import { leg: self.step.leg, sequence: self.imported, parcel };
-            let Transferred::Imported { busy, bytes } = worker.transfer(self.current.recipient, import).await? else {
+            let Transferred::Imported { rest: wanted, bytes } = worker.transfer(self.current.recipient, import).await?
+            else {
                 return Err(unexpected_reply());
             };
-            (self.imported, self.bytes, self.recipient_is_busy) = (self.imported + 1, bytes, busy);
+            (self.imported, self.bytes, self.recipient_is_busy) = (self.imported + 1, bytes, wanted.is_some());
+            rest = rest.max(wanted);
         }
         (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
-        if left == Backlog::FirstPass && (busy || self.recipient_is_busy) {
-            worker.rest_after(began).await;
+        match rest.filter(|_| left == Backlog::FirstPass) {
+            None => {}
+            Some(Duration::ZERO) => worker.rest_after(began).await,
+            // Round trips are not what limits the pace, so parcels need not grow with them.
+            Some(rest) => {
+                self.last_took = Duration::ZERO;
+                worker.sleep(rest.min(REST_MAX)).await;
+            }
         }
         Ok(left)
     }

@@ -137,6 +137,7 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
         ..ReplicaConfig::new(config.group.0, config.member, process::random())
     });
     core.shard.transaction_lifetime = std::time::Duration::from_secs(settings.transaction_lifetime_s);
+    core.shard.move_bytes_per_second = settings.move_mib_per_s << 20;
     core.shard.history = std::time::Duration::from_secs(settings.history_s);
     core.shard.history_max = std::time::Duration::from_secs(3600 * settings.cursor_history_hours);
     settings.hasten([&mut core.shard.history, &mut core.shard.history_max, &mut core.shard.session_timeout]);

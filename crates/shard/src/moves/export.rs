@@ -23,6 +23,8 @@ use crate::twins::Places;
 const CHANGES_EVERY: u64 = 8;
 /// Beyond this many changes every other parcel does, since a new primary must read them all before it serves.
 const CHANGES_AMPLE: usize = 10_000;
+/// After the first pass, parcels are this much larger, so that they outrun the writes.
+const CATCH_UP_HASTE: usize = 8;
 const PARCEL_BYTES_PER_ROW: usize = 4 << 10;
 
 impl Shard {
@@ -107,7 +109,8 @@ impl Shard {
         let mut outbound = self.moves.outbound.remove(&name).expect("it was just found");
         outbound.acknowledge(&mut self.overlay);
         let packed = self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows);
-        let answer = packed.map(|parcel| Transferred::Parcel { parcel, left: outbound.left(), busy: self.is_busy() });
+        let answer =
+            packed.map(|parcel| Transferred::Parcel { rest: self.rest_after(&parcel), parcel, left: outbound.left() });
         match (&answer, &mut outbound.carrier) {
             (Ok(answer), Some(carrier)) => (carrier.parcels, carrier.last) = (step.sequence + 1, Some(answer.clone())),
             (Err(Halt::Wait(_)), _) => {}
@@ -126,7 +129,8 @@ impl Shard {
         first_pass_rows: usize,
     ) -> Result<Parcel> {
         let is_first_pass = outbound.left() == Backlog::FirstPass;
-        let rows = if is_first_pass { first_pass_rows } else { self.config.rows_per_turn as usize }.max(1);
+        let rows = if is_first_pass { first_pass_rows } else { CATCH_UP_HASTE * first_pass_rows };
+        let rows = rows.min(self.config.rows_per_turn as usize).max(1);
         let limits = Limits { rows, bytes: (rows * PARCEL_BYTES_PER_ROW).min(2 * PAGE_BYTES) };
         let changes_every = if outbound.changes() > CHANGES_AMPLE { 2 } else { CHANGES_EVERY };
         let mut parcel = Parcel::default();

@@ -74,7 +74,7 @@ impl Shard {
             self.moves.received.note(self.now.instant, bytes.saturating_sub(inbound.bytes) as usize);
             stored?;
         }
-        Ok(Transferred::Imported { busy: self.is_busy(), bytes })
+        Ok(Transferred::Imported { rest: self.rest_after(parcel), bytes })
     }
 
     fn change_inbound(&mut self, leg: Leg, change: impl FnOnce(&mut Inbound)) {

@@ -13,12 +13,13 @@ mod outbound;
 mod sizes;
 mod survey;
 mod sweep;
+mod throttle;
 mod walk;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_protocol::{CollectionId, Holding, Instant, Leg, MoveId, Reply, Transfer, Transferred, Usage};
+use waybill_protocol::{CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Transfer, Transferred, Usage};
 use waybill_storage::{Store, StoreError, Table};
 
 pub(crate) use self::custody::Custody;
@@ -26,6 +27,7 @@ use self::meter::Meter;
 use self::outbound::{Outbound, Outbounds};
 pub(crate) use self::sizes::SizeChanges;
 use self::sizes::Sizes;
+use self::throttle::Throttle;
 use self::walk::{Limits, Stretch, Walk};
 use crate::collections::{CollectionState, Collections};
 use crate::halt::Result;
@@ -51,6 +53,7 @@ pub(crate) struct Moves {
     sizes: Sizes,
     sent: Meter,
     received: Meter,
+    throttle: Throttle,
     /// The group is leaving the cluster; see `closing`.
     pub(crate) closed: bool,
 }
@@ -61,6 +64,7 @@ impl Moves {
             outbound: Outbound::load_all(store, now)?,
             sent: Meter::default(),
             received: Meter::default(),
+            throttle: Throttle::default(),
             sweeps: collections
                 .all_live()
                 .filter(|held| !held.custody.sweeps.is_empty())
@@ -159,6 +163,11 @@ impl Shard {
 
     fn is_busy(&self) -> bool {
         self.turns.rows(self.now.instant) < self.config.rows_per_turn
+    }
+
+    /// A group that has no live traffic goes flat out.
+    fn rest_after(&mut self, parcel: &Parcel) -> Option<Duration> {
+        self.is_busy().then(|| self.moves.throttle.charge(self.now.instant, parcel, self.config.move_bytes_per_second))
     }
 
     fn rows_per_step(&self, gentle: bool, last_took: Duration) -> usize {

@@ -1,0 +1,26 @@
+//! Holding all of a group's moves together to one pace, so that how many there are does not matter to live traffic.
+
+use std::time::Duration;
+
+use waybill_protocol::{Instant, Parcel};
+
+/// A small document's index entries and log rows cost about as much as this many bytes of a large one.
+const DOCUMENT_OVERHEAD_BYTES: usize = 256;
+/// One huge parcel must not hold up the others for long.
+const DEBT_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Throttle {
+    paid_at: Instant,
+}
+
+impl Throttle {
+    /// How long the parcel's carrier should rest.
+    pub(super) fn charge(&mut self, now: Instant, parcel: &Parcel, bytes_per_second: u64) -> Duration {
+        let bytes: usize = parcel.documents.iter().map(|body| body.len() + DOCUMENT_OVERHEAD_BYTES).sum();
+        let rest = self.paid_at.max(now) - now;
+        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
+        self.paid_at = now + (rest + cost).min(DEBT_MAX);
+        rest
+    }
+}
