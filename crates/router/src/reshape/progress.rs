@@ -44,7 +44,8 @@ impl Operation {
             let uneven =
                 census.entries.iter().filter_map(|entry| Some((entry.namespace.clone(), census.astray(entry)?)));
             let (moves, uneven): (_, Vec<_>) = (census.moves(), uneven.collect());
-            let time_left = time_to_move(uneven.iter().map(|(_, bytes)| bytes).sum(), census.holdings.pace());
+            let time_left =
+                time_to_move(uneven.iter().map(|(_, bytes)| bytes).sum(), census.holdings.steady_pace(None));
             let sweeps = census.holdings.all().filter(|(_, held)| held.sweeping).count();
             Ok(BalancerStatus { settings, moves, uneven, sweeps, time_left })
         })

@@ -130,7 +130,7 @@ impl Worker {
             ranges: sharded.flat_map(|entry| &entry.layout.ranges).filter(|range| range.group == group).count(),
             unsharded: held().filter(|it| it.layout.shard_key.is_none()).count(),
             bytes,
-            time_left: time_to_move(bytes, census.holdings.pace_of(group)),
+            time_left: time_to_move(bytes, census.holdings.steady_pace(Some(group))),
             obstacle: census.obstacle_to_removing(group, settings.stopped),
         })
     }

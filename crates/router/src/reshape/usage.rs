@@ -12,6 +12,8 @@ use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
 
+/// Moves begin one after another, so the first seconds say little of the pace.
+const STEADY_AFTER: Duration = Duration::from_secs(6);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 /// What one group holds of one collection.
@@ -64,9 +66,15 @@ impl Holdings {
         self.sent.get(&donor).map_or(0.0, per_second)
     }
 
-    /// Bytes a second over the whole cluster. Whichever are fewer, donors or recipients, are the ones that never rest.
-    pub(super) fn pace(&self) -> f64 {
-        if self.sent.len() < self.received.len() { &self.sent } else { &self.received }.values().map(per_second).sum()
+    /// Bytes a second out of one group or over the whole cluster, once that has lasted long enough to go by.
+    pub(super) fn steady_pace(&self, donor: Option<GroupId>) -> f64 {
+        let paces: Vec<_> = match donor {
+            Some(donor) => self.sent.get(&donor).into_iter().collect(),
+            // Whichever are fewer, donors or recipients, are the ones that never rest.
+            None if self.sent.len() < self.received.len() => self.sent.values().collect(),
+            None => self.received.values().collect(),
+        };
+        if paces.iter().any(|pace| pace.over >= STEADY_AFTER) { paces.into_iter().map(per_second).sum() } else { 0.0 }
     }
 }
 
