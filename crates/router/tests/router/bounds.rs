@@ -195,3 +195,28 @@ fn a_view_is_not_forgotten_with_the_dropped_collections() {
     pass_until_forgotten(&mut cluster);
     assert_eq!(cluster.run(1, async |client| client.begin().await?.list_views(None).await).unwrap().len(), 1);
 }
+
+#[test]
+fn a_move_takes_steps_in_proportion_to_its_range_even_by_a_hashed_id() {
+    let mut cluster = Cluster::new(2);
+    cluster.run(0, async |client| {
+        let mut operation = client.begin().await.unwrap();
+        operation.shard_collection(STOCK, bytes(rawdoc! { "_id": "hashed" }), false).await.unwrap();
+        let documents = (0..8000).map(|id| insert(rawdoc! { "_id": id, "count": 1 }));
+        client.write_all(documents.collect(), false).await.unwrap();
+    });
+    // A hundredth of one group's keys, or some 40 documents. Its other 4,000 would take a hundred steps to pass.
+    let bound = |hash: i64| bytes(rawdoc! { "_id": hash });
+    let range = RangeChoice::Bounds { min: bound(i64::MIN / 100), max: Some(bound(0)) };
+    cluster.requests.clear();
+    cluster
+        .run(0, async |client| {
+            let mut operation = client.begin().await?;
+            operation.move_range(STOCK, range, "g1").await?;
+            operation.wait_for_orphans(STOCK).await
+        })
+        .unwrap();
+    let steps = cluster.requests.iter().filter(|(_, request)| matches!(request, Request::Transfer(_))).count();
+    assert!((5..60).contains(&steps), "{steps} steps");
+    assert_eq!(cluster.counts().len(), 8000);
+}
