@@ -82,6 +82,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The drills](drills.md)
 - [The black-box check](black-box-check.md)
 - [Checking shared increments](checking-shared-increments.md)
+- [Checking global indexes, joins, `$out`, expiry and restores](checking-global-indexes.md)
 - [Checking the query language against MongoDB](checking-against-mongodb.md)
 - [Answers that were silently different](same-answers.md)
 - [An independent review](independent-review.md)
