@@ -179,6 +179,39 @@ fn empty_disks_form_no_group_by_themselves() {
     assert_eq!(group.primary(), None);
 }
 
+/// As when two whole machines are put back to snapshots, marks and all, so that nothing tells them that they are old.
+#[test]
+fn a_member_whose_writes_two_old_disks_lack_keeps_them_and_says_so() {
+    let mut group = Group::new(3, |_| {});
+    group.write(10);
+    group.settle();
+    let [holder, first, second] = group.roles();
+    let snapshots = [first, second].map(|member| {
+        group.crash(member);
+        let snapshot = (group.members[member].disk.0.borrow().clone(), *group.members[member].mark.0.borrow());
+        group.start(member);
+        (member, snapshot)
+    });
+    let shared = group.history.len();
+    group.write(10);
+    group.settle();
+    group.members[holder].disk.request_flush().unwrap();
+    ALL.into_iter().for_each(|member| group.crash(member));
+    let kept = group.history.clone();
+    group.history.truncate(shared);
+    group.members[holder].has_other_history = true;
+    for (member, (image, mark)) in snapshots {
+        group.members[member].disk.0.replace(image);
+        group.members[member].mark.0.replace(mark);
+        group.start(member);
+    }
+    group.write(3);
+    group.start(holder);
+    group.run(5000);
+    waits_for(&group, holder, "the primary lacks writes");
+    assert_eq!(group.members[holder].disk.0.borrow().store.1, kept);
+}
+
 #[test]
 fn another_members_disk_is_refused() {
     let mut group = Group::new(7, |_| {});
