@@ -243,3 +243,23 @@ def test_costly_indexes_stop_neither_a_move_nor_expiry(db):
     move_everything(costly)
     db.command("collMod", "costly", index={"name": "at_1", "expireAfterSeconds": 1})
     eventually(lambda: costly.count_documents({}) == 0, "it has expired")
+
+
+def test_expiry_and_moves_report_a_document_that_they_cannot_finish(cluster, db, tmp_path):
+    faulty, long_ago, switch = shard(db.faulty, {"_id": 1}), datetime(2000, 1, 1, tzinfo=UTC), tmp_path / "switch"
+    faulty.create_index("at", expireAfterSeconds=2**31 - 1, partialFilterExpression={"at": {"$exists": True}})
+    faulty.insert_one({"at": long_ago, "_testFault": f"panic while {switch}"})
+    switch.touch()
+    with fails(1, mentioning="bug"):
+        move_everything(faulty)
+    assert any(faulty.full_name in line for line in logged(cluster, "a move was cut short"))
+
+    db.plain.insert_one({"at": long_ago})
+    db.command("collMod", "faulty", index={"name": "at_1", "expireAfterSeconds": 1})
+    db.plain.create_index("at", expireAfterSeconds=1)
+    assert all(faulty.full_name in line for line in logged(cluster, "expiry cannot finish"))
+    eventually(lambda: db.plain.count_documents({}) == 0, "the other collection has expired")
+    assert faulty.count_documents({}) == 1
+    switch.unlink()
+    db.command("collMod", "faulty", index={"name": "at_1", "expireAfterSeconds": 2})
+    eventually(lambda: faulty.count_documents({}) == 0, "expiry has gone on")

@@ -65,7 +65,10 @@ fn strike(fault: &str) {
             let began = Instant::now();
             while began.elapsed() < Duration::from_secs(8) {}
         }
-        _ => {}
+        _ => {
+            let switch = fault.strip_prefix("panic while ");
+            assert!(!switch.is_some_and(|path| std::path::Path::new(path).exists()), "a test asked for this");
+        }
     }
 }
 
