@@ -210,3 +210,14 @@ def test_a_keeper_can_be_removed(orders, client):
     for customer in range(1, 101):
         assert orders.count_documents({"customer": customer}) == 3
     eventually(lambda: plan(orders.find({"customer": 1}))[0] == "by_customer", "the index is in use")
+
+
+def test_entries_that_are_too_costly_to_foresee_are_still_posted(db):
+    orders = shard(db.orders)
+    rule = {"$or": [{"tags": {"$lt": -n}} for n in range(300)] + [{"paid": True}]}
+    orders.create_index(BY_CUSTOMER, name="by_customer", partialFilterExpression=rule)
+    wait_for_state(orders, "ready")
+    orders.insert_many({**order(n, n), "paid": True, "tags": list(range(300))} for n in range(60))
+    for customer in range(60):
+        assert ids(orders.find({"customer": customer, "paid": True}).hint("by_customer")) == [customer]
+    assert plan(orders.find({"customer": 1, "paid": True}).hint("by_customer"))[0] == "by_customer"

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use bson::RawDocument;
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, Validator, trusted};
+use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, trusted};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
 
 use crate::fields::malformed;
@@ -41,6 +41,9 @@ pub struct Constraints {
 }
 
 impl Route {
+    /// What a router may spend, without a break, on working out index keys that their group will work out anyway.
+    pub const FORESIGHT_WORK_MAX: usize = 30_000_000;
+
     pub fn new(entry: CollectionEntry) -> Result<Self> {
         let shard_key = entry.layout.pattern()?;
         let starts = shard_key.as_ref().map(|key| entry.layout.starts(key)).transpose()?.unwrap_or_default();
@@ -96,9 +99,14 @@ impl Route {
     }
 
     /// All that a new document needs. There are none for an index that cannot hold it, which its group will say.
-    pub fn postings(&self, document: &RawDocument) -> impl Iterator<Item = Posting> {
+    /// Some are left out once `meter` has passed `FORESIGHT_WORK_MAX`. A group asks for whatever is missing.
+    pub fn postings(&self, document: &RawDocument, meter: &WorkMeter) -> impl Iterator<Item = Posting> {
         let postings = move |it: &GlobalRoute| it.definition.postings(&it.spec, self.shard_key()?, document).ok();
-        self.global_indexes.iter().filter_map(postings).flatten()
+        self.global_indexes
+            .iter()
+            .take_while(|_| meter.read() < Self::FORESIGHT_WORK_MAX)
+            .filter_map(postings)
+            .flatten()
     }
 
     /// The group that remembers this key's sighting.

@@ -108,12 +108,16 @@ impl Builder<'_> {
         let mut operation = self.worker.operation(Scope::Plain);
         let plan = ScanPlan::whole(everything, needed_fields(global, shard_key)?);
         let mut scan = Scan::open(&mut operation, route.clone(), plan).await?;
+        let mut pacer = self.worker.pacer();
         loop {
             let mut postings = Vec::new();
             while postings.len() < POSTINGS_AT_ONCE
                 && let Some((_, document)) = scan.next(&operation).await?
             {
                 postings.extend(global.definition.postings(&global.spec, shard_key, trusted(&document))?);
+                if pacer.is_due() {
+                    pacer.pause().await;
+                }
             }
             if postings.is_empty() || !Rule::FillBeforeReady.holds() {
                 return Ok(operation.read_time);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{Either, select, try_join_all};
 use rustc_hash::FxHashSet;
 use waybill_catalog::Route;
-use waybill_document::trusted;
+use waybill_document::{WorkMeter, trusted};
 use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Request, Statement};
 
 use crate::Operation;
@@ -24,12 +24,12 @@ const REMEMBERED_MAX: usize = 1 << 16;
 pub(crate) struct Poster(RefCell<FxHashSet<PostingDigest>>);
 
 /// What the documents that these statements insert will need. Only a group knows what an update needs.
-pub(crate) fn inserted(route: &Route, statements: &[Statement]) -> Vec<Posting> {
+pub(crate) fn inserted(route: &Route, statements: &[Statement], meter: &WorkMeter) -> Vec<Posting> {
     let documents = statements.iter().filter_map(|statement| match &statement.change {
         Change::Insert(document) | Change::InsertTwin(document) => Some(document),
         _ => None,
     });
-    documents.flat_map(|document| route.postings(trusted(document))).collect()
+    documents.flat_map(|document| route.postings(trusted(document), meter)).collect()
 }
 
 impl Poster {

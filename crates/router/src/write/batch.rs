@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Route, Standing};
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::op::Path;
@@ -246,7 +246,8 @@ impl Operation {
             WriteOp::Insert(document) if field(trusted(document), "_id").is_some() => Some(trusted(document)),
             _ => None,
         });
-        let postings = documents.flat_map(|document| route.postings(document)).collect();
+        let meter = WorkMeter::start();
+        let postings = documents.flat_map(|document| route.postings(document, &meter)).collect();
         Fault::unless_moved(self.poster.post(self, route, postings).await).map(drop)
     }
 

@@ -5,7 +5,7 @@
 //! own document, is sent as usual.
 
 use waybill_catalog::Route;
-use waybill_document::{Filter, IndexSpec, Update, check_stored, trusted};
+use waybill_document::{Filter, IndexSpec, Update, WorkMeter, check_stored, trusted};
 use waybill_protocol::{Document, Image, Locked, RouterMessage};
 
 use super::send::Round;
@@ -52,14 +52,16 @@ impl Operation {
         {
             return Some(false);
         }
+        let meter = WorkMeter::start();
+        let is_too_costly = || meter.read() >= Route::FORESIGHT_WORK_MAX;
         for index in &constraints.indexes {
             let keys = index.keys(new).ok()?.keys;
-            if (index.is_unique() || keys.len() > 1) && keys != index.keys(old).ok()?.keys {
+            if (index.is_unique() || keys.len() > 1) && keys != index.keys(old).ok()?.keys || is_too_costly() {
                 return Some(false);
             }
         }
         // The entries of a global index must be posted before the commit.
-        if !route.postings(new).eq(route.postings(old)) {
+        if !route.postings(new, &meter).eq(route.postings(old, &meter)) || is_too_costly() {
             return Some(false);
         }
         let validator = constraints.validator.as_ref().filter(|_| !self.unvalidated);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::{try_join, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::Route;
-use waybill_document::Code;
+use waybill_document::{Code, WorkMeter};
 use waybill_protocol::{
     Change, GroupId, Locked, Posting, Query, Rule, SessionId, Statement, StatementResult, Target, Timestamp,
     TransactionId, Write, WriteScope, Written,
@@ -121,7 +121,8 @@ impl Operation {
 
         let changes = || round.runs.iter().flat_map(|(_, run)| run).map(|statement| &statement.change);
         let only_locks = changes().all(|change| matches!(change, Change::Lock { .. }));
-        let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run)).collect();
+        let meter = WorkMeter::start();
+        let needed: SmallVec<[_; 1]> = round.runs.iter().map(|(_, run)| inserted(route, run, &meter)).collect();
         let mut postings = needed.concat();
         if self.transaction().is_none() && !postings.is_empty() && Rule::PostBeforeInserting.holds() {
             let posted = Box::pin(self.poster.post(self, route, std::mem::take(&mut postings))).await;
