@@ -252,6 +252,10 @@ fn planning_is_bounded() {
     let filter = Filter::parse(&raw(&doc! { "a": "x".repeat(4 << 20), "b": { "$in": numbers(100_000) } })).unwrap();
     let spec = IndexSpec::parse(&raw(&doc! { "key": { "a": 1, "b": 1 } })).unwrap();
     let candidates = [Candidate { spec: &spec, multikey: false }];
-    assert_eq!(measured(|| plan(&filter, None, None, &candidates)).err(), Some(BUDGET));
+    assert_eq!(measured(|| plan(&filter, None, None, &candidates)).unwrap().ranges.len(), 1);
+    assert_eq!(spec.pattern().ranges(&filter).len(), 1);
+    assert_eq!(measured(|| plan(&filter, None, None, &[candidates[0]; 64])).err(), Some(BUDGET));
+
+    let filter = Filter::parse(&raw(&doc! { "a": { "$in": numbers(900_000) } })).unwrap();
     assert_eq!(spec.pattern().ranges(&filter), [KeyRange::full()]);
 }

@@ -25,6 +25,8 @@ pub(super) struct Scan {
 
 /// Further fields are left out rather than multiply the ranges past this.
 const COMBINATIONS_MAX: usize = 4096;
+const SHORT_KEY_BYTES: usize = 64;
+const REPEATED_BYTES_MAX: usize = 1 << 20;
 
 impl Scan {
     pub(super) fn new(fields: &[Field], condition: &Condition, multikey: bool) -> Self {
@@ -37,7 +39,9 @@ impl Scan {
                 break;
             }
             let Some(intervals) = intervals(condition, &field.path, multikey) else { break };
-            if prefixes.len() > 1 && prefixes.len() * intervals.len() > COMBINATIONS_MAX {
+            if prefixes.len() > 1 && prefixes.len() * intervals.len() > COMBINATIONS_MAX
+                || repeats_too_much(&prefixes, &intervals)
+            {
                 break;
             }
             if !intervals.iter().all(|interval| interval.is_point) {
@@ -60,6 +64,15 @@ impl Scan {
         scan.ranges.dedup();
         scan
     }
+}
+
+/// Each prefix is copied for every interval, and each interval for every prefix. Fewer, wider ranges are as right.
+fn repeats_too_much(prefixes: &[Vec<u8>], intervals: &[Interval]) -> bool {
+    let excess = |key: &Vec<u8>| key.len().saturating_sub(SHORT_KEY_BYTES);
+    let in_prefixes: usize = prefixes.iter().map(excess).sum();
+    let in_intervals: usize = intervals.iter().map(|it| excess(&it.range.start).max(excess(&it.range.end))).sum();
+    in_prefixes * intervals.len().saturating_sub(1) + in_intervals * prefixes.len().saturating_sub(1)
+        > REPEATED_BYTES_MAX
 }
 
 /// Some of one field's values, as ascending keys.
@@ -86,14 +99,15 @@ impl Interval {
     }
 
     fn point_after(&self, prefix: &[u8], field: &Field) -> Vec<u8> {
-        work::charge(2 * work::ENTRY_WORK + prefix.len() + self.range.start.len());
+        // It will be both ends of a range.
+        work::charge(2 * (work::ENTRY_WORK + prefix.len() + self.range.start.len()));
         let mut key = [prefix, &self.range.start].concat();
         field.arrange(&mut key, prefix.len());
         key
     }
 
     fn after(&self, prefix: &[u8], field: &Field) -> KeyRange {
-        work::charge(work::ENTRY_WORK + prefix.len() + self.range.start.len());
+        work::charge(work::ENTRY_WORK + 2 * prefix.len() + self.range.start.len() + self.range.end.len());
         let range = if field.order == Order::Descending { &self.range.inverted() } else { &self.range };
         KeyRange { start: [prefix, &range.start].concat(), end: [prefix, &range.end].concat() }
     }
