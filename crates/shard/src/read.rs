@@ -21,6 +21,8 @@ use crate::shard::{Progress, Shard};
 use crate::trail::Trail;
 use crate::waiting::Wait;
 
+/// A vote reads all its pinned documents without a break, so one of more than a mebibyte is not offered as a pin.
+const PINNED_ROWS_MAX: usize = 128;
 const PAGE_BYTES: usize = 4 << 20;
 
 impl Shard {
@@ -203,7 +205,9 @@ impl Shard {
         // When any one match will do, the answer stands for as long as that document does.
         let any_one =
             last_match.as_ref().filter(|_| read.limit == Some(1) && search.sort.is_none() && bookmark.is_none());
-        if let (ReadTime::At(_), Some(key)) = (read.time, search.point().or(any_one)) {
+        let point = search.point().filter(|_| searched.rows <= PINNED_ROWS_MAX);
+        let any_one = any_one.filter(|_| rows_in(bytes_matched) <= PINNED_ROWS_MAX);
+        if let (ReadTime::At(_), Some(key)) = (read.time, point.or(any_one)) {
             (page.pin, page.contended) = (Some(Pin(key.bytes().clone())), self.read_then_written.contains(key));
         }
         if sort_keys.len() as u64 > limit {
