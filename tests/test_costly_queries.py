@@ -1,11 +1,13 @@
 """Requests that once held a primary or a router for seconds, or killed it, are answered or refused."""
 
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster, eventually, fails
 from pymongo import IndexModel
+from pymongo.errors import BulkWriteError
 
 pytestmark = pytest.mark.waybill_only
 
@@ -161,3 +163,34 @@ def test_large_transactions_that_commit_at_once_leave_the_primary_time_to_lead(c
     with ThreadPoolExecutor(20) as pool:
         list(pool.map(write, range(20)))
     assert db.c.count_documents({}) == 20
+
+
+def test_a_long_value_is_not_copied_for_each_of_a_long_list(db):
+    long = "x" * 4000
+    db.c.create_index([("a", 1), ("b", 1)])
+    db.c.insert_many({"_id": n, "a": long, "b": n} for n in (-1, 7))
+    assert db.c.distinct("_id", {"a": long, "b": {"$in": list(range(200_000))}}) == [7]
+
+
+@pytest.mark.parametrize("field", ["_id", "serial"])
+def test_a_batch_of_duplicates_of_large_documents_leaves_the_primary_time_to_lead(cluster, db, field):
+    db.c.create_index("serial", unique=True)
+    db.c.insert_many({"_id": n, "serial": n, "a": [None] * 1_500_000} for n in range(6))
+    term = cluster.process(cluster.primary("g0"))["term"]
+    with pytest.raises(BulkWriteError) as caught:
+        db.c.insert_many(({"serial": -n, field: n % 6} for n in range(1, 121)), ordered=False)
+    assert len(caught.value.details["writeErrors"]) == 120
+    assert cluster.process(cluster.primary("g0"))["term"] == term
+
+
+@pytest.mark.parametrize(("size", "shares"), [(10, True), (2 << 20, False)])
+def test_a_large_document_is_never_pinned(client, db, size, shares):
+    """A vote would have to read them all again. Without a pin, the increment conflicts as any write does."""
+    db.c.insert_many([{"_id": "read", "load": "x" * size}, {"_id": "counter", "n": 0}])
+    with client.start_session() as first:
+        first.start_transaction()
+        db.c.find_one({"_id": "read"}, session=first)
+        db.c.update_one({"_id": "read"}, {"$set": {"load": ""}})
+        db.c.update_one({"_id": "counter"}, {"$inc": {"n": 1}})
+        with contextlib.nullcontext() if shares else fails(112, "TransientTransactionError"):
+            db.c.update_one({"_id": "counter"}, {"$inc": {"n": 1}}, session=first)

@@ -1,6 +1,8 @@
 """Twins: documents with one `_id` and different shard keys, which moves and restores may put in one group."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from bson import MaxKey, MinKey
@@ -112,6 +114,45 @@ def test_they_stop_neither_a_restore_nor_the_removal_of_a_group(tmp_path):
         waybill("restore", "--uri", source.uri, "--from", tmp_path / "backup")
         assert sorted(names(pallets.find())) == every(count)
         assert pallets.count_documents({"_id": count - 1}) == 3
+
+
+def test_writing_one_does_not_read_the_others():
+    def insert_twin(site, size):
+        twin = {"_id": 1, "site": site, "load": os.urandom(size)}
+        assert db.command("insert", "pallets", documents=[twin], allowTwins=True)["n"] == 1
+
+    def move(low, high, group):
+        client.admin.command("moveRange", pallets.full_name, toShard=group, min={"site": low}, max={"site": high})
+
+    def bytes_read():
+        return int(Path(f"/proc/{primary}/io").read_text().split()[1])
+
+    count, size = 40, 2 << 20
+    with Cluster.running(groups=2, settings={"cache_mib": 16}) as cluster, MongoClient(cluster.uri) as client:
+        client.admin.command("balancerStop")
+        db = client.freight
+        pallets = shard(db.pallets, {"site": 1})
+        move(MinKey(), count, "g0")
+        move(count, MaxKey(), "g1")
+        for site in range(2 * count):
+            insert_twin(site, size if site < count else 1)
+        # A restart leaves them only on the disk, where reading them can be counted.
+        for name in [process["name"] for process in cluster.processes() if process.get("group") == "g0"]:
+            with cluster.killed(name):
+                pass
+        pallets.find_one({"site": 0})
+        primary = cluster.process(cluster.primary("g0"))["pid"]
+
+        before = bytes_read()
+        for site in range(-count, 0):
+            insert_twin(site, 1)
+            with fails(11000):
+                pallets.insert_one({"_id": 1, "site": site})
+        move(count, MaxKey(), "g0")
+        assert pallets.update_many({"site": {"$gte": count}}, {"$set": {"n": 1}}).modified_count == count
+        # Each of these 160 writes may read one other twin, and the update's scan reads them all once.
+        assert bytes_read() - before < 10 * count * size
+        assert sorted(names(pallets.find({}, {"site": 1}))) == [(1, site) for site in range(-count, 2 * count)]
 
 
 @pytest.mark.parametrize("usurper", ["its twin", "a new document"])

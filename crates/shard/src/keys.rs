@@ -81,6 +81,13 @@ impl DocumentKey {
         [start, end]
     }
 
+    /// Asked of a first place: the start and end of the others' entries under one key of an index.
+    pub(crate) fn numbered_entries(&self, index: IndexId, key: &[u8]) -> [Vec<u8>; 2] {
+        let start = [&index_prefix(self.collection(), index), key, self.encoded_id(), &TWIN_MARK].concat();
+        let end = prefix_end(&start);
+        [start, end]
+    }
+
     /// Nothing if no document could have this key.
     pub(crate) fn from_row(document: &[u8]) -> Option<Self> {
         let fits = (1..=usize::from(u16::MAX)).contains(&document.len().saturating_sub(COLLECTION_BYTES + 1));

@@ -28,6 +28,7 @@ use crate::prefetch::READ_AHEAD;
 use crate::sealed::SealedTransactions;
 use crate::statement::key_of;
 use crate::trail::Trail;
+use crate::twins::listed_places;
 
 /// A search that fetches more documents than this is a scan, and the rest are not worth caching.
 const CACHED_PER_SEARCH: u32 = 32;
@@ -353,6 +354,9 @@ impl Search {
             let _ = run.offer(key.clone(), version, |_| Ok(true))?;
             return Ok(());
         }
+        if let (Some(shard_key), [Leg { plan, .. }]) = (&self.shard_key, self.legs()) {
+            return run.twin(DocumentKey::new(self.collection.id(), &plan.ranges[0].start), shard_key);
+        }
         // Every page parses and plans the query again, which must not outweigh the rest.
         let ranges: usize = self.legs().iter().map(|leg| leg.plan.ranges.len()).sum();
         run.rows_max = run.searched.rows + run.rows_max.max(ranges / PAGES_OF_RANGES_MAX);
@@ -445,6 +449,17 @@ impl Run<'_, '_, '_> {
             self.searched.rows = self.searched.rows.max(rows_before + 1);
         }
         Ok(ControlFlow::Continue(()))
+    }
+
+    /// The document that a router has named, without reading the others that have its `_id`.
+    fn twin(&mut self, first: DocumentKey, shard_key: &[u8]) -> Result<()> {
+        for place in listed_places(self.source.view, &first, shard_key)?.into_iter().chain([first]) {
+            let version = self.fetch(&place)?;
+            if self.offer(place, version, |_| Ok(true))?.is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// One of a list of `_id`s. Unlike a scan, this can use the cache and the store's filters.

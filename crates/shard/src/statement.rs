@@ -23,11 +23,13 @@ use crate::open::Writes;
 use crate::read::id_of;
 use crate::search::{Search, Searched, Source, Visit};
 use crate::shard::Shard;
-use crate::twins::{Places, numbered_places};
+use crate::twins::{Places, next_place_in_use};
 use crate::waiting::Wait;
 
 /// How many one statement may pass in checking its unique keys, which it cannot do in turns.
 const DEAD_ENTRIES_MAX: usize = 150_000;
+/// An insert that would have to pass more than this of its `_id`'s orphans waits for them to be deleted.
+const PASSED_TWINS_ROWS_MAX: usize = 8192;
 
 /// Where and when a statement runs.
 #[derive(Clone, Copy)]
@@ -247,7 +249,7 @@ impl Shard {
             documents: &mut self.documents,
             own: context.attempt.and_then(|attempt| self.open.get(attempt)).map(|open| &open.writes),
             time: context.snapshot,
-            // A router that has named the document has no other way to find it among its twins.
+            // A router that has named the document has no other way to find it.
             rows_max: if target.only.is_some() { u32::MAX } else { self.config.rows_per_turn },
         };
         let searched = search.run(source, None, visit)?;
@@ -293,23 +295,47 @@ impl Shard {
         if occupant.as_ref().is_some_and(is_duplicate) {
             return Err(duplicate().into());
         }
-        for (place, _) in numbered_places(self.overlay.view(context.store), &collection, &first)? {
-            if self.claim_place(context, &place)?.1.as_ref().is_some_and(is_duplicate) {
+        let is_twinned = collection.custody.twinned.may_contain(first.encoded_id());
+        if !may_be_twin && is_twinned && self.has_numbered_twin(context, &first)? {
+            return Err(duplicate().into());
+        }
+        if may_be_twin && (is_twinned || occupant.is_some()) {
+            let (view, shard_key) = (self.overlay.view(context.store), collection.shard_key_of(&document));
+            let places = Places::load(view, &mut self.documents, &collection, first.clone(), &shard_key)?;
+            if let Some((place, _)) = places.holding()
+                && self.claim_place(context, &place)?.1.is_some()
+            {
                 return Err(duplicate().into());
             }
+            if occupant.is_some() {
+                let (place, before) = places.vacant(self.overlay.view(context.store))?;
+                self.note_place(&first, &place);
+                return self.checked_edit(context, place, before, Some(document));
+            }
         }
-        if occupant.is_none() {
-            return self.checked_edit(context, first, before, Some(document));
+        self.checked_edit(context, first, before, Some(document))
+    }
+
+    /// It stops at the first that it finds, and so passes only orphans and what the transaction has deleted.
+    fn has_numbered_twin(&mut self, context: Context<'_>, first: &DocumentKey) -> Result<bool> {
+        let (mut after, effort_before) = (first.clone(), self.effort);
+        while let Some(place) = next_place_in_use(self.overlay.view(context.store), first, &after, context.snapshot)? {
+            if self.claim_place(context, &place)?.1.is_some() {
+                return Ok(true);
+            }
+            self.effort += 1;
+            if self.effort - effort_before > PASSED_TWINS_ROWS_MAX {
+                return Err(self.await_move(context));
+            }
+            after = place;
         }
-        let view = self.overlay.view(context.store);
-        let (place, before) = Places::load(view, &mut self.documents, &collection, first.clone())?.vacant();
-        self.note_place(&first, &place);
-        self.checked_edit(context, place, before, Some(document))
+        Ok(false)
     }
 
     /// As `claim`, and also returns the document that an insert finds there.
     fn claim_place(&mut self, context: Context<'_>, place: &DocumentKey) -> Result<(Version, Option<Document>)> {
         let latest = self.claim(context, place)?;
+        self.effort += rows_in(latest.body.as_ref().map_or(0, Document::len));
         let occupant = match self.own_writes(context.attempt).and_then(|own| own.edits.get(place)) {
             Some(edit) => edit.after.clone(),
             None if self.is_taken(context, &latest)? => latest.body.clone(),
@@ -356,6 +382,7 @@ impl Shard {
             self.effort += 1 + holder.dead_entries_passed / KEYS_PER_ROW;
             let view = self.overlay.view(context.store);
             let taken_at = holder.document.as_ref().map(|other| self.documents.latest(view, other)).transpose()?;
+            self.effort += rows_in(taken_at.iter().flat_map(|version| &version.body).map(Document::len).sum());
             if taken_at.map_or(holder.released_at, |version| version.time) > context.snapshot {
                 return Err(conflict());
             }

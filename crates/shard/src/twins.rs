@@ -6,18 +6,23 @@
 //!
 //! Invariant: no two documents in a group have both the same `_id` and the same shard key. An `_id` is in `TwinnedIds`
 //! before any of its numbered places is used, and for good, so every other `_id` still costs one lookup.
+//!
+//! A twin's place is found in the listing by shard key, so writing one does not read the others.
 
 use std::collections::BTreeSet;
 
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef};
 use serde::{Deserialize, Serialize};
-use waybill_protocol::Timestamp;
-use waybill_storage::StoreError;
+use waybill_document::Code;
+use waybill_protocol::{IndexId, Timestamp};
+use waybill_storage::{Scan, StoreError, Table, versions_end};
 
 use crate::collections::CollectionState;
 use crate::documents::{DocumentScan, Documents, Version};
-use crate::keys::DocumentKey;
+use crate::effort::rows_in;
+use crate::halt::{Result, damaged, fail};
+use crate::keys::{DocumentKey, EntryKey, prefix_end};
 use crate::overlay::View;
 
 /// Beyond this many, every `_id` of the collection is taken to have twins.
@@ -27,8 +32,14 @@ const HASHES_MAX: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TwinnedIds(BTreeSet<u32>);
 
-/// All the places of one `_id` that have been used, each with its latest version. The first place comes first.
-pub(crate) struct Places(Vec<(DocumentKey, Version)>);
+/// Where the document with one `_id` and one shard key is, or could go, with the latest version there.
+pub(crate) struct Places {
+    first: DocumentKey,
+    is_twinned: bool,
+    holding: Option<(DocumentKey, Version)>,
+    vacant: Option<(DocumentKey, Version)>,
+    bytes_read: usize,
+}
 
 impl TwinnedIds {
     pub(crate) fn is_empty(&self) -> bool {
@@ -50,50 +61,97 @@ fn hash(bytes: &[u8]) -> u32 {
     waybill_document::key::hash(RawBsonRef::Binary(RawBinaryRef { subtype: BinarySubtype::Generic, bytes })) as u32
 }
 
+/// The numbered places that hold this shard key, or held it at a time that can still be read.
+pub(crate) fn listed_places(
+    view: View<'_>,
+    first: &DocumentKey,
+    shard_key: &[u8],
+) -> Result<Vec<DocumentKey>, StoreError> {
+    let [start, end] = &first.numbered_entries(IndexId::BY_SHARD_KEY, shard_key);
+    let mut rows = view.scan(Scan { table: Table::Indexes, start, end, reverse: false, one_document: false });
+    let mut places = Vec::new();
+    while rows.advance()? {
+        places.push(EntryKey::from_row(rows.key()).ok_or_else(|| damaged("a listing's entry"))?.document());
+    }
+    Ok(places)
+}
+
+/// The next numbered place beyond `after` that has a document, or has had one since `since`.
+pub(crate) fn next_place_in_use(
+    view: View<'_>,
+    first: &DocumentKey,
+    after: &DocumentKey,
+    since: Timestamp,
+) -> Result<Option<DocumentKey>, StoreError> {
+    let [start, end] = first.numbered_places();
+    let mut scan = DocumentScan::new(view, start.max(versions_end(after.bytes())), end, false, Timestamp::MAX);
+    while let Some((place, latest)) = scan.next()? {
+        if latest.body.is_some() || latest.time > since {
+            return Ok(Some(place));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a sharded collection may have such a document. No document is read to find out.
+pub(crate) fn is_listed(view: View<'_>, first: &DocumentKey, shard_key: &[u8]) -> Result<bool, StoreError> {
+    Ok(listed_first(view, first, shard_key)? || !listed_places(view, first, shard_key)?.is_empty())
+}
+
+fn listed_first(view: View<'_>, first: &DocumentKey, shard_key: &[u8]) -> Result<bool, StoreError> {
+    let entry = EntryKey::new(IndexId::BY_SHARD_KEY, shard_key, first);
+    let (start, end) = (&entry.bytes()[..], &prefix_end(entry.bytes()));
+    view.scan(Scan { table: Table::Indexes, start, end, reverse: false, one_document: false }).advance()
+}
+
 impl Places {
+    /// `collection` must be the latest state.
     pub(crate) fn load(
         view: View<'_>,
         documents: &mut Documents,
         collection: &CollectionState,
         first: DocumentKey,
+        shard_key: &[u8],
     ) -> Result<Self, StoreError> {
-        let mut places = numbered_places(view, collection, &first)?;
-        let latest = documents.at(view, &first, Timestamp::MAX, false)?;
-        places.insert(0, (first, latest));
-        Ok(Self(places))
-    }
-
-    pub(crate) fn holding(&self, collection: &CollectionState, shard_key: &[u8]) -> Option<(DocumentKey, Version)> {
-        let has_key = |body: &[u8]| collection.shard_key_of(body) == shard_key;
-        self.0.iter().find(|(_, latest)| latest.body.as_deref().is_some_and(has_key)).cloned()
-    }
-
-    /// The earliest place that has no document.
-    pub(crate) fn vacant(&self) -> (DocumentKey, Version) {
-        let first = &self.0[0].0;
-        let mut place = first.clone();
-        for (number, (used, latest)) in (1..).zip(&self.0) {
-            if *used != place {
-                break;
-            } else if latest.body.is_none() {
-                return (place, latest.clone());
+        let is_twinned = collection.custody.twinned.may_contain(first.encoded_id());
+        let listed = if is_twinned { listed_places(view, &first, shard_key)? } else { Vec::new() };
+        let mut places = Self { first: first.clone(), is_twinned, holding: None, vacant: None, bytes_read: 0 };
+        let may_be_first = listed.is_empty() || listed_first(view, &first, shard_key)?;
+        for place in listed.into_iter().chain(may_be_first.then_some(first)) {
+            let latest = documents.at(view, &place, Timestamp::MAX, false)?;
+            places.bytes_read += latest.body.as_ref().map_or(0, |body| body.len());
+            match &latest.body {
+                Some(body) if collection.shard_key_of(body) == shard_key => {
+                    return Ok(Self { holding: Some((place, latest)), ..places });
+                }
+                Some(_) => {}
+                None => places.vacant = Some((place, latest)),
             }
-            place = first.numbered_place(number);
         }
-        (place, Version::default())
+        Ok(places)
     }
-}
 
-/// Those that have been used, in order. `collection` must be the latest state.
-pub(crate) fn numbered_places(
-    view: View<'_>,
-    collection: &CollectionState,
-    first: &DocumentKey,
-) -> Result<Vec<(DocumentKey, Version)>, StoreError> {
-    if !collection.custody.twinned.may_contain(first.encoded_id()) {
-        return Ok(Vec::new());
+    pub(crate) fn holding(&self) -> Option<(DocumentKey, Version)> {
+        self.holding.clone()
     }
-    let [start, end] = first.numbered_places();
-    let mut scan = DocumentScan::new(view, start, end, false, Timestamp::MAX);
-    std::iter::from_fn(|| scan.next().transpose()).collect()
+
+    /// One that this shard key has had before, or the first place, or else one beyond all that are in use.
+    pub(crate) fn vacant(self, view: View<'_>) -> Result<(DocumentKey, Version)> {
+        if let Some(vacant) = self.vacant {
+            return Ok(vacant);
+        }
+        let [start, end] = &self.first.numbered_places();
+        let mut rows = view.scan(Scan { table: Table::Documents, start, end, reverse: true, one_document: false });
+        let mut last = 0;
+        if self.is_twinned && rows.advance()? {
+            let number = rows.key().get(start.len()..).and_then(<[u8]>::first_chunk);
+            last = u32::from_be_bytes(*number.ok_or_else(|| damaged("a twin's key"))?);
+        }
+        let number = last.checked_add(1).ok_or_else(|| fail(Code::Overflow, "too many documents have had this _id"))?;
+        Ok((self.first.numbered_place(number), Version::default()))
+    }
+
+    pub(crate) fn effort(&self) -> usize {
+        rows_in(self.bytes_read)
+    }
 }

@@ -121,7 +121,7 @@ impl<'a> Call<'a> {
         self.grant_bypass(bypasses, database)
     }
 
-    /// Takes `allowTwins`, which needs the same right: each write to a twin reads all the others in its group.
+    /// Takes `allowTwins`, which needs the same right: it bypasses the check that an `_id` is unique in its group.
     pub(crate) fn allows_twins(&mut self) -> Result<bool> {
         let allows = self.arguments.flag("allowTwins")?;
         self.grant_bypass(allows, self.database)

@@ -11,7 +11,7 @@ use super::moves_of;
 use super::walk::{Walk, remove_listing};
 use crate::collections::CollectionState;
 use crate::documents::Version;
-use crate::halt::{Result, fail};
+use crate::halt::{Halt, Result, fail};
 use crate::keys::{self, DocumentKey};
 use crate::shard::Shard;
 use crate::statement::Context;
@@ -111,11 +111,16 @@ impl Shard {
     /// which the donor will not send again. That may be of a document since deleted, so it is no duplicate yet either.
     pub(crate) fn is_taken(&self, context: Context<'_>, latest: &Version) -> Result<bool> {
         match &latest.body {
-            Some(body) if context.collection.is_arriving(body) => Err(match context.attempt {
-                Some(_) => fail(Code::WriteConflict, "Write conflict: a document with this _id is being moved here"),
-                None => Wait::Until(self.now.instant + ARRIVAL_PAUSE).into(),
-            }),
+            Some(body) if context.collection.is_arriving(body) => Err(self.await_move(context)),
             body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
+        }
+    }
+
+    /// For an insert that cannot go on until a move has dealt with another document with its `_id`.
+    pub(crate) fn await_move(&self, context: Context<'_>) -> Halt {
+        match context.attempt {
+            Some(_) => fail(Code::WriteConflict, "Write conflict: a document with this _id is being moved"),
+            None => Wait::Until(self.now.instant + ARRIVAL_PAUSE).into(),
         }
     }
 

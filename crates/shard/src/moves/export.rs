@@ -164,10 +164,13 @@ impl Shard {
         let mut bytes = 0;
         while parcel.documents.len() + parcel.departed.len() < limits.rows
             && bytes < limits.bytes
+            && (bytes == 0 || !self.break_is_overdue())
             && let Some((first, shard_key)) = outbound.send_change()
         {
-            let places = Places::load(self.overlay.view(store), &mut self.documents, collection, first.clone())?;
-            match places.holding(collection, shard_key).and_then(|(_, latest)| latest.body) {
+            let view = self.overlay.view(store);
+            let places = Places::load(view, &mut self.documents, collection, first.clone(), shard_key)?;
+            self.effort += places.effort();
+            match places.holding().and_then(|(_, latest)| latest.body) {
                 Some(body) => {
                     bytes += body.len();
                     parcel.documents.push(body);

@@ -23,7 +23,7 @@ use crate::locks::LockKey;
 use crate::overlay::Secrecy;
 use crate::shard::Shard;
 use crate::statement::key_of;
-use crate::twins::Places;
+use crate::twins::{Places, is_listed};
 use crate::waiting::Wait;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
@@ -115,8 +115,17 @@ impl Shard {
         meter: &WorkMeter,
     ) -> Result<()> {
         let collection = self.collections.known(first.collection()).expect("the caller found it").clone();
-        let places = Places::load(self.overlay.view(store), &mut self.documents, &collection, first.clone())?;
-        let (place, before) = places.holding(&collection, shard_key).unwrap_or_else(|| places.vacant());
+        let view = self.overlay.view(store);
+        if body.is_none() && collection.shard_key.is_some() && !is_listed(view, &first, shard_key)? {
+            return Ok(());
+        }
+        let places = Places::load(view, &mut self.documents, &collection, first.clone(), shard_key)?;
+        self.effort += places.effort();
+        let (place, before) = match places.holding() {
+            Some(held) => held,
+            None if body.is_none() => return Ok(()),
+            None => places.vacant(view)?,
+        };
         if before.body.as_ref() == body {
             return Ok(());
         }
@@ -128,8 +137,12 @@ impl Shard {
         }
         self.note_place(&first, &place);
         self.write_unseen(&collection, place, before, body.cloned())?;
-        // Costly indexes could make one parcel take minutes.
-        if meter.read() >= STEP_WORK_MAX { Err(Wait::Until(self.now.instant + RETRY_PAUSE).into()) } else { Ok(()) }
+        // Costly indexes, or large documents that depart, could make one parcel take minutes.
+        if meter.read() >= STEP_WORK_MAX || self.break_is_overdue() {
+            Err(Wait::Until(self.now.instant + RETRY_PAUSE).into())
+        } else {
+            Ok(())
+        }
     }
 
     /// Changes a document that no request can see, without pushing those that they use out of the cache.
