@@ -106,7 +106,7 @@ impl Walk {
                 },
                 Found::Version(body) => body.filter(|_| chosen(&key)),
                 Found::Listed | Found::Dead => {
-                    entries += 1;
+                    entries += 1 + rows_in(position.len()) * KEYS_PER_ROW;
                     continue;
                 }
             };
