@@ -10,9 +10,9 @@ use waybill_protocol::Instant;
 /// Each member syncs one batch at a time, so a second entry in flight would commit little sooner, and waiting for the
 /// first lets entries grow with the load. But a slow network is filled, by not waiting longer than this.
 const GAP_MAX: Duration = Duration::from_millis(4);
-/// For a vote that a queue is waiting on. A busy document can pass only as many transactions as fit end to end.
-const HURRIED_GAP: Duration = Duration::from_millis(1);
-const HURRIED_IN_FLIGHT_MAX: usize = 3;
+/// A vote that a queue is waiting on goes at once, unless this many entries are in flight. A busy document can pass only
+/// as many transactions as fit end to end.
+const HURRIED_IN_FLIGHT_MAX: usize = 8;
 /// An entry with this many operations shows that more are on their way.
 const CROWDED_OPERATIONS: u32 = 4;
 /// Disks and networks that commit faster than this have room for every entry, and a timer is too coarse to help.
@@ -41,9 +41,9 @@ impl Pace {
     }
 
     /// Others are queued behind a transaction whose vote is in the next entry.
-    pub(crate) fn hurry(&mut self, in_flight: usize, last_proposed: Option<Instant>) {
+    pub(crate) fn hurry(&mut self, in_flight: usize) {
         if in_flight < HURRIED_IN_FLIGHT_MAX {
-            self.next_entry = last_proposed.map(|proposed| proposed + HURRIED_GAP);
+            self.next_entry = None;
         }
     }
 

@@ -67,8 +67,9 @@ impl Primary {
             self.shard.handle_timeout(replica.store(), now)?;
         }
 
-        if self.shard.holds_up_others() {
-            self.pace.hurry(self.in_flight.len(), self.in_flight.back().map(|last| last.proposed));
+        let is_hurried = self.shard.holds_up_others();
+        if is_hurried {
+            self.pace.hurry(self.in_flight.len());
         }
         if self.pace.may_propose(now.instant)
             && replica.may_propose()
@@ -76,6 +77,9 @@ impl Primary {
         {
             let round = self.pace.is_brisk().then(|| self.shard.take_confirmation()).flatten();
             let (operations, proposed) = (Batch::operations(&entry), now.instant);
+            if is_hurried {
+                replica.hurry_next_entry();
+            }
             self.in_flight.push_back(Proposal { index: replica.propose(entry), number, operations, proposed, round });
             self.pace.note_proposed(proposed);
         }

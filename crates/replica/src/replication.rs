@@ -32,6 +32,8 @@ pub(crate) struct Leading {
     unsettled_bytes: usize,
     /// Oldest first. Four of them span the round trip to a backup on another continent.
     committed_at_heartbeats: [LogIndex; 4],
+    /// The latest entry that goes to both backups at once.
+    hurried: LogIndex,
     /// The last roster that it proposed.
     pub(crate) roster_entry: LogIndex,
 }
@@ -122,6 +124,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         index
     }
 
+    /// Has the next proposal sent to both backups at once, so that it waits only for the quicker of them.
+    pub fn hurry_next_entry(&mut self) {
+        let next = LogIndex(self.log().end().index.0 + 1);
+        self.leading.iter_mut().for_each(|leading| leading.hurried = next);
+    }
+
     pub(crate) fn settle_proposals(&mut self) {
         let settled = self.applied().min(self.log().durable_end().index);
         let Some(leading) = &mut self.leading else { return };
@@ -144,6 +152,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             unsettled: VecDeque::new(),
             unsettled_bytes: 0,
             committed_at_heartbeats: Default::default(),
+            hurried: LogIndex(0),
             roster_entry: LogIndex(0),
         });
         // Backups learn of their standing, and the primary of their health, without waiting for the next tick.
@@ -180,8 +189,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn send_append(&mut self, to: MemberId, append: Append) {
         let due = self.now + self.config.second_backup_delay;
-        let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
+        let Some(&Leading { first_backup: first, hurried, .. }) = self.leading.as_ref() else { return };
         let may_wait = to != first
+            && append.previous.index >= hurried
             && due > self.now
             // A commit that cannot count on the primary's own sync needs both backups.
             && !self.syncer.is_late(self.now)

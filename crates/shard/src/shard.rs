@@ -99,8 +99,8 @@ pub struct Shard {
     builds_due: Instant,
     /// When the lingering entry goes to the log regardless.
     linger_until: Option<Instant>,
-    /// The latest entry with the vote of a transaction that others are waiting for.
-    contended_vote: EntryNumber,
+    /// The latest entry with a vote or a write that a queue is waiting for.
+    contended_entry: EntryNumber,
 }
 
 /// A request being served.
@@ -193,7 +193,7 @@ impl Shard {
             upkeep_due: now.instant,
             builds_due: now.instant,
             linger_until: None,
-            contended_vote: EntryNumber::NONE,
+            contended_entry: EntryNumber::NONE,
             config,
         };
         shard.inherit(store)?;
@@ -310,7 +310,7 @@ impl Shard {
 
     /// Whether a busy document stays locked for as long as the next entry waits.
     pub fn holds_up_others(&self) -> bool {
-        self.overlay.next_to_take().is_some_and(|next| next <= self.contended_vote)
+        self.overlay.next_to_take().is_some_and(|next| next <= self.contended_entry)
     }
 
     /// The entries up to this one are majority-committed in this term.
@@ -389,6 +389,10 @@ impl Shard {
             Request::Write(write) => match write.scope {
                 WriteScope::Alone { id, floor } => {
                     let written = self.write_alone(store, cached, write, id, floor, progress)?;
+                    // Whoever has the document next is answered only once this is majority-committed.
+                    if progress.first_blocked.is_some() {
+                        self.contended_entry = self.overlay.latest();
+                    }
                     // An entry that commits proves that we led. An answer without one is as fresh as a read.
                     (Reply::Written(written), self.confirmed_if(!progress.last_statement_logged, self.gate_on_all()))
                 }
@@ -417,7 +421,7 @@ impl Shard {
             Request::Seal(seal) => {
                 let vote = self.seal(store, seal)?;
                 if seal.contended {
-                    self.contended_vote = self.overlay.latest();
+                    self.contended_entry = self.overlay.latest();
                 }
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
