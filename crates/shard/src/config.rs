@@ -28,7 +28,7 @@ pub struct ShardConfig {
     pub transaction_lifetime: Duration,
     /// How long a driver may go on retrying a write. Its receipt is kept at least twice as long.
     pub session_timeout: Duration,
-    /// How long a transaction's statement waits for a lock.
+    /// How long a transaction's statement waits for any one holder of a lock.
     pub lock_wait_max: Duration,
     /// For how long a transaction may move its snapshot without checking its locks here; see `leases`.
     pub lock_lease: Duration,

@@ -79,7 +79,7 @@ pub(crate) const LONE_WRITE_PATIENCE: Duration = Duration::from_millis(50);
 /// A transaction's place in queues. One that holds a busy document counts as older, since a whole queue waits as long
 /// as it does. The head start is bounded, so that the others still get their turn.
 pub(crate) fn rank(age: Timestamp, contended: bool) -> Timestamp {
-    const HEAD_START: Duration = Duration::from_secs(2);
+    const HEAD_START: Duration = Duration::from_millis(500);
     if contended { age.before(HEAD_START) } else { age }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request, RequestId,
-    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
+    Attempt, CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request,
+    RequestId, RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -111,6 +111,8 @@ pub(crate) struct Task {
     pub(crate) arrived: Instant,
     /// Its place in queues for locks.
     pub(crate) age: Timestamp,
+    /// The transaction that it was last seen waiting for, and since when.
+    pub(crate) behind: Option<(Attempt, Instant)>,
     progress: Progress,
 }
 
@@ -222,7 +224,8 @@ impl Shard {
                     }
                     _ => self.timeline.clock().max(now.wall),
                 };
-                let task = Task { link, id, request, age, arrived: now.instant, progress: Progress::default() };
+                let task =
+                    Task { link, id, request, age, arrived: now.instant, behind: None, progress: Progress::default() };
                 if let Some(failure) = self.reason_to_shed(&task.request) {
                     self.counters.overloaded += 1;
                     self.finish(task, Err(failure.into()))?;

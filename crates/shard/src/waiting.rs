@@ -133,6 +133,15 @@ impl Waiting {
         }
     }
 
+    /// For how long it has waited for this one holder. In a queue that is moving, giving up would only add a rerun.
+    fn time_behind(&mut self, ticket: Ticket, holder: Option<&Attempt>, now: Instant) -> Duration {
+        let (Some(Parked { task, .. }), Some(&holder)) = (self.parked.get_mut(&ticket), holder) else {
+            return Duration::ZERO;
+        };
+        task.behind.take_if(|(earlier, _)| *earlier != holder);
+        now - task.behind.get_or_insert((holder, now)).1
+    }
+
     fn review(&mut self, ticket: Ticket, at: Instant) {
         if let Some(parked) = self.parked.get_mut(&ticket) {
             self.reviews.remove(&(std::mem::replace(&mut parked.review_at, at), ticket));
@@ -252,6 +261,7 @@ impl Shard {
             }
         }
         self.waiting.review(ticket, review_at);
+        let behind_one = self.waiting.time_behind(ticket, self.locks.holders(&key).first(), self.now.instant);
         if let Some(attempt) = newly_stalled {
             self.note_stall(attempt, stall);
         }
@@ -267,7 +277,7 @@ impl Shard {
                 self.abort_open(holder, reason);
             }
         } else if let Some((attempt, _)) = waiter
-            && (waited >= self.config.lock_wait_max || for_a_read && self.has_idle_holder(&key))
+            && (behind_one >= self.config.lock_wait_max || for_a_read && self.has_idle_holder(&key))
             && let Some(task) = self.waiting.take(&mut self.locks, ticket)
         {
             if let Some(open) = self.open.get_mut(attempt).filter(|_| for_a_read) {

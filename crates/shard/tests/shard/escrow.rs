@@ -131,7 +131,7 @@ fn a_lone_write_to_a_busy_document_is_overtaken_only_for_a_while() {
 
 #[test]
 fn a_transaction_that_holds_up_a_queue_elsewhere_goes_first_unless_it_is_far_younger() {
-    for (younger_by_ms, goes_first) in [(1, true), (2100, false)] {
+    for (younger_by_ms, goes_first) in [(1, true), (600, false)] {
         let (mut primary, []) = contenders();
         let recount = |count: i32| update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": count } });
         let (mut holder, mut older) = (primary.begin(), primary.begin());
@@ -237,4 +237,18 @@ fn a_lone_write_passes_open_increments_only_if_their_guards_survive_it() {
     let (attempt, time) = prepare(&mut primary, &sharer);
     primary.send(Request::Decide { attempt, decision: Decision::Commit(time) });
     assert_eq!(result(primary.await_answer(too_much)), StatementResult::NO_MATCH);
+}
+
+#[test]
+fn a_statement_gives_up_on_one_holder_but_not_on_a_queue_that_moves() {
+    let (mut primary, mut transactions) = contenders::<4>();
+    let recount = || update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 0 } });
+    let writes = transactions.each_mut().map(|transaction| primary.send_in(transaction, recount(), true));
+    for holder in &transactions[..2] {
+        primary.pass(1500);
+        primary.call(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
+    }
+    primary.await_answer(writes[2]).unwrap();
+    assert!(primary.answer(writes[3]).is_none());
+    assert!(primary.await_answer(writes[3]).is_err());
 }
