@@ -120,11 +120,19 @@ impl WatchedReads {
             // Finding nothing says nothing.
             Unwritten::Count(0) => return,
             Unwritten::Count(count) if count > Locked::DOCUMENTS_MAX => Unwritten::Count(u64::MAX),
+            Unwritten::Locked(documents) if self.bytes() + bytes_of(&documents) > 2 * Locked::BYTES_MAX => return,
             other => other,
         };
         if self.0.len() < READS_WATCHED_MAX {
             self.0.push(WatchedRead { shape, collection, unwritten, was_followed: false });
         }
+    }
+
+    fn bytes(&self) -> usize {
+        let bytes = |read: &WatchedRead| {
+            if let Unwritten::Locked(documents) = &read.unwritten { bytes_of(documents) } else { 0 }
+        };
+        self.0.iter().map(bytes).sum()
     }
 
     pub(crate) fn note_write(&mut self, collection: CollectionId, query: &Query) {
@@ -140,6 +148,10 @@ impl WatchedReads {
             }
         }
     }
+}
+
+fn bytes_of(documents: &[Document]) -> usize {
+    documents.iter().map(Document::len).sum()
 }
 
 #[cfg(test)]
