@@ -423,7 +423,9 @@ impl Shard {
             }
             Request::Seal(seal) => {
                 let vote = self.seal(store, seal)?;
-                self.contended_entry = self.overlay.latest();
+                if seal.contended {
+                    self.contended_entry = self.overlay.latest();
+                }
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
             }
