@@ -62,9 +62,8 @@ impl Shard {
             definition.global_indexes.clear();
         }
         let held = self.collections.known(id).cloned();
-        // Whatever takes its name must come after the snapshots at which transactions may still see its documents.
         if definition.dropped || held.as_ref().is_some_and(|held| held.definition.namespace != definition.namespace) {
-            self.timeline.observe(self.leases.latest());
+            self.outlast_leases(id);
         }
         let held_index = |index| held.as_ref().and_then(|held| held.index(index));
         let held_global = |generation| held.as_ref().and_then(|held| held.global_index(generation));

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use waybill_protocol::{Attempt, Instant, Rule, Timestamp};
+use waybill_protocol::{Attempt, CollectionId, Instant, Rule, Timestamp};
 
 use crate::locks::LockKey;
 use crate::shard::Shard;
@@ -26,16 +26,10 @@ pub(crate) struct Lease {
 pub(crate) struct Leases {
     /// The locks of transactions that were aborted while they had a lease.
     lost: BTreeMap<Attempt, (Lease, Vec<LockKey>)>,
-    latest: Timestamp,
 }
 
 impl Leases {
-    /// At or above every lease that has been granted.
-    pub(crate) fn latest(&self) -> Timestamp {
-        self.latest
-    }
-
-    /// At or above those whose transactions are no longer open.
+    /// At or above every lease whose transaction is no longer open.
     pub(crate) fn latest_lost(&self) -> Timestamp {
         self.lost.values().map(|(lease, _)| lease.until).max().unwrap_or_default()
     }
@@ -64,8 +58,17 @@ impl Shard {
         let until = wanted.min(self.timeline.ceiling_over(snapshot));
         let lease = Lease { until, expires: self.now.instant + self.config.lock_lease };
         self.open.get_mut(attempt).into_iter().for_each(|open| open.lease = Some(lease));
-        self.leases.latest = self.leases.latest.max(until);
         until
+    }
+
+    /// For a collection that is losing its name. Whatever takes the name must come after the snapshots at which
+    /// transactions may still see the old documents.
+    pub(crate) fn outlast_leases(&mut self, collection: CollectionId) {
+        let is_in_it = |lock: &LockKey| matches!(lock, LockKey::Document(key) if key.collection() == collection);
+        let open = self.open.iter().filter_map(|(_, open)| Some((open.lease?, &open.locks)));
+        let leases = open.chain(self.leases.lost.values().map(|(lease, locks)| (*lease, locks)));
+        let until = leases.filter(|(_, locks)| locks.iter().any(is_in_it)).map(|(lease, _)| lease.until).max();
+        self.timeline.observe(until.unwrap_or_default());
     }
 
     /// Whether an open transaction's locks may be given to others now.

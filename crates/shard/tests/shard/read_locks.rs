@@ -167,3 +167,20 @@ fn nothing_is_written_beneath_a_lease_however_its_lock_is_lost() {
         assert_eq!(leased.documents, [bytes(rawdoc! { "_id": 1, "count": 0 })]);
     }
 }
+
+/// A clock that is ahead of the routers' makes their transactions miss what other routers have just written.
+#[test]
+fn a_drop_moves_the_clock_only_for_leases_that_are_still_held() {
+    for is_held in [true, false] {
+        let mut primary = primary();
+        let mut holder = primary.begin();
+        let write = primary.send_in(&mut holder, recount(1), true);
+        let Ok(Reply::Written(Written { locked_until, .. })) = primary.await_answer(write) else { panic!("it failed") };
+        if !is_held {
+            primary.seal(&holder, &[GROUP]);
+        }
+        primary.collection.dropped = true;
+        primary.install();
+        assert_eq!(primary.shard.cluster_time() >= locked_until, is_held);
+    }
+}
