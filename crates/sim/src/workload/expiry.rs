@@ -9,7 +9,7 @@ use bson::{DateTime, doc};
 use super::{Client, Sharding};
 use crate::client::DATABASE;
 use crate::coverage::Path;
-use crate::dice::millis;
+use crate::dice::{millis, seconds};
 use crate::violation::{Promise, Violation, ensure};
 
 pub(crate) const LEASES: &str = "leases";
@@ -50,6 +50,8 @@ impl Client {
                 renewals.insert(lease, was_there);
             }
         }
+        // With the shortest turns, a group takes more than a second to give up a few hundred leases.
+        self.driver.habits.timeout = seconds(5);
         loop {
             self.driver.back_off().await;
             let Some(leases) = self.read_whole(doc! {"find": LEASES}).await? else { continue };
