@@ -54,7 +54,10 @@ impl Client {
         self.driver.habits.timeout = seconds(5);
         loop {
             self.driver.back_off().await;
-            let Some(leases) = self.read_whole(doc! {"find": LEASES}).await? else { continue };
+            // In batches, since with a slow disk one call for all of them can outlast the driver's timeout every time.
+            let Some(leases) = self.read_whole(doc! {"find": LEASES, "batchSize": LEASES_AT_ONCE}).await? else {
+                continue;
+            };
             for (&id, &was_there) in &renewals {
                 let is_there = leases.iter().any(|lease| *lease == doc! {"_id": id, "until": RENEWED});
                 ensure!(is_there || !was_there, Promise::Durable, "lease {id} was renewed, and has expired");
