@@ -1,10 +1,13 @@
 """Requests that once held a primary or a router for seconds, or killed it, are answered or refused."""
 
 import contextlib
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
+from bson import Regex
 from harness import Cluster, eventually, fails
 from pymongo import IndexModel
 from pymongo.errors import BulkWriteError
@@ -194,3 +197,18 @@ def test_a_large_document_is_never_pinned(client, db, size, shares):
         db.c.update_one({"_id": "counter"}, {"$inc": {"n": 1}})
         with contextlib.nullcontext() if shares else fails(112, "TransientTransactionError"):
             db.c.update_one({"_id": "counter"}, {"$inc": {"n": 1}}, session=first)
+
+
+def test_pages_that_are_kept_do_not_hoard_compiled_patterns(cluster, db):
+    def resident_mib():
+        return int(Path(f"/proc/{primary}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+
+    db.c.create_index("a")
+    db.c.insert_one({"a": 1, "s": "x"})
+    primary = cluster.process(cluster.primary("g0"))["pid"]
+    before = resident_mib()
+    for number in range(400):
+        patterns = [Regex(f"(ab){{{2000 + more}}}{number}") for more in range(40)]
+        for _ in range(2):
+            assert not list(db.c.find({"a": 1, "s": {"$in": patterns}}).limit(5))
+    assert resident_mib() - before < 200

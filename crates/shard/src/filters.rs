@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use waybill_document::{Error, Filter, trusted};
+use waybill_document::{Error, Filter, WorkMeter, trusted};
 use waybill_protocol::Document;
 
 use crate::effort::rows_in;
@@ -14,9 +14,9 @@ const KEPT_BYTES_MAX: usize = 8 << 20;
 /// A shorter one is parsed in less time than its statement takes anyway.
 const KEPT_BYTES_MIN: usize = 512;
 
-/// The most recently used comes first.
+/// The most recently used comes first. Each has a guess at its size.
 #[derive(Default)]
-pub(crate) struct ParsedFilters(VecDeque<(Document, Arc<Filter>)>);
+pub(crate) struct ParsedFilters(VecDeque<(Document, Arc<Filter>, usize)>);
 
 impl ParsedFilters {
     /// Also returns the effort, in rows.
@@ -25,17 +25,20 @@ impl ParsedFilters {
             return Ok((Filter::parse(trusted(bytes))?.into(), 0));
         }
         // The statements of one request share their bytes, so only the first has to compare them.
-        let shared = self.0.iter().position(|(kept, _)| std::ptr::eq(&kept[..], &bytes[..]));
-        let place = shared.or_else(|| self.0.iter().position(|(kept, _)| kept == bytes));
-        let (filter, effort) = match place.and_then(|place| self.0.remove(place)) {
-            Some((_, filter)) => (filter, 0),
-            None => (Filter::parse(trusted(bytes))?.into(), rows_in(bytes.len())),
+        let shared = self.0.iter().position(|(kept, ..)| std::ptr::eq(&kept[..], &bytes[..]));
+        let place = shared.or_else(|| self.0.iter().position(|(kept, ..)| kept == bytes));
+        let meter = WorkMeter::start();
+        let (filter, size, effort) = match place.and_then(|place| self.0.remove(place)) {
+            Some((_, filter, size)) => (filter, size, 0),
+            None => {
+                (Filter::parse(trusted(bytes))?.into(), bytes.len().max(meter.compiled_bytes()), rows_in(bytes.len()))
+            }
         };
         self.0.truncate(KEPT_MAX - 1);
-        while self.0.iter().map(|(kept, _)| kept.len()).sum::<usize>() > KEPT_BYTES_MAX.saturating_sub(bytes.len()) {
+        while self.0.iter().map(|(.., size)| size).sum::<usize>() > KEPT_BYTES_MAX.saturating_sub(size) {
             self.0.pop_back();
         }
-        self.0.push_front((bytes.clone(), filter.clone()));
+        self.0.push_front((bytes.clone(), filter.clone(), size));
         Ok((filter, effort))
     }
 }

@@ -53,7 +53,7 @@ impl Regex {
         let compiled = Compiled::new(&source, flags)
             .map_err(|error| error!(51091, "Regular expression is invalid: {}", pcre::message(error)))?;
         // A counted group is written out that many times.
-        work::charge(16 * compiled.bytes());
+        work::charge(work::COMPILED_BYTE_WORK * compiled.bytes());
         let prices = Prices::of(source, &compiled);
         Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Arc::new((compiled, prices)) })
     }
