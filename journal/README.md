@@ -87,4 +87,5 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Answers that were silently different](same-answers.md)
 - [An independent review](independent-review.md)
 - [A second hunt for requests that stop a group](second-hunt.md)
+- [A third hunt](third-hunt.md)
 - [The last checks](final-checks.md)

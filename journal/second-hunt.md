@@ -49,7 +49,7 @@ and the seed passes. The check also used to skip twins, and now counts them.
 ## What is left
 
 - Each write to a twin reads all the others in its group. 150 of 4 MB cost two elections. Making many now takes the right to
-  restore, but the cost is still there. Places named by shard key would remove it.
+  restore, but the cost was still there. The [third hunt](third-hunt.md) removed it.
 - Sixty reads at once of a 15 MB document take 12 s, since a node drops replies past 64 MiB and routers ask again.
 - `Usage` is still not paged, and a client may still resend a request that has stopped a primary.
 - Nearly every pass found something new, the last among them. So the class is not yet exhausted.
