@@ -13,7 +13,7 @@ span ends before T is asked again, at T. That happens only if something that the
 after another group's clock reading, or if a group has more pages to come.
 
 A test counts the requests: three for three groups at rest, and five when one group has just written with a clock an
-hour ahead. We have not measured how often the second round happens under load.
+hour ahead. Under load, on the pages that change fastest, [a fifth of groups](queries-to-every-group.md) were asked again.
 
 T is never below the router's wall clock or any time that it has seen. Otherwise a page that had not changed for a day
 would put T a day back, where a cursor's next page or a snapshot session's next read would be too old.
