@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 import raw
+from bson import Regex
 from harness import Cluster, eventually, fails, shard
 
 pytestmark = pytest.mark.waybill_only
@@ -196,3 +197,23 @@ def test_an_out_that_is_cut_short_leaves_nothing(large):
     with fails(50):
         large.aggregate([*ENDLESS, {"$out": "report"}], maxTimeMS=1000)
     eventually(lambda: large.database.list_collection_names() == ["large"], "its own collection is dropped")
+
+
+PATTERNS = [Regex(f"(ab){{{2000 + more}}}") for more in range(100)]
+UNLIKE = {"s": {"$nin": PATTERNS}}
+MATCHES = [{"$regexMatch": {"input": "$s", "regex": pattern}} for pattern in PATTERNS]
+HOARDS = {
+    "filter": lambda things: things.aggregate([{"$set": {"z": 1}}, {"$limit": 9}, {"$match": UNLIKE}], batchSize=1),
+    "expression": lambda things: things.aggregate([{"$sort": {"n": 1}}, {"$set": {"z": MATCHES}}], batchSize=1),
+    "find": lambda things: things.find(UNLIKE, {"s": 1}, sort=[("n", 1)], batch_size=1),
+}
+
+
+@pytest.mark.parametrize("start", HOARDS.values(), ids=HOARDS)
+def test_an_idle_cursors_compiled_patterns_count_towards_the_budget(small, start):
+    with small.router(0) as client, contextlib.ExitStack() as cursors:
+        things = client.limits.patterns
+        things.insert_many({"s": "x", "n": n} for n in range(9))
+        with fails(146):
+            for _ in range(20):
+                next(cursors.enter_context(start(things)))

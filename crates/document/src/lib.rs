@@ -34,10 +34,12 @@ pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::Filter;
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};
+pub use pipeline::PARSED_GROWTH;
 pub use pipeline::{
     Access, Destination, Environment, Feed, Host, Merge, Partial, Pipeline, Source, Task, Unmatched, namespaces,
 };
 pub use projection::Projection;
+pub use regex::PatternMeter;
 pub use sort::Sort;
 pub use sorter::Sorter;
 pub use stored::{EntryBytes, check_stored, encode_id};

@@ -23,9 +23,6 @@ pub(crate) const STEP_WORK: usize = 48;
 /// Making a small allocation and finding its place in a map.
 pub(crate) const ENTRY_WORK: usize = 192;
 
-/// For each byte of a compiled pattern.
-pub(crate) const COMPILED_BYTE_WORK: usize = 16;
-
 /// More than a thread can do in a century.
 const UNLIMITED: isize = isize::MAX / 2;
 
@@ -59,11 +56,6 @@ impl WorkMeter {
 
     pub fn read(&self) -> usize {
         done() - self.0
-    }
-
-    /// A bound on the memory held by the patterns that this work compiled, which their source does not suggest.
-    pub fn compiled_bytes(&self) -> usize {
-        self.read() / COMPILED_BYTE_WORK
     }
 
     /// For a caller that makes several calls with no chance to pause: fails once they have together spent a budget.

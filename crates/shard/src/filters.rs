@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use waybill_document::{Error, Filter, WorkMeter, trusted};
+use waybill_document::{Error, Filter, PatternMeter, trusted};
 use waybill_protocol::Document;
 
 use crate::effort::rows_in;
@@ -27,12 +27,10 @@ impl ParsedFilters {
         // The statements of one request share their bytes, so only the first has to compare them.
         let shared = self.0.iter().position(|(kept, ..)| std::ptr::eq(&kept[..], &bytes[..]));
         let place = shared.or_else(|| self.0.iter().position(|(kept, ..)| kept == bytes));
-        let meter = WorkMeter::start();
+        let meter = PatternMeter::start();
         let (filter, size, effort) = match place.and_then(|place| self.0.remove(place)) {
             Some((_, filter, size)) => (filter, size, 0),
-            None => {
-                (Filter::parse(trusted(bytes))?.into(), bytes.len().max(meter.compiled_bytes()), rows_in(bytes.len()))
-            }
+            None => (Filter::parse(trusted(bytes))?.into(), bytes.len() + meter.bytes(), rows_in(bytes.len())),
         };
         self.0.truncate(KEPT_MAX - 1);
         while self.0.iter().map(|(.., size)| size).sum::<usize>() > KEPT_BYTES_MAX.saturating_sub(size) {

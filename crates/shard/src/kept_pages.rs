@@ -27,7 +27,7 @@ use crate::trail::{DocumentMark, EntryMark, Trail};
 
 const REQUEST_BYTES_MAX: usize = 1 << 10;
 const KEPT_BYTES_MAX: usize = 64 << 10;
-/// A guess at what a parsed filter takes, unless it has large patterns.
+/// A guess at what a parsed filter takes, beside its patterns.
 const SEARCH_BYTES: usize = 4 << 10;
 /// Going through more than this would cost as much as reading the page again.
 const CHANGES_MAX: usize = 4096;
@@ -127,7 +127,8 @@ impl KeptPages {
         let range_bytes = ranges.map(|range| size_of_val(range) + range.start.len() + range.end.len());
         let bytes = page.documents.iter().map(Document::len).chain(range_bytes).sum::<usize>()
             + key.0.len()
-            + SEARCH_BYTES.max(compiled_bytes);
+            + SEARCH_BYTES
+            + compiled_bytes;
         if bytes <= KEPT_BYTES_MAX {
             let kept = Arc::new(KeptPage { search, page: page.clone(), reveal_after });
             let (versions_checked, gained_checked) = (self.versions.count, self.gained.count);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
-use waybill_document::{Code, Partial, Projection, WorkMeter, field, trusted};
+use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
 use waybill_protocol::{
     Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Rule, Timestamp, Yield, decode, encode,
 };
@@ -49,9 +49,9 @@ impl Shard {
             self.admit(read, &kept.search, time, progress)?;
             return Ok(self.kept_page(&kept, time));
         }
-        let meter = WorkMeter::start();
+        let meter = PatternMeter::start();
         let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
-        let compiled_bytes = meter.compiled_bytes();
+        let compiled_bytes = meter.bytes();
         self.admit(read, &search, time, progress)?;
         let begins_query = bookmark.is_none() && !matches!(read.yields, Yield::Stored);
         if begins_query {

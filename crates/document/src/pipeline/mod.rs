@@ -41,7 +41,10 @@ pub use self::{
     partial::Partial,
     source::Source,
 };
-use crate::{DOCUMENT_BYTES_MAX, Reservation, Resources, Result, accumulator::ENTRY_BYTES, faults, value::Value, work};
+use crate::{
+    DOCUMENT_BYTES_MAX, PatternMeter, Reservation, Resources, Result, accumulator::ENTRY_BYTES, faults, value::Value,
+    work,
+};
 
 pub struct Pipeline {
     input: Input,
@@ -114,7 +117,7 @@ struct Context {
 const STAGES_MAX: usize = 1000;
 const NESTING_MAX: usize = 20;
 /// A parsed stage is about this many times the size of its BSON.
-const PARSED_GROWTH: usize = 8;
+pub const PARSED_GROWTH: usize = 8;
 
 impl Pipeline {
     /// Without a namespace, the first stage must be `$documents`. Variables must have been bound.
@@ -174,10 +177,17 @@ impl Pipeline {
                 let mut pipeline = Self::on_documents(Vec::from_iter(0..documents.len()), documents, specs, context)?;
                 return pipeline.memory.grow(bytes as isize).map(|()| pipeline);
             }
+            let patterns = PatternMeter::start();
             let mut stages = stages::parse(specs, context)?;
             let namespace = namespace.ok_or_else(|| error!(InvalidNamespace, "this pipeline needs a collection"))?;
             let source = Source::take(specs, &mut stages);
-            Self::new(Input::Unopened(namespace.to_owned(), Box::new(source)), Chain::new(stages), specs, context)
+            Self::new(
+                Input::Unopened(namespace.to_owned(), Box::new(source)),
+                Chain::new(stages),
+                specs,
+                &patterns,
+                context,
+            )
         })
     }
 
@@ -187,14 +197,15 @@ impl Pipeline {
         specs: &[Spec],
         context: &Context,
     ) -> Result<Self> {
+        let patterns = PatternMeter::start();
         let chain = Chain::new(stages::parse(specs, context)?);
-        Self::new(Input::Given(documents, places.into_iter()), chain, specs, context)
+        Self::new(Input::Given(documents, places.into_iter()), chain, specs, &patterns, context)
     }
 
-    fn new(input: Input, chain: Chain, specs: &[Spec], context: &Context) -> Result<Self> {
+    fn new(input: Input, chain: Chain, specs: &[Spec], patterns: &PatternMeter, context: &Context) -> Result<Self> {
         let bytes = specs.iter().map(|(_, operand)| operand.bytes.len() + 64).sum::<usize>() * PARSED_GROWTH;
         let mut memory = context.reserve();
-        memory.resize(bytes)?;
+        memory.resize(bytes + patterns.bytes())?;
         Ok(Self { input, chain, destination: None, memory })
     }
 

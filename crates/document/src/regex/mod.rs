@@ -29,6 +29,23 @@ pub(crate) struct Searcher<'a> {
 
 const PATTERN_BYTES_MAX: usize = 32764;
 
+thread_local! {
+    static COMPILED_BYTES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
+/// Measures the patterns that this thread compiles, for whoever keeps them: a few bytes can compile to 64 KiB.
+pub struct PatternMeter(usize);
+
+impl PatternMeter {
+    pub fn start() -> Self {
+        Self(COMPILED_BYTES.get())
+    }
+
+    pub fn bytes(&self) -> usize {
+        COMPILED_BYTES.get() - self.0
+    }
+}
+
 impl Regex {
     pub(crate) fn new(pattern: &str, options: &str) -> Result<Self> {
         ensure!(pattern.len() <= PATTERN_BYTES_MAX, BadValue, "Regular expression is too long");
@@ -53,7 +70,8 @@ impl Regex {
         let compiled = Compiled::new(&source, flags)
             .map_err(|error| error!(51091, "Regular expression is invalid: {}", pcre::message(error)))?;
         // A counted group is written out that many times.
-        work::charge(work::COMPILED_BYTE_WORK * compiled.bytes());
+        work::charge(16 * compiled.bytes());
+        COMPILED_BYTES.set(COMPILED_BYTES.get() + compiled.bytes());
         let prices = Prices::of(source, &compiled);
         Ok(Self { pattern: pattern.into(), options: options.into(), compiled: Arc::new((compiled, prices)) })
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
-use waybill_document::{Code, DOCUMENT_BYTES_MAX, Filter, Projection, Sort, field, key, trusted};
+use waybill_document::{
+    Code, DOCUMENT_BYTES_MAX, Filter, PARSED_GROWTH, PatternMeter, Projection, Sort, field, key, trusted,
+};
 use waybill_protocol::{Document, Query, Yield};
 
 use super::results::{Found, Results, shared};
@@ -91,6 +93,7 @@ impl Operation {
         let Find { query, projection, skip, limit } = find;
         let (yields, projection) = match (projection, &query.sort) {
             (Some(projection), Some(sort)) => {
+                let patterns = PatternMeter::start();
                 let (parsed, filter) =
                     (Projection::parse(trusted(&projection))?, Filter::parse(trusted(&query.filter))?);
                 let sort = Sort::parse(trusted(sort))?;
@@ -98,7 +101,8 @@ impl Operation {
                     (Yield::Projected(projection), None)
                 } else {
                     let inputs = parsed.inputs_with(&sort).map(shared);
-                    (inputs.map_or(Yield::Documents, Yield::Projected), Some(Box::new((parsed, filter))))
+                    let bytes = (projection.len() + query.filter.len()) * PARSED_GROWTH + patterns.bytes();
+                    (inputs.map_or(Yield::Documents, Yield::Projected), Some(Box::new((parsed, filter, bytes))))
                 }
             }
             (projection, _) => {

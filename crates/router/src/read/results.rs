@@ -31,8 +31,8 @@ pub(super) struct Found {
     pub(super) scan: Option<Scan>,
     pub(super) skip: u64,
     pub(super) limit: Option<u64>,
-    /// Here rather than in the groups if it cannot run before the sort.
-    pub(super) projection: Option<Box<(Projection, Filter)>>,
+    /// Here rather than in the groups if it cannot run before the sort. With the bytes that the two take.
+    pub(super) projection: Option<Box<(Projection, Filter, usize)>>,
     /// For a pipeline's scan, of which one command may have many.
     pub(super) pages: Option<Reservation>,
 }
@@ -115,7 +115,8 @@ impl Results {
 
     /// All that it holds which is not counted already, as a pipeline's and a sort's memory are.
     pub(super) fn bytes(&self) -> usize {
-        size_of::<Self>() + self.ready.memory_bytes() + self.found.scan.as_ref().map_or(0, Scan::bytes)
+        let parsed = self.found.projection.as_deref().map_or(0, |(.., bytes)| *bytes);
+        size_of::<Self>() + parsed + self.ready.memory_bytes() + self.found.scan.as_ref().map_or(0, Scan::bytes)
     }
 }
 
@@ -154,7 +155,7 @@ impl Found {
             (self.scan, self.pages) = (None, None);
         }
         match self.projection.as_deref() {
-            Some((projection, filter)) => projection.apply(trusted(&document), filter).map(shared),
+            Some((projection, filter, _)) => projection.apply(trusted(&document), filter).map(shared),
             None => Ok(document),
         }
     }
