@@ -212,3 +212,17 @@ def test_pages_that_are_kept_do_not_hoard_compiled_patterns(cluster, db):
         for _ in range(2):
             assert not list(db.c.find({"a": 1, "s": {"$in": patterns}}).limit(5))
     assert resident_mib() - before < 200
+
+
+@pytest.mark.parametrize("part", ["filter", "projection"])
+def test_an_open_transaction_does_not_hoard_its_queries(cluster, client, db, part):
+    def resident_mib():
+        return int(Path(f"/proc/{router}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+
+    db.c.insert_one({"_id": 1})
+    router, large = cluster.process("router-0")["pid"], {part: {"a": "x" * (8 << 20)}}
+    before = resident_mib()
+    with client.start_session() as session, session.start_transaction():
+        for _ in range(50):
+            db.c.find_one(**{"filter": {"_id": 2}, **large}, session=session)
+        assert resident_mib() - before < 200

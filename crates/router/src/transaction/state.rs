@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, CollectionId, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
+    Attempt, CollectionId, Document, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
     TransactionId, WriteScope, Written,
 };
 
@@ -17,6 +17,8 @@ use crate::{CursorId, RecoveryToken, Worker};
 /// Past this, checking the reads again would cost more than running the transaction again. A read counts once,
 /// however many groups it asked, since running it again would ask them all too.
 const READINGS_MAX: usize = 64;
+/// Of their queries together, which are kept for as long as the transaction stays open.
+const READINGS_BYTES_MAX: usize = 256 << 10;
 
 pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
@@ -196,9 +198,16 @@ impl Transaction {
         let checkable = |(group, limit): (_, Option<_>)| (group, limit.filter(|_| self.writes_at(group).is_none()));
         let parts: SmallVec<[_; 1]> = parts.into_iter().map(checkable).collect();
         let is_locked = pin.as_ref().is_some_and(|pin| self.copies.contains(parts[0].0, pin));
+        let bytes = |it: &Query| it.sort.iter().chain(&it.hint).chain([&it.filter]).map(Document::len).sum::<usize>();
+        let held: usize = self.readings.iter().flatten().map(|reading| bytes(&reading.query)).sum();
         match &mut self.readings {
-            Some(readings) if readings.len() < READINGS_MAX => {
-                readings.push(Reading { route: route.clone(), query: query.clone(), parts, pin, is_locked });
+            Some(readings) if readings.len() < READINGS_MAX && held + bytes(query) <= READINGS_BYTES_MAX => {
+                // A slice would keep the client's whole message.
+                let copy = |part: &Document| Document::copy_from_slice(part);
+                let Query { filter, sort, hint } = query;
+                let query =
+                    Query { filter: copy(filter), sort: sort.as_ref().map(copy), hint: hint.as_ref().map(copy) };
+                readings.push(Reading { route: route.clone(), query, parts, pin, is_locked });
             }
             readings => *readings = None,
         }
