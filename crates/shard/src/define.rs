@@ -1,5 +1,7 @@
 //! Installing a collection's definition.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use waybill_document::KeyPattern;
 use waybill_protocol::{Collection, CollectionId, Install, Placement, Rule, Survivors, Timestamp};
@@ -30,6 +32,10 @@ impl Shard {
             && !install.collection.dropped
         {
             return Ok(self.placement(held.definition.clone()));
+        }
+        let is_renamed = |held: &Arc<CollectionState>| held.definition.namespace != install.collection.namespace;
+        if install.collection.dropped || self.collections.known(id).is_some_and(is_renamed) {
+            self.await_leases(id)?;
         }
         let collection = match &install.unless_empty {
             None => install.collection.clone(),
@@ -62,9 +68,6 @@ impl Shard {
             definition.global_indexes.clear();
         }
         let held = self.collections.known(id).cloned();
-        if definition.dropped || held.as_ref().is_some_and(|held| held.definition.namespace != definition.namespace) {
-            self.outlast_leases(id);
-        }
         let held_index = |index| held.as_ref().and_then(|held| held.index(index));
         let held_global = |generation| held.as_ref().and_then(|held| held.global_index(generation));
         let gains_index = definition.indexes.iter().any(|index| held_index(index.id).is_none())

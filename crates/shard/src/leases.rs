@@ -12,6 +12,7 @@ use waybill_protocol::{Attempt, CollectionId, Instant, Rule, Timestamp};
 
 use crate::locks::LockKey;
 use crate::shard::Shard;
+use crate::waiting::Wait;
 
 /// A transaction with more than this is not worth the search for contended ones.
 const LOCKS_MAX: usize = 16;
@@ -26,12 +27,15 @@ pub(crate) struct Lease {
 pub(crate) struct Leases {
     /// The locks of transactions that were aborted while they had a lease.
     lost: BTreeMap<Attempt, (Lease, Vec<LockKey>)>,
+    /// None is granted until then.
+    suspended_until: Instant,
 }
 
 impl Leases {
-    /// At or above every lease whose transaction is no longer open.
-    pub(crate) fn latest_lost(&self) -> Timestamp {
-        self.lost.values().map(|(lease, _)| lease.until).max().unwrap_or_default()
+    /// At or above every lease in the collection whose transaction is no longer open.
+    pub(crate) fn latest_lost_in(&self, collection: CollectionId) -> Timestamp {
+        let lost = self.lost.values().filter(|(_, locks)| any_in(locks, collection));
+        lost.map(|(lease, _)| lease.until).max().unwrap_or_default()
     }
 
     pub(crate) fn next_expiry(&self) -> Option<Instant> {
@@ -51,7 +55,11 @@ impl Shard {
             }
             _ => true,
         };
-        if open.locks.len() > LOCKS_MAX || !open.writes.shares.is_empty() || !open.locks.iter().all(is_quiet) {
+        if self.now.instant < self.leases.suspended_until
+            || open.locks.len() > LOCKS_MAX
+            || !open.writes.shares.is_empty()
+            || !open.locks.iter().all(is_quiet)
+        {
             return snapshot;
         }
         let wanted = self.timeline.clock().max(self.now.wall).after(self.config.lock_lease);
@@ -62,13 +70,18 @@ impl Shard {
     }
 
     /// For a collection that is losing its name. Whatever takes the name must come after the snapshots at which
-    /// transactions may still see the old documents.
-    pub(crate) fn outlast_leases(&mut self, collection: CollectionId) {
-        let is_in_it = |lock: &LockKey| matches!(lock, LockKey::Document(key) if key.collection() == collection);
+    /// transactions may still see the old documents. Raising the clock would spare the wait, but while it was ahead of the
+    /// routers' clocks, their transactions would miss what other routers had just written.
+    pub(crate) fn await_leases(&mut self, collection: CollectionId) -> Result<(), Wait> {
         let open = self.open.iter().filter_map(|(_, open)| Some((open.lease?, &open.locks)));
-        let leases = open.chain(self.leases.lost.values().map(|(lease, locks)| (*lease, locks)));
-        let until = leases.filter(|(_, locks)| locks.iter().any(is_in_it)).map(|(lease, _)| lease.until).max();
-        self.timeline.observe(until.unwrap_or_default());
+        let all = open.chain(self.leases.lost.values().map(|(lease, locks)| (*lease, locks)));
+        let leases: Vec<_> = all.filter(|(_, locks)| any_in(locks, collection)).map(|(lease, _)| lease).collect();
+        if let Some(expires) = leases.iter().map(|lease| lease.expires).max().filter(|&at| at > self.now.instant) {
+            self.leases.suspended_until = expires + self.config.lock_lease;
+            return Err(Wait::Until(expires));
+        }
+        leases.iter().for_each(|lease| self.timeline.observe(lease.until));
+        Ok(())
     }
 
     /// Whether an open transaction's locks may be given to others now.
@@ -105,4 +118,8 @@ impl Shard {
             self.locks.release(locks, attempt);
         }
     }
+}
+
+fn any_in(locks: &[LockKey], collection: CollectionId) -> bool {
+    locks.iter().any(|lock| matches!(lock, LockKey::Document(key) if key.collection() == collection))
 }

@@ -110,7 +110,7 @@ impl Shard {
             return Ok(None);
         }
         // Above every read that was served here, and every copy that the recipient has written.
-        self.timeline.observe(floor.max(self.leases.latest_lost()));
+        self.timeline.observe(floor.max(self.leases.latest_lost_in(collection.id())));
         let (mut next, time) = (next.clone(), self.tick());
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;

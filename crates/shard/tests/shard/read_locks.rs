@@ -170,7 +170,7 @@ fn nothing_is_written_beneath_a_lease_however_its_lock_is_lost() {
 
 /// A clock that is ahead of the routers' makes their transactions miss what other routers have just written.
 #[test]
-fn a_drop_moves_the_clock_only_for_leases_that_are_still_held() {
+fn a_drop_waits_for_leases_that_are_still_held_and_never_puts_the_clock_ahead() {
     for is_held in [true, false] {
         let mut primary = primary();
         let mut holder = primary.begin();
@@ -182,5 +182,6 @@ fn a_drop_moves_the_clock_only_for_leases_that_are_still_held() {
         primary.collection.dropped = true;
         primary.install();
         assert_eq!(primary.shard.cluster_time() >= locked_until, is_held);
+        assert!(primary.shard.cluster_time() <= primary.now.wall.after(std::time::Duration::from_millis(1)));
     }
 }
