@@ -10,8 +10,10 @@ use waybill_protocol::Instant;
 /// Each member syncs one batch at a time, so a second entry in flight would commit little sooner, and waiting for the
 /// first lets entries grow with the load. But a slow network is filled, by not waiting longer than this.
 const GAP_MAX: Duration = Duration::from_millis(4);
-/// A vote that a queue is waiting on goes at once, unless this many entries are in flight. A busy document can pass only
-/// as many transactions as fit end to end.
+/// A busy document can pass only as many transactions as fit end to end, so a vote that a queue is waiting on goes at
+/// once. But such entries average no more than one in this time: thousands of increments a second do best in batches.
+const HURRIED_GAP: Duration = Duration::from_millis(1);
+const HURRIED_BURST: u32 = 4;
 const HURRIED_IN_FLIGHT_MAX: usize = 8;
 /// An entry with this many operations shows that more are on their way.
 const CROWDED_OPERATIONS: u32 = 4;
@@ -21,13 +23,18 @@ const UNHURRIED_COMMIT: Duration = Duration::from_micros(700);
 #[derive(Default)]
 pub(crate) struct Pace {
     next_entry: Option<Instant>,
+    next_hurried: Instant,
     /// The last entry took longer than `GAP_MAX` to commit.
     is_sluggish: bool,
 }
 
 impl Pace {
-    pub(crate) fn note_proposed(&mut self, now: Instant) {
+    pub(crate) fn note_proposed(&mut self, now: Instant, was_hurried: bool) {
         self.next_entry = Some(now + GAP_MAX);
+        if was_hurried {
+            let unused_since = Instant(now.0.saturating_sub(HURRIED_GAP * HURRIED_BURST));
+            self.next_hurried = self.next_hurried.clamp(unused_since, now) + HURRIED_GAP;
+        }
     }
 
     /// After a crowded entry it rests for half as long as that took, so the slower a disk is, the less it is asked.
@@ -43,7 +50,7 @@ impl Pace {
     /// Others are queued behind a transaction whose vote is in the next entry.
     pub(crate) fn hurry(&mut self, in_flight: usize) {
         if in_flight < HURRIED_IN_FLIGHT_MAX {
-            self.next_entry = None;
+            self.next_entry = Some(self.next_hurried);
         }
     }
 
@@ -73,10 +80,21 @@ mod tests {
 
     fn next_entry_after(took: u64, operations: u32) -> u64 {
         let mut pace = Pace::default();
-        pace.note_proposed(at(0));
+        pace.note_proposed(at(0), false);
         assert!(!pace.may_propose(at(100)));
         pace.note_committed(at(took), at(0), operations, true);
         (took..).find(|&time| pace.may_propose(at(time))).unwrap()
+    }
+
+    #[test]
+    fn hurried_entries_go_at_once_until_they_come_too_thickly() {
+        let mut pace = Pace::default();
+        let mut goes = |&time: &u64| {
+            pace.hurry(1);
+            pace.may_propose(at(time)).then(|| pace.note_proposed(at(time), true)).is_some()
+        };
+        let sent: Vec<_> = (10_000..12_500).step_by(100).filter(&mut goes).collect();
+        assert_eq!(sent, [10_000, 10_100, 10_200, 10_300, 10_400, 11_000, 12_000]);
     }
 
     #[test]

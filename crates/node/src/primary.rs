@@ -81,7 +81,7 @@ impl Primary {
                 replica.hurry_next_entry();
             }
             self.in_flight.push_back(Proposal { index: replica.propose(entry), number, operations, proposed, round });
-            self.pace.note_proposed(proposed);
+            self.pace.note_proposed(proposed, is_hurried);
         }
         // While entries flow briskly, a check waits for the next of them and costs no messages of its own.
         if self.confirming.is_none() && !(self.pace.is_brisk() && self.pace.poll_timeout().is_some()) {
