@@ -12,7 +12,13 @@ goes back to an older primary, but a transaction's next statement may reach anot
 query would then miss the transaction's own document. Now a transaction that has posted looks up afresh, so the keeper must prove that it
 leads. No seed ever reached this, and its test can only show that the lookup is fresh.
 
-Nothing else broke. Three suspicions were wrong:
+**One leftover, by seed 400021320.** A transaction had only locked what it read in a group, which was then drained and removed. Routers
+answer for a removed group, so its nodes never heard that the transaction was over. They are now told for as long as they run.
+
+**One mistake in the check.** Five seeds said that leases had not expired in 20 s. They had, but the client that looked gave up after a second, and
+with the shortest turns its scan took longer. It now waits five; the 20 s stand.
+
+No answer was ever seen to be wrong. Three suspicions were wrong:
 
 - A page is cut off by naming its index and two encoded keys, so another index that took the name would cut it anywhere. But a newer index
   counts as a change, the read settles after it, and the second lookup finds its generation gone. A test now holds that in place.
@@ -62,9 +68,9 @@ All on 8-core virtual machines, with development builds of the code as it stood 
 | Check | Runs | Operations | Violations |
 |---|--:|--:|--:|
 | Simulator, global indexes, before the races | 20,000 | 4.3 million | 0 |
-| Simulator, global indexes, with them | 10,000 | 3.7 million | 0 |
-| Simulator, joins, `$out` and expiry | 4,000 | 1.3 million | 0 |
-| Chaos with global indexes: seeds 1 to 5, of which two reshaped, three had pipelines, one restores and one `--grey` | 5 | 733,000, under 207 faults | 0 |
+| Simulator, global indexes, with them | 24,000 | 8.8 million | 1, the open transaction above |
+| Simulator, joins, `$out` and expiry | 11,000 | 3.5 million | 5, all the check's own |
+| Chaos with global indexes: three runs reshaped, five had pipelines, two restores and one `--grey` | 7 | 956,000, under 281 faults | 0 |
 | Chaos on a build that neither cut pages off nor tried the second keeper | 1 | 23,000 | 81 of `index-agrees`, 63 of `inserts-go-on` |
 
 ## Left as it is
