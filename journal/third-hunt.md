@@ -27,6 +27,7 @@ the first twin that it meets. Moving 75 such twins to join 75 others now takes 2
 | 500 queries of 1 KiB, each with 40 counted patterns, sent three times | 700 MiB in kept pages that were reckoned at 5 KiB each. | Compiled patterns count, there and among parsed filters. |
 | 150 idle cursors with such patterns | 1.4 GB in a router, none of it in the query budget. | They count, and further cursors are refused. |
 | Four open transactions, each with 40 filters of 8 MB | 1.6 GB in a router, kept in case their snapshots moved. | It keeps copies of 256 KiB at most. Beyond that the snapshot stays put. |
+| 60 idle cursors whose commands had comments of 8 MB | 640 MB in a router: a slice of the filter kept the whole message. | A small part of a large command is copied. |
 
 By reading, a move's walk counted a 4 MB shard key as a sixteenth of a row, and a parcel's departures did not count the
 documents that they deleted. Both are mended. Neither was reproduced, and they and the pause in filling have no test.

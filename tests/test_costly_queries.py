@@ -214,7 +214,7 @@ def test_pages_that_are_kept_do_not_hoard_compiled_patterns(cluster, db):
     assert resident_mib() - before < 200
 
 
-@pytest.mark.parametrize("part", ["filter", "projection"])
+@pytest.mark.parametrize("part", ["filter", "comment"])
 def test_an_open_transaction_does_not_hoard_its_queries(cluster, client, db, part):
     def resident_mib():
         return int(Path(f"/proc/{router}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
@@ -226,3 +226,15 @@ def test_an_open_transaction_does_not_hoard_its_queries(cluster, client, db, par
         for _ in range(50):
             db.c.find_one(**{"filter": {"_id": 2}, **large}, session=session)
         assert resident_mib() - before < 200
+
+
+def test_an_idle_cursor_does_not_keep_its_whole_command(cluster, db):
+    def resident_mib():
+        return int(Path(f"/proc/{router}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 20
+
+    db.c.insert_many({"_id": n} for n in range(3000))
+    router = cluster.process("router-0")["pid"]
+    before = resident_mib()
+    for _ in range(50):
+        assert db.command("find", "c", filter={"a": None}, batchSize=1, comment="x" * (8 << 20))["cursor"]["id"]
+    assert resident_mib() - before < 200

@@ -256,7 +256,11 @@ impl Argument<'_> for Document {
     const EXPECTED: &'static str = "an object";
 
     fn convert(value: RawBsonRef, source: &Bytes) -> Option<Self> {
-        Some(source.slice_ref(value.as_document()?.as_bytes()))
+        // A cursor that kept a small slice would keep the whole message, and be charged only for the slice.
+        const UNCOUNTED_BYTES_MAX: usize = 16 << 10;
+        let bytes = value.as_document()?.as_bytes();
+        let is_sliver = source.len() > 2 * bytes.len() + UNCOUNTED_BYTES_MAX;
+        Some(if is_sliver { Document::copy_from_slice(bytes) } else { source.slice_ref(bytes) })
     }
 }
 
