@@ -43,3 +43,9 @@ vouching, and the reports of expiry and of a move that cannot finish a document.
 Seed 200000052 said that expiry took over 20 s. Its trace shows the last lease deleted under 4 s after healing. The *reader* that
 looked for leases never finished: with that seed's cache misses, one `getMore` for all of them outlasted its timeout of 1 s, ten
 times over. It now reads in batches. The limit, the seed and what is asserted are unchanged.
+
+## The last pass
+
+After the last fix, some twenty new probes found nothing: sorts and groups by 2 MB keys, 50 clients on one 11 MB document, contended
+deferred writes, long lists over many ranges, and idle cursors and transactions with large commands. That pass was short, and nearly
+every earlier one found something. Relays through backups were only read, and not tried with large requests.
