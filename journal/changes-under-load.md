@@ -24,6 +24,9 @@ asked at once. In `a_change_to_a_collection_passes_on_only_the_sessions_that_wro
 another collection, dropping it and sharding it again copies fewer than ten. Range moves still send every session that is news
 to their recipient, since one copy then serves all the collections that follow.
 
+With 60 groups on one overloaded machine, at 500 writes a second, a drop and `shardCollection` together took 0.2 to 0.7 s. We have
+not timed it again at the peak.
+
 ## What piled up
 
 **Dropped collections** left a bit each in their groups, for good, and a whole definition in any group that had given its last

@@ -1,7 +1,8 @@
 # Moving ranges, balancing them, and removing groups
 
 **Problem.** A range could change groups only while it was empty. Moving a full one must not lose a write, repeat a
-retry, break a cursor or show a document twice, and any process may die at any step.
+retry, break a cursor or show a document twice, and any process may die at any step. This page is the first design, with
+one move of a collection at a time. [Many moves at once](many-moves.md) says what has changed since.
 
 ## Where a read from before the move goes
 
