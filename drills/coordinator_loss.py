@@ -26,26 +26,20 @@ async def drill(args, cluster: Cluster, job: MainJob) -> dict:
     staged = {stage: await Transfer.plan(observer, stage, args.in_flight // len(STAGES), args.groups) for stage in STAGES}
     for client in [doomed, *clients]:
         await hold(client, "holdBeforeSettle")
-    commits = []
+    commits = staging.HeldCommits(doomed)
     for stage, (point, _) in STAGES.items():
         await staging.in_parallel(lambda transfer: transfer.begin(doomed), staged[stage])
         if point:
             await hold(doomed, point, stage)
-            held = [transfer.commit() for transfer in staged[stage]]
-            await staging.until_parked(doomed, point, len(held))
-            require(not any(commit.done() for commit in held), "a held commit was answered")
-            # They stay in their holds, and their connections are free for the next stage.
-            for commit in held:
-                commit.cancel()
-            await asyncio.gather(*held, return_exceptions=True)
-            commits += held
+            await commits.send(staged[stage], point)
         say(f"{len(staged[stage])} transactions are {stage.replace('_', ' ')}")
     transfers = [transfer for stage in STAGES for transfer in staged[stage]]
     prepared = sum(process.prepared for process in cluster.status() if process.state == "primary")
-    require(prepared >= len(commits), f"only {prepared} prepare records are held")
+    require(prepared >= commits.count, f"only {prepared} prepare records are held")
 
+    await commits.hang_up()
     parked = (await doomed.admin.command("serverStatus"))["parked"]
-    require(sum(parked[point] for point, _ in STAGES.values() if point) == len(commits), f"commits left their holds: {parked}")
+    require(sum(parked[point] for point, _ in STAGES.values() if point) == commits.count, f"commits left their holds: {parked}")
     say(f"killing {victim.name}, with {len(transfers)} transactions in flight and {prepared} prepare records")
     killed = cluster.kill(victim)
     await asyncio.gather(*(lift(client, "holdBeforeSettle") for client in clients))

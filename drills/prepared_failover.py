@@ -75,12 +75,11 @@ class Drill:
         for router in self.routers:
             await hold(router, "holdBeforeSettle")
         await staging.in_parallel(lambda transfer: transfer.begin(self.coordinator), transfers)
-        commits = [transfer.commit() for transfer in transfers]
-        await staging.until_parked(self.coordinator, "holdAfterVotes", len(transfers))
+        await (commits := staging.HeldCommits(self.coordinator)).send(transfers, "holdAfterVotes")
         primary = self.cluster.primary(GROUP)
         require(primary.prepared >= len(transfers), f"only {primary.prepared} were prepared")
         say(f"killing {primary.name}, which holds {primary.prepared} prepared transactions")
-        return transfers, commits, primary
+        return transfers, commits.waiting, primary
 
     async def lift_holds(self) -> None:
         await asyncio.gather(*(lift(router, "holdBeforeSettle") for router in self.routers))

@@ -222,6 +222,32 @@ class Transfer:
         return (await client.admin.command({"transactionStatus": 1, **self.id}))["status"]
 
 
+class HeldCommits:
+    """Commits that a router has parked. They stay parked when their clients hang up, which the earlier ones do if there
+    would otherwise be more connections than a process may usually have."""
+
+    CONNECTIONS_MAX = 10_000
+
+    def __init__(self, client: pymongo.AsyncMongoClient):
+        self.client, self.count, self.waiting = client, 0, []
+
+    async def send(self, transfers: list[Transfer], point: str) -> None:
+        for start in range(0, len(transfers), self.CONNECTIONS_MAX):
+            wave = transfers[start : start + self.CONNECTIONS_MAX]
+            if len(self.waiting) + len(wave) > self.CONNECTIONS_MAX:
+                await self.hang_up()
+            self.waiting += [transfer.commit() for transfer in wave]
+            await until_parked(self.client, point, start + len(wave))
+        self.count += len(transfers)
+
+    async def hang_up(self) -> None:
+        require(not any(commit.done() for commit in self.waiting), "a held commit was answered")
+        for commit in self.waiting:
+            commit.cancel()
+        await asyncio.gather(*self.waiting, return_exceptions=True)
+        self.waiting = []
+
+
 async def outcomes_in_data(client: pymongo.AsyncMongoClient, transfers: list[Transfer]) -> list[str]:
     """What the documents say became of each transfer. Reading them waits for any that is still prepared."""
     marks = {}
