@@ -26,8 +26,8 @@ pub(crate) struct Handover {
     /// cannot reach it.
     pub(crate) is_wanted: bool,
     pub(crate) router_links: RouterLinks,
-    /// It took over from a sluggish primary. If it is sluggish too before then, the cause moves with the lead.
-    relieving_until: Instant,
+    /// When it took over from a sluggish primary, until it has shown that it does better.
+    relieved_at: Option<Instant>,
 }
 
 /// How routers' threads reach a member.
@@ -43,11 +43,14 @@ const ATTEMPT: f64 = 0.6;
 const RETIREMENT: f64 = 1.8;
 /// About five seconds. A machine that keeps failing is given no primaries, and no group moves more often than this.
 const STEADY_HEARTBEATS: u32 = 32;
-const RELIEF: Duration = Duration::from_secs(60);
+/// A member that is sluggish this soon after relieving another has shown that the cause moves with the lead.
+const RELIEF_TRIAL: Duration = Duration::from_secs(3);
+/// It then keeps the lead for this long.
+const RELIEF_MAX: Duration = Duration::from_secs(60);
 
 impl Handover {
     pub(crate) fn note_relieving(&mut self, now: Instant) {
-        self.relieving_until = now + RELIEF;
+        self.relieved_at = Some(now);
     }
 
     pub(crate) fn is_retiring(&self) -> bool {
@@ -81,9 +84,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let well = leading.backups.iter().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
         let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
+        let trial = if self.echoes.are_all_doubtful() { RELIEF_MAX } else { RELIEF_TRIAL };
+        self.handover.relieved_at.take_if(|at| self.now >= *at + trial);
         let is_sluggish = self.echoes.are_all_slow()
             && leading.backups.iter().all(|b| b.health.prompt && !b.health.disk_slow)
-            && self.now >= self.handover.relieving_until;
+            && self.handover.relieved_at.is_none();
         let is_unwell = self.has_disk_trouble() || is_slowest || is_sluggish;
         let troubled = rested && is_unwell && well.count() > self.peers_needed();
         let Some(successor) = self.best_backup() else { return };

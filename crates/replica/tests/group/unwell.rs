@@ -161,3 +161,24 @@ fn only_a_primary_that_most_routers_miss_gives_way() {
         assert!(direct == 0 || !is_offered_the_lead(&mut group, backups[0]));
     }
 }
+
+#[test]
+fn lateness_that_moves_with_the_lead_moves_it_only_once_a_minute() {
+    for (calm_ms, handovers) in [(0, 1), (20_000, 2)] {
+        let mut group = busy_group(6);
+        let term = group.status(0).term;
+        for _ in 0..2 {
+            let [old, ..] = group.roles();
+            group.members[old].delay_ms = 40;
+            for _ in 0..100 {
+                group.run(100);
+                if group.primary().is_some_and(|new| new != old) {
+                    break;
+                }
+            }
+            group.members[old].delay_ms = 0;
+            group.run(calm_ms);
+        }
+        assert_eq!(group.status(0).term.0 - term.0, handovers);
+    }
+}
