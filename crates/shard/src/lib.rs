@@ -13,6 +13,7 @@ mod collections;
 mod commit;
 mod config;
 mod contention;
+mod convoy;
 mod dead_runs;
 mod define;
 mod delta;

@@ -12,6 +12,7 @@ use waybill_storage::{Store, StoreError};
 
 use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
+use crate::convoy;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
@@ -218,11 +219,12 @@ impl Shard {
             }
             RouterMessage::Request { id, .. } if self.waiting.contains(link, id) => {}
             RouterMessage::Request { id, request } => {
+                let time = self.timeline.clock().max(now.wall);
                 let age = match &request {
                     Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
-                        rank(*age, *contended)
+                        rank(*age, *contended && !convoy::is_in_backlog(*age, time))
                     }
-                    _ => self.timeline.clock().max(now.wall),
+                    _ => time,
                 };
                 let task =
                     Task { link, id, request, age, arrived: now.instant, behind: None, progress: Progress::default() };

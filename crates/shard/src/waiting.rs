@@ -12,6 +12,7 @@ use waybill_document::Code;
 use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, WriteScope};
 use waybill_storage::{Miss, Store, StoreError};
 
+use crate::convoy;
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
@@ -142,6 +143,18 @@ impl Waiting {
         now - task.behind.get_or_insert((holder, now)).1
     }
 
+    /// Moves an increment that is in a backlog up to its convoy. Returns its transaction's new age.
+    fn join_convoy(&mut self, locks: &mut Locks, ticket: Ticket, now: Timestamp) -> Option<(Attempt, Timestamp)> {
+        let Some(Parked { task, wait: Wait::ToWrite(key), .. }) = self.parked.get_mut(&ticket) else { return None };
+        let place = task.age;
+        if !convoy::join(task, now) {
+            return None;
+        }
+        locks.dequeue(key, ticket, place);
+        locks.enqueue(&Wait::ToWrite(key.clone()), ticket, task.age, false);
+        writer(&task.request)
+    }
+
     fn review(&mut self, ticket: Ticket, at: Instant) {
         if let Some(parked) = self.parked.get_mut(&ticket) {
             self.reviews.remove(&(std::mem::replace(&mut parked.review_at, at), ticket));
@@ -227,6 +240,10 @@ impl Shard {
     }
 
     fn review_waiter(&mut self, store: &dyn Store, ticket: Ticket) -> Result<(), StoreError> {
+        let time = self.timeline.clock().max(self.now.wall);
+        if let Some((attempt, age)) = self.waiting.join_convoy(&mut self.locks, ticket, time) {
+            self.open.get_mut(attempt).into_iter().for_each(|open| open.age = age);
+        }
         let Some(Parked { task, wait, .. }) = self.waiting.parked.get(&ticket) else { return Ok(()) };
         let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
             return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run_or_defer(store, task));

@@ -252,3 +252,20 @@ fn a_statement_gives_up_on_one_holder_but_not_on_a_queue_that_moves() {
     assert!(primary.answer(writes[3]).is_none());
     assert!(primary.await_answer(writes[3]).is_err());
 }
+
+#[test]
+fn increments_in_a_backlog_pass_together() {
+    let recount = || update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 20 } });
+    for (wait_ms, pass_together) in [(50, false), (700, true)] {
+        let (mut primary, [mut holder, mut first, mut writer, mut second]) = contenders();
+        let held = primary.send_in(&mut holder, recount(), true);
+        primary.await_answer(held).unwrap();
+        let [first, _, second] = [(&mut first, take(1)), (&mut writer, recount()), (&mut second, take(1))]
+            .map(|(transaction, change)| primary.send_in(transaction, change, true));
+        primary.pass(wait_ms);
+        primary.send(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot });
+        primary.await_answer(first).unwrap();
+        primary.pass(10);
+        assert_eq!(primary.answer(second).is_some(), pass_together);
+    }
+}
