@@ -10,6 +10,8 @@ use crate::runtime::lock;
 use crate::{Result, Router, Worker};
 
 const PARKED_PAUSE: Duration = Duration::from_millis(50);
+/// Or this long for each that is parked, so that tens of thousands do not take their thread just by looking.
+const PAUSE_FOR_EACH: Duration = Duration::from_micros(5);
 
 /// Where a test can park commits, or moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,7 +112,7 @@ impl Worker {
         if self.is_held(point, written) {
             lock(&self.process().holds.0)[point as usize].parked += 1;
             while self.is_held(point, written) {
-                self.sleep(PARKED_PAUSE).await;
+                self.sleep(PARKED_PAUSE.max(PAUSE_FOR_EACH * self.router().parked(point) as u32)).await;
             }
             lock(&self.process().holds.0)[point as usize].parked -= 1;
         }
