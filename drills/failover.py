@@ -48,6 +48,7 @@ class Drill:
             while not write.done():
                 other_gaps.append(await self.write(OTHER_GROUP))
             gap = await write
+            await asyncio.sleep(self.args.hold_s)
             if blow == self.terminate:
                 gap = max(gap, await self.slowest_write_until_gone(primary))
         await asyncio.sleep(1)
@@ -103,5 +104,6 @@ def summary(times_ms) -> dict:
 if __name__ == "__main__":
     parser = staging.arguments(__doc__)
     parser.add_argument("--trials", type=int, default=20)
+    parser.add_argument("--hold-s", type=float, default=0, help="before a blow is undone; a quick return teaches patience")
     options = parser.parse_args()
     staging.run_drill(Drill(options), options)
