@@ -10,7 +10,8 @@ use waybill_protocol::{Instant, MemberId};
 pub(crate) struct Echoes {
     paths: Vec<Path>,
     round: u64,
-    sent_at: Instant,
+    /// When the round should have begun. A starved member runs in bursts, and an echo may well return within one.
+    due_at: Instant,
     /// The thread has lately had a good share of a processor.
     is_working: bool,
     /// Until then, late echoes are put down to this member's own work, which would follow the lead to any other.
@@ -45,7 +46,7 @@ const EXCUSED_FOR: Duration = Duration::from_secs(1);
 impl Echoes {
     pub(crate) fn new(peers: impl Iterator<Item = MemberId>) -> Self {
         let paths = peers.map(|peer| Path { peer, ..Path::default() }).collect();
-        Self { paths, round: 0, sent_at: Instant::default(), is_working: false, excused_until: Instant::default() }
+        Self { paths, round: 0, due_at: Instant::default(), is_working: false, excused_until: Instant::default() }
     }
 
     pub(crate) fn set_working(&mut self, is_working: bool) {
@@ -63,7 +64,7 @@ impl Echoes {
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
-        (self.round, self.sent_at) = (self.round + 1, now);
+        (self.round, self.due_at) = (self.round + 1, Instant(now.0.saturating_sub(overdue)));
         self.round
     }
 
@@ -71,7 +72,7 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
-                path.record(now - self.sent_at >= LATE && now >= self.excused_until);
+                path.record(now - self.due_at >= LATE && now >= self.excused_until);
             }
         }
     }

@@ -137,11 +137,13 @@ fn a_starved_primary_hands_over_and_a_busy_one_does_not() {
         let mut group = busy_group(4);
         let [old, ..] = group.roles();
         group.replica(old).set_working(is_working);
-        for _ in 0..40 {
+        // With no syncs to wait for, only its echoes can show it.
+        group.write_every_ms.take_if(|_| !is_working);
+        for _ in 0..30 {
             group.members[old].paused = true;
-            group.run(95);
+            group.run(120);
             group.members[old].paused = false;
-            group.run(1);
+            group.run(5);
         }
         assert_eq!(group.primary() == Some(old), is_working);
     }
