@@ -7,6 +7,8 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The log's files](log-format.md)
 - [Noticing a change of format](format-versions.md)
 - [Failover, and what replication costs](failover.md)
+- [Replacing a silent primary in half a second](silent-primaries.md)
+- [Members that are neither well nor dead](grey-failures.md)
 - [The restart gate](restart-gate.md)
 - [Writes that vouching gives up](given-up-writes.md)
 - [Resync](resync.md)
@@ -18,6 +20,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Routers settle transactions in doubt](settling-through-routers.md)
 - [Who waits, and who is wounded](locks-and-waiting.md)
 - [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md)
+- [Backlogs that did not drain, and convoys](backlogs.md)
 - [A fresh read across groups in one round](fresh-reads.md)
 - [Reads without the shard key](reads-without-the-shard-key.md)
 - [Global indexes that only choose groups](global-indexes.md)

@@ -21,6 +21,20 @@ the full audit. These are single runs on 8-core virtual machines; [final-checks.
 A kill is quick because the kernel closes the dead process's sockets. A machine that loses power closes nothing, and
 costs what a cut does. A paused or cut-off router's locks were gone after 2.03 to 2.05 s.
 
+**At ten times the size**, on one 8-core virtual machine beside 2,000 writes a second. The time grows no faster than the work.
+
+| | Transactions | First write | All settled | The main job's longest gap |
+|---|--:|--:|--:|--:|
+| `prepared-failover` | 3,000 | 48 ms | 591 ms | 58 ms |
+| | 30,000 | 223 ms | 6,232 ms | 322 ms |
+| `coordinator-loss` | 10,000 | | 1,070 ms | 28 ms |
+| | 100,000 | | 5,541 ms | 111 ms |
+
+"All settled" includes the drill's own work: one Python process takes up to 10,000 replies, or updates every document. A process
+could have only 20,000 connections, so beyond 10,000 the earlier clients hang up on their held commits. Staging 100,000 took twelve
+minutes, since each parked commit looked at its hold twenty times a second and they filled the router's thread; they now look less
+often the more there are.
+
 **Staging choices.** A primary reports a prepare as in doubt after one second, so thousands cannot be held in place
 unless routers are also told to ignore that; `holdBeforeSettle` does so, and is lifted with the blow. Showing that a
 successor holds the locks needs the opposite, so `prepared-failover` kills twice. In `long-partition` the burst has a

@@ -2,6 +2,8 @@
 
 **The aim** was a median of 1.5 s and a worst case of 3 s from a fault to the next commit, with no needless elections.
 
+A silent primary that routers are waiting for has [since been replaced sooner](silent-primaries.md).
+
 raft-rs is never ticked. Our own deadlines start campaigns, so its random timeouts decide nothing and a seed replays.
 
 - Heartbeats go every 150 ms, and a backup stands after 1.0 to 1.4 s of silence.

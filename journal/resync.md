@@ -28,5 +28,9 @@ There was no election, and the longest pause in a probe's writes was 81 ms.
 In another run, at 8 MiB a second, the member was killed 60 MiB into a copy and was back at that point 1.5 s after its
 restart. The donor was then killed too, and the copy still finished.
 
+**What it costs the main job.** On one 8-core virtual machine at 5,835 writes a second, a 2 GB resync took the mean of each second's move
+p99 from 23 to 33 ms; a run whose calm p99 was already 116 is left out. Reading ahead on the donor and syncing the copy every 1 MiB in place
+of 8 gave 16 to 25, and 23 to 33. That is no gain, so neither was kept. The donor's files were in the page cache.
+
 **Not done.** The pace is fixed, and does not adapt to the donor's load. Damage that the donor has not yet noticed is
 copied, and is found by the scrub that follows the install.
