@@ -217,11 +217,6 @@ impl Links {
         }
     }
 
-    /// How many links `flush` would write to.
-    pub(crate) fn unflushed(&self) -> usize {
-        self.dirty.len()
-    }
-
     /// When `receive` must next be called, events or not.
     pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
         if self.ready.is_empty() { self.due } else { Some(now) }

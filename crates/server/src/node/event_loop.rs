@@ -11,7 +11,6 @@ use waybill_storage::LogJob;
 
 use super::disk::Disk;
 use super::peers::Peers;
-use super::sender::{self, WRITES_MIN};
 use super::vitals::ProcessorShare;
 use super::{Core, Mail};
 use crate::mailbox::Mailbox;
@@ -29,7 +28,6 @@ pub(super) struct EventLoop {
     pub listener: Listener,
     /// Never locked while the core works, so that the watchdog can speak if that does not end.
     pub links: Arc<Mutex<Links>>,
-    pub sender: sender::Sender,
     pub peers: Peers,
     /// It was started as a replacement, and has not yet said that it has caught up.
     pub is_newcomer: bool,
@@ -59,16 +57,12 @@ impl EventLoop {
         let (mut scratch, mut arrivals) = (vec![0; SCRATCH_BYTES], Vec::new());
         let (mut measure_at, mut processor) = (Instant::now(), ProcessorShare::start());
         let mut report_at = Instant::now() + REPORT_EVERY;
-        let mut has_unsent = false;
         loop {
             let (instant, now) = self.clocks.read();
             super::watchdog::note_turn();
             self.note(instant, &events);
-            self.read_links(instant, &mut scratch, &mut arrivals);
-            if has_unsent {
-                self.sender.flush();
-            }
             self.read_mail(now);
+            self.read_links(instant, &mut scratch, &mut arrivals);
             self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {
@@ -82,23 +76,12 @@ impl EventLoop {
             }
 
             self.core.flush(now)?;
-            let is_overdue = has_unsent && lock(&self.links).unflushed() > 0;
             self.carry_out_effects();
             self.peers
                 .arrange_calls(instant, &mut lock(&self.links), self.core.roster().version(), || self.core.addresses());
             if self.core.is_retired() {
-                lock(&self.links).flush();
                 return Ok(());
             }
-            // Output that was left once is not left again, in case the other thread is being kept from running.
-            has_unsent = !is_overdue && lock(&self.links).unflushed() >= WRITES_MIN && {
-                net::wait(&mut self.poll, &mut events, &[Some(instant)]);
-                !events.is_empty()
-            };
-            if has_unsent {
-                continue;
-            }
-            lock(&self.links).flush();
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
             net::wait(&mut self.poll, &mut events, &deadlines);
@@ -211,5 +194,6 @@ impl EventLoop {
                 }
             }
         }
+        links.flush();
     }
 }

@@ -6,7 +6,6 @@ mod disk;
 mod event_loop;
 mod peers;
 mod report;
-mod sender;
 mod vitals;
 mod watchdog;
 
@@ -80,27 +79,12 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let links =
         Links::new(&config.cluster, own, config.listen.ip(), poll.registry().try_clone()?, metrics).with_tls(tls);
     let links = Arc::new(Mutex::new(links));
-    let sender = sender::Sender::start(links.clone())?;
     watchdog::start(activity, links.clone())?;
     let NodeConfig { listen, zone, machine, .. } = &config;
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
-    match (EventLoop {
-        core,
-        disk,
-        clocks,
-        poll,
-        listener,
-        links,
-        sender,
-        peers,
-        is_newcomer,
-        mailbox,
-        inbox,
-        log_jobs,
-    })
-    .run()
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log_jobs }).run()
     {
         Ok(()) => {
             tracing::info!("stopped");
