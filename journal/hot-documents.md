@@ -66,3 +66,4 @@ before, any statement slower than 5 ms counted as stalled, which under overload 
 A queue at the write cannot help them: the read is stale by then. A group remembers for three seconds the documents on
 which that happened, and flags reads of them. The router then locks the document and reads again, before the client has
 seen anything. Throughput is that of an exclusive lock, but retries all but vanish and nobody starves.
+(Since then, [most reads that lead to a write](deferred-writes.md) lock at once, in one request.)

@@ -11,6 +11,7 @@ breaks them all. A group sees a holder that waits in its own queues, and says so
 tells the other groups. (Queues go by age; [hot-documents.md](hot-documents.md) has the collapse that taught us why.)
 Two further rules keep one group's outage from spreading: a holder that
 waits for a silent group (see commit-rounds.md), or that has waited 100 ms for anything, may be wounded by anyone.
+([Later](busiest-item.md), wounds were made to wait 5 ms.)
 
 **Having waited**, a transaction finds the document newer than its snapshot. The group runs the statement at its
 current time at once, and says so; the router then checks the transaction's earlier reads at that time before it shows

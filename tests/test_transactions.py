@@ -7,7 +7,7 @@ import pytest
 from bson.raw_bson import RawBSONDocument
 from harness import TRANSIENT, fails, ids, ids_by_group, status, transaction_id
 from pymongo import UpdateOne
-from pymongo.errors import DuplicateKeyError
+from pymongo.errors import DuplicateKeyError, OperationFailure
 from pymongo.read_concern import ReadConcern
 
 
@@ -234,3 +234,28 @@ def test_asking_for_its_status_settles_an_open_transaction(cluster, sharded, key
         with fails(251, TRANSIENT):
             session.commit_transaction()
     assert balances(sharded, keys) == [100, 100, 100]
+
+
+def test_updates_of_a_document_locked_at_its_read_answer_and_fail_as_any_other(client, db):
+    """Routers learn to lock this read, and then answer what they can from their copy."""
+    shelves = db.create_collection("shelves", validator={"units": {"$gte": 0}})
+    shelves.create_index("label", unique=True)
+    shelves.insert_many([{"_id": 1, "label": "a", "units": 0}, {"_id": 2, "label": "b", "units": 0}])
+    failures = [({"$set": {"units": -1}}, 121), ({"$set": {"label": "b"}}, 11000), ({"$inc": {"label": 1}}, 14)]
+    with client.start_session() as session:
+        for units in range(100):
+            with session.start_transaction():
+                assert shelves.find_one({"_id": 1}, {"units": 1}, session=session) == {"_id": 1, "units": units}
+                before = shelves.find_one_and_update({"_id": 1}, {"$inc": {"units": 1}}, session=session)
+                assert before == {"_id": 1, "label": "a", "units": units}
+                again = shelves.update_one({"_id": 1}, {"$set": {"units": units + 1}}, session=session)
+                assert (again.matched_count, again.modified_count) == (1, 0)
+                assert shelves.count_documents({"units": units + 1}, session=session) == 1
+        for update, code in failures:
+            session.start_transaction()
+            shelves.find_one({"_id": 1}, {"units": 1}, session=session)
+            with pytest.raises(OperationFailure) as failure:
+                shelves.update_one({"_id": 1}, update, session=session)
+            assert failure.value.code == code
+            session.abort_transaction()
+    assert shelves.find_one(1) == {"_id": 1, "label": "a", "units": 100}

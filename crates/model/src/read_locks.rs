@@ -1,8 +1,8 @@
 //! A transaction that locks a document as it reads it, has its update answered by its router, and then moves its snapshot.
 //!
 //! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to either,
-//! or to both at once. The lock on A may lapse, or be lost to a wound or an election, at any moment. It comes with a lease, within
-//! which the transaction advances without asking A's group.
+//! or to both at once. The lock on A may lapse, or be lost to a wound or an election, at any moment. It comes
+//! with a lease, within which the transaction advances without asking A's group.
 
 use stateright::{Model, Property};
 
