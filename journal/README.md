@@ -46,6 +46,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Long work beside live requests](long-work.md)
 - [The stalls in the tail](stalls.md)
 - [Ten minutes on data beyond the cache](ten-minutes.md)
+- [Reads from disk, off the primary's thread](reads-from-disk.md)
 - [Backups are snapshot reads](backups.md)
 - [Every state can be backed up, and every backup restores](every-backup-restores.md)
 
@@ -77,6 +78,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [What the load generators were hiding](honest-generators.md)
 - [Threads and sockets](threads.md)
 - [CPU per write: the request path](cpu-per-write.md)
+- [Room on a primary's thread, and cheaper backups](room-on-the-thread.md)
 - [What the safety fixes cost the main job](cost-of-safety.md)
 - [Past capacity, transactions go first](overload.md)
 - [Measuring side by side, and a queue that lost](side-by-side.md)

@@ -33,7 +33,7 @@ smaller levels gave 11 and 21, and rose from 697 to 743 µs.
 
 **Cold reads.** These machines have 32 GB, so the kernel's page cache held what ours did not. Emptying it every 5 s, at
 6,000 writes/s on 1.2 million documents, took the move p99 from 8.3 and 7.5 ms to 12.8 and 15.0, and the p99.9 from 15 and
-12 to 31 and 96. A read from disk still blocks the node's one thread. On a slow disk, that is what to fix next.
+12 to 31 and 96. A read from disk then blocked the node's one thread, which has [since been mended](reads-from-disk.md).
 
 ## On 32 cores
 
@@ -60,6 +60,30 @@ may have cost it something; the script now does so once.
 **We guessed that a lower rate would hold, and it did not.** The second run stepped up in its sixth minute, which is when
 history first expires. But the first run has no such step, so it may as well be the machine. A mistake in the script, since
 mended, lost that run's fifths. Repeating it with a longer `history_s` would tell the two apart.
+
+## Is it history expiring?
+
+**We could not make expiry cause a step.** Two 8-core machines ran six minutes at 8,000 writes a second, with 400,000
+documents and `cache_mib=64`. On one, history expired from the second minute, and on the other never.
+
+| Move p99 in each minute, ms | 1 | 2 | 3 | 4 | 5 | 6 | µs a write in compactions |
+|---|---|---|---|---|---|---|---|
+| `history_s=100` | 25 | 23 | 19 | 17 | 16 | 19 | 28 |
+| `history_s=3000` | 17 | 13 | 12 | 11 | 12 | 13 | 22 |
+
+Then the run at 20,000 on 32 cores again, at `a80851e`, with the time that the host stole from the machine:
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | All |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| p50 | 7.8 | 8.1 | 9.1 | 10.5 | 10.8 | 13.6 | 12.6 | 12.2 | 11.9 | 11.8 | 10.6 |
+| p99 | 58 | 19 | 22 | 33 | 47 | 50 | 46 | 39 | 40 | 43 | 42 |
+| µs a write | 542 | 555 | 552 | 565 | 574 | 607 | 608 | 606 | 615 | 605 | 583 |
+| Stolen, % | 0 | 0 | 0 | 0 | 0 | 4 | 2 | 2 | 1 | 0 | |
+
+The tail had risen by the fourth minute, before anything expired, and a write to the disk took 0.13 to 0.17 ms throughout.
+The sixth minute does cost 6% more CPU, and stays so; but that is also when the host began to steal. So expiry may cost a
+few percent, and is not why the p99 misses. **It still misses, and we have not found why it climbs.** The five primaries take
+five cores between them, with their stores' threads, so a small rise in the cost of a write may be enough.
 
 ## Smaller things
 
