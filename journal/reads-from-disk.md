@@ -49,7 +49,8 @@ build the plan's other idea, of sending backups samples of busy keys.
 In half the seeds, 2% or 30% of rows miss at random, even in the middle of a scan and whatever was prefetched. 30,000 seeds
 passed, with 32 million parks. In three more batches, which were cut short, four seeds broke a time limit. All four drew both
 30% and a disk that takes up to 20 ms. In three, one read of all leases took too long, as in [the third hunt](third-hunt.md).
-In 400014929, at `a80851e`, creating the collections took more than 10 s. That one is not mended.
+In 400014929, at `a80851e`, creating the collections took more than 10 s. Its trace shows steady progress, with nearly 3 s for
+each `shardCollection`. That one is not mended. Letting a request wait for the disk as soon as a miss repeats might do it.
 
 ## What still waits for the disk
 
