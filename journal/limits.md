@@ -66,6 +66,11 @@ a client may hold some multiple of what is still free. A fixed half would waste 
 A pipeline's pages spill as they arrive if memory is tight; before that, 97 of the same 100 reads failed as pipelines.
 What a pipeline is in the middle of computing can neither wait nor spill, so a crowd that builds large values is still refused.
 
+That crowd of pipelines still failed now and then. The first few had filled half of the memory while there was plenty,
+and kept it while their `getMore`s queued behind the rest, which were then refused. Now a command that is waiting spills as
+soon as memory is tight, a pipeline's own scan included, and a page is not counted once it is used up. Runs that failed,
+before and after: 2 and 0 of 18 with 32 MiB; 9 and 0 of 9 with 24 MiB, and the same with 20.
+
 ## A crowd on the HTTP port
 
 The port gave each connection a thread and refused the 33rd, so 32 idle sockets failed `/health`. Any limit that refuses

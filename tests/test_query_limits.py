@@ -137,6 +137,16 @@ def test_a_crowd_of_large_reads_waits_for_memory(small, large, start):
     assert take_peak_bytes(small) - before < 200 << 20, "they read 400 MB"
 
 
+def test_reads_that_wait_give_up_the_pages_that_they_hold():
+    """The first few fill half of the memory, and the other half is too little for the rest."""
+    with Cluster.running(groups=2, settings={"query_memory_mib": 22}) as cluster, cluster.router(0) as client:
+        pages = shard(client.limits.pages)
+        pages.insert_many({"_id": key, "text": "x" * BYTES} for key in range(200))
+        read = lambda _: sum(1 for _ in pages.aggregate([{"$set": {"seen": True}}]))
+        with ThreadPoolExecutor(100) as threads:
+            assert list(threads.map(read, range(100))) == [200] * 100
+
+
 def test_a_single_batch_is_never_cut_short(large):
     def read(_):
         reply = large.database.command("find", large.name, batchSize=500, singleBatch=True)

@@ -140,6 +140,14 @@ impl Pipeline {
         }
     }
 
+    /// What the host opened for `source`, until that has ended.
+    pub fn feed(&mut self) -> Option<&mut Feed> {
+        match &mut self.input {
+            Input::Open(feed, _) => Some(feed),
+            _ => None,
+        }
+    }
+
     /// Where the caller must write the results, in place of returning them.
     pub fn take_destination(&mut self) -> Option<Destination> {
         self.destination.take()

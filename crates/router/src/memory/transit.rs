@@ -104,10 +104,25 @@ impl Borrower {
     }
 
     pub(crate) async fn grow(&self, loan: &mut Loan, bytes: usize, worker: &Worker) {
+        self.grow_unless(loan, bytes, worker, || false).await;
+    }
+
+    /// Whether the loan grew before `stop` held. A command that stops and then waits again has not lost its place.
+    pub(crate) async fn grow_unless(
+        &self,
+        loan: &mut Loan,
+        bytes: usize,
+        worker: &Worker,
+        stop: impl Fn() -> bool,
+    ) -> bool {
         let waiting = Waiting::join(&self.0);
         while !self.0.lend(loan, bytes, |pool, more| pool.admits(&self.0, Some(waiting.1), more)) {
+            if stop() {
+                return false;
+            }
             worker.sleep(POLL_PER_PLACE * (waiting.ahead() + 1) as u32).await;
         }
+        true
     }
 
     /// Replaces all of the command's loans with one for its reply, which exists already and so cannot be refused.

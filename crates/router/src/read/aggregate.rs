@@ -171,6 +171,11 @@ impl Operation {
 }
 
 impl Aggregation {
+    /// The scan of its own collection, and not those of its joins and unions.
+    pub(super) fn found(&mut self) -> Option<&mut Found> {
+        self.pipeline.feed()?.downcast_mut()
+    }
+
     pub(crate) async fn next(
         &mut self,
         operation: &mut Operation,

@@ -1,7 +1,7 @@
 //! Results that outlast their command. A cursor belongs to the session and the transaction that opened it, and
 //! `getMore` checks it out on whichever thread it arrives.
 
-use waybill_document::{Code, Reservation};
+use waybill_document::Code;
 use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
 use super::results::Results;
@@ -43,7 +43,7 @@ struct Cursor {
     keep_when_idle: bool,
     used: Instant,
     /// Absent while a `getMore` has them.
-    results: Option<(Box<Results>, Reservation)>,
+    results: Option<Box<Results>>,
 }
 
 /// Closes a cursor whose `getMore` ends in any way but putting it back, since some of its results are then lost.
@@ -142,6 +142,7 @@ impl Operation {
             return Ok(Batch { documents, cursor: None });
         }
         self.worker.process().cursors.check_room(self.tenant, &self.worker.process().config)?;
+        results.put_aside(&self.share())?;
         let cursor = Cursor {
             namespace: namespace.to_owned(),
             tenant: self.tenant,
@@ -149,7 +150,7 @@ impl Operation {
             attempt: self.transaction().map(|transaction| transaction.attempt()),
             keep_when_idle: batching.keep_when_idle,
             used: self.worker.now().instant,
-            results: Some(self.put_aside(Box::new(results))?),
+            results: Some(Box::new(results)),
         };
         let id = CursorId((self.worker.random() >> 1) as i64 | 1);
         self.worker.process().cursors.0.shard(&id).insert(id, cursor);
@@ -167,12 +168,10 @@ impl Operation {
     ) -> Result<Batch, Cause> {
         let worker = self.worker.clone();
         let cursors = &worker.process().cursors;
-        let (mut results, memory) = self.check_out_cursor(namespace, id)?;
+        let mut results = self.check_out_cursor(namespace, id)?;
         let mut checked_out = CheckedOut(&worker, Some(id));
         let size = size.filter(|&size| size > 0).map_or(usize::MAX, |size| size as usize);
         let documents = results.batch(self, size, true).await?;
-        // Not before, since the batch may wait for memory with all that the cursor holds.
-        drop(memory);
         if results.is_exhausted() {
             drop(checked_out);
             if let Some(transaction) = self.transaction_mut() {
@@ -180,7 +179,7 @@ impl Operation {
             }
             return Ok(Batch { documents, cursor: None });
         }
-        let results = self.put_aside(results)?;
+        results.put_aside(&self.share())?;
         checked_out.1 = None;
         let mut shard = cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| Cause::new(Code::CursorKilled, "the cursor was killed"))?;
@@ -188,16 +187,7 @@ impl Operation {
         Ok(Batch { documents, cursor: Some(id) })
     }
 
-    fn put_aside(&self, mut results: Box<Results>) -> Result<(Box<Results>, Reservation), Cause> {
-        let share = self.share();
-        if share.is_tight(results.bytes()) {
-            results.spill(&share);
-        }
-        let memory = share.reserve_idle(results.bytes())?;
-        Ok((results, memory))
-    }
-
-    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<(Box<Results>, Reservation), Cause> {
+    fn check_out_cursor(&self, namespace: &str, id: CursorId) -> Result<Box<Results>, Cause> {
         let refuse = |code, problem: &str| Cause::new(code, format!("cursor id {} {problem}", id.0));
         let mut shard = self.worker.process().cursors.0.shard(&id);
         let cursor = shard.get_mut(&id).ok_or_else(|| refuse(Code::CursorNotFound, "not found"))?;

@@ -22,6 +22,8 @@ pub(super) struct Results {
     found: Found,
     /// Absent once it has finished.
     aggregation: Option<Box<Aggregation>>,
+    /// From when it is put aside until its next batch is done, since that may wait for memory with all that it holds.
+    kept: Option<Reservation>,
 }
 
 /// A scan's documents, skipped, limited and projected.
@@ -81,6 +83,7 @@ impl Results {
                 break;
             }
         }
+        self.kept = None;
         Ok(documents)
     }
 
@@ -99,14 +102,33 @@ impl Results {
             }
             let mut waiting = share.reserve();
             waiting.resize(self.ready.memory_bytes())?;
-            borrower.grow(&mut operation.batch_loan, bytes, &operation.worker).await;
+            // The commands ahead may need the memory that its pages took while there was plenty.
+            let (loan, worker) = (&mut operation.batch_loan, &operation.worker);
+            if !borrower.grow_unless(loan, bytes, worker, || share.is_tight(0)).await {
+                self.spill(&share)?;
+                waiting.resize(self.ready.memory_bytes())?;
+                borrower.grow(loan, bytes, worker).await;
+            }
         }
         Ok(true)
     }
 
-    pub(super) fn spill(&mut self, resources: &Resources) {
+    /// Counts what it holds while its client is away.
+    pub(super) fn put_aside(&mut self, share: &Resources) -> Result<(), Cause> {
+        if share.is_tight(self.bytes()) {
+            self.spill(share)?;
+        }
+        self.kept = Some(share.reserve_idle(self.bytes())?);
+        Ok(())
+    }
+
+    fn spill(&mut self, resources: &Resources) -> Result<(), Cause> {
         self.ready.spill(resources);
-        self.found.scan.iter_mut().for_each(|scan| scan.spill(resources));
+        let found = self.aggregation.as_deref_mut().and_then(Aggregation::found).unwrap_or(&mut self.found);
+        found.scan.iter_mut().for_each(|scan| scan.spill(resources));
+        shrink(&mut found.pages, found.scan.as_ref().map_or(0, Scan::bytes))?;
+        let bytes = self.bytes();
+        shrink(&mut self.kept, bytes)
     }
 
     pub(super) fn is_exhausted(&self) -> bool {
@@ -114,7 +136,7 @@ impl Results {
     }
 
     /// All that it holds which is not counted already, as a pipeline's and a sort's memory are.
-    pub(super) fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         let parsed = self.found.projection.as_deref().map_or(0, |(.., bytes)| *bytes);
         size_of::<Self>() + parsed + self.ready.memory_bytes() + self.found.scan.as_ref().map_or(0, Scan::bytes)
     }
@@ -130,6 +152,8 @@ impl Found {
                 Next::Document(..) if self.skip > 0 => self.skip -= 1,
                 Next::Document(_, document) => return self.shape(document).map(Some),
                 Next::NeedsPages => {
+                    // The fetch may wait long, and the pages before it have been used up.
+                    shrink(&mut self.pages, scan.bytes())?;
                     Box::pin(scan.fetch(operation)).await?;
                     if self.pages.take().is_some() {
                         self.count_pages(&operation.resources())?;
@@ -141,7 +165,7 @@ impl Found {
         Ok(None)
     }
 
-    /// A pipeline's pages cannot be reached once its cursor is idle, so if memory is tight they go to the disk now.
+    /// A join's or a union's pages cannot be reached later, so if memory is tight they go to the disk now.
     pub(super) fn count_pages(&mut self, resources: &Resources) -> Result<(), Cause> {
         if let Some(scan) = self.scan.as_mut().filter(|scan| resources.is_tight(scan.bytes())) {
             scan.spill(resources);
@@ -159,6 +183,10 @@ impl Found {
             None => Ok(document),
         }
     }
+}
+
+fn shrink(memory: &mut Option<Reservation>, bytes: usize) -> Result<(), Cause> {
+    memory.as_mut().filter(|memory| bytes < memory.bytes()).map_or(Ok(()), |memory| memory.resize(bytes))
 }
 
 pub(crate) fn shared(document: RawDocumentBuf) -> Document {
