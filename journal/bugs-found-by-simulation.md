@@ -80,3 +80,6 @@ None gave a wrong answer. Each seed is in `failed-seeds.txt`, and each fix was f
 - **1000000188.** A commit was repeated through another router, which fenced it in two groups and could not reach the third.
   It gave up on that poll as soon as it would have on a client's request, so the locks stayed for a minute. Requests that
   nobody waits for are now sent for at least as long as a transaction can live.
+- **1000105131**, at `cd5defc`, was a fault in the check. The run ended 3 ms after its last commit, which the final read had
+  shown. No store had applied it yet, so all three were level, and the check did not find it. A group is now level only once
+  its stores hold all that is majority-committed.

@@ -328,7 +328,12 @@ fn check_group_level(group: &[NodeHost]) -> Result<(), Violation> {
     // A store may already show a write that its node has yet to hear of.
     let stored = |host: &NodeHost| Some(host.store()?.applied().ok()?.index);
     for host in group {
-        let level = host.has_caught_up() && applied(host) == applied(&group[0]) && stored(host) == applied(host);
+        // All three stores may be equally far behind the log.
+        let committed = host.status().map(|status| status.replica.majority_committed);
+        let level = host.has_caught_up()
+            && applied(host) == committed
+            && applied(host) == applied(&group[0])
+            && stored(host) == applied(host);
         ensure!(level, Promise::Progress, "{} is {}, and its peer {}", host.name(), host.summary(), group[0].summary());
     }
     Ok(())
