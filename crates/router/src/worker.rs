@@ -43,6 +43,7 @@ pub(crate) struct Core {
     /// The router's own sessions that no write is using, each with the last number that it used.
     pub(crate) spare_ids: RefCell<Vec<TransactionId>>,
     pub(crate) rivals: crate::write::Rivals,
+    pub(crate) turnstile: crate::transaction::Turnstile,
     chores: RefCell<FxHashSet<Chore>>,
     random: RefCell<SmallRng>,
     pub(crate) pace: Cell<Pace>,
@@ -80,6 +81,7 @@ impl Worker {
             inspections: RefCell::default(),
             spare_ids: RefCell::default(),
             rivals: Default::default(),
+            turnstile: Default::default(),
             chores: RefCell::default(),
             object_ids: Cell::new(random.next_u64()),
             random: RefCell::new(random),
@@ -117,7 +119,7 @@ impl Worker {
                 if stall != Stall::Stranded {
                     self.0.links.borrow_mut().handle_wound(attempt);
                 }
-                self.abort_wounded(from.group, id, attempt);
+                self.abort_wounded(from.group, id, attempt, stall);
             }
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),

@@ -14,6 +14,7 @@ mod settle;
 mod state;
 mod status;
 mod token;
+mod turnstile;
 
 pub(crate) use commit::Outcome;
 pub(crate) use habits::{Habits, ReadShape, Unwritten};
@@ -24,3 +25,4 @@ pub(crate) use session::Sessions;
 pub(crate) use state::{Limit, Transaction};
 pub use status::Status;
 pub use token::RecoveryToken;
+pub(crate) use turnstile::Turnstile;

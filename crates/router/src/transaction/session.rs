@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Ballot, GroupId, Instant, SessionId, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Ballot, GroupId, Instant, SessionId, Stall, Timestamp, TransactionId};
 
 use super::Transaction;
 use crate::Worker;
@@ -32,6 +32,8 @@ pub(super) struct Session {
     pub(super) stage: Stage,
     /// The age of a transaction that lost a conflict. The next keeps it, so that a rerun cannot starve.
     pub(super) age: Option<Timestamp>,
+    /// It lost to other work, and not to an outage, so its rerun goes through the `turnstile`.
+    pub(super) was_crowded_out: bool,
     /// Its transactions share no documents until then, because one that did could not commit.
     pub(super) shares_from: Instant,
     pub(super) used: Instant,
@@ -63,12 +65,23 @@ pub(super) enum Stage {
 }
 
 impl Sessions {
+    /// The age that `id` would start with, if it follows a transaction that was crowded out.
+    fn crowded_out_age(&self, id: TransactionId) -> Option<Timestamp> {
+        self.0.shard(&id.session).get(&id.session).filter(|it| it.was_crowded_out && it.number < id.number)?.age
+    }
+
     /// How many there are, and how many have a transaction open.
     pub(crate) fn count(&self) -> (u64, u64) {
         self.0.shards().fold((0, 0), |(all, open), shard| {
             let opened = shard.values().filter(|session| session.stage.snapshot().is_some()).count();
             (all + shard.len() as u64, open + opened as u64)
         })
+    }
+}
+
+impl Session {
+    fn new(number: u64, stage: Stage, now: Instant) -> Self {
+        Self { number, stage, age: None, was_crowded_out: false, shares_from: now, used: now }
     }
 }
 
@@ -100,9 +113,16 @@ impl Worker {
         start: bool,
         at: Option<Timestamp>,
     ) -> Result<Box<Transaction>, Cause> {
+        let pass = match start.then(|| self.process().sessions.crowded_out_age(id)).flatten() {
+            Some(age) => Box::pin(self.0.turnstile.enter(self, age)).await,
+            None => None,
+        };
         loop {
             match self.try_check_out(id, start, at)? {
-                Some(transaction) => return Ok(transaction),
+                Some(mut transaction) => {
+                    transaction.pass = transaction.pass.take().or(pass);
+                    return Ok(transaction);
+                }
                 None => self.sleep(IN_USE_PAUSE).await,
             }
         }
@@ -120,7 +140,7 @@ impl Worker {
         let mut is_new = false;
         let session = shard.entry(id.session).or_insert_with(|| {
             is_new = true;
-            Session { number: id.number, stage: Stage::Write, age: None, shares_from: now, used: now }
+            Session::new(id.number, Stage::Write, now)
         });
         session.used = now;
         if self.move_on(session, id.number)? || is_new {
@@ -128,6 +148,7 @@ impl Worker {
                 let tick = self.tick();
                 let mut transaction =
                     Transaction::new(self, id, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
+                session.was_crowded_out = false;
                 transaction.may_defer = transaction.age == tick;
                 transaction.may_share = now >= session.shares_from;
                 if at.is_some() {
@@ -183,6 +204,7 @@ impl Worker {
         if let Some(session) = shard.get_mut(&transaction.id.session).filter(|s| is_running(s, &transaction)) {
             session.stage = Stage::Aborted { attempt: Some(transaction.attempt), reason: cause.message.clone() };
             session.age = is_transient(cause.code).then_some(transaction.age);
+            session.was_crowded_out = matches!(cause.code, Code::WriteConflict | Code::IngressRequestRateLimitExceeded);
             self.process().aborted.increment();
         }
     }
@@ -193,8 +215,7 @@ impl Worker {
         let now = self.now().instant;
         let aborted = || Stage::Aborted { attempt: None, reason: "its client aborted it".to_owned() };
         let mut shard = self.process().sessions.0.shard(&id.session);
-        let unseen = || Session { number: id.number, stage: aborted(), age: None, shares_from: now, used: now };
-        let session = shard.entry(id.session).or_insert_with(unseen);
+        let session = shard.entry(id.session).or_insert_with(|| Session::new(id.number, aborted(), now));
         if self.move_on(session, id.number) == Ok(true) {
             (session.stage, session.used) = (aborted(), now);
         }
@@ -235,7 +256,7 @@ impl Worker {
     }
 
     /// Frees its locks at once, even if its statement is waiting on another thread.
-    pub(crate) fn abort_wounded(&self, group: GroupId, id: TransactionId, attempt: Attempt) {
+    pub(crate) fn abort_wounded(&self, group: GroupId, id: TransactionId, attempt: Attempt, stall: Stall) {
         let mut shard = self.process().sessions.0.shard(&id.session);
         let session = shard.get_mut(&id.session).filter(|session| session.stage.attempt() == Some(attempt));
         let age = session.as_ref().and_then(|session| match &session.stage {
@@ -246,7 +267,7 @@ impl Worker {
         match session.zip(age) {
             Some((session, age)) => {
                 self.abort_session(session, "another transaction took a lock that it held while it waited");
-                session.age = Some(age);
+                (session.age, session.was_crowded_out) = (Some(age), stall != Stall::Stranded);
             }
             // It relies on no lease, and that group will refuse it.
             None => self.release(attempt, &[group]),

@@ -11,6 +11,7 @@ use waybill_protocol::{
 
 use super::copies::Copies;
 use super::habits::WatchedReads;
+use super::turnstile::Pass;
 use crate::runtime::Watch;
 use crate::{CursorId, RecoveryToken, Worker};
 
@@ -27,6 +28,7 @@ pub(crate) struct Transaction {
     /// By then the keepers of global indexes had all its entries.
     pub(crate) posted_at: Timestamp,
     pub(super) age: Timestamp,
+    pub(super) pass: Option<Pass>,
     pub(super) expires: Instant,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
@@ -86,6 +88,7 @@ impl Transaction {
             snapshot,
             posted_at: Timestamp::ZERO,
             age,
+            pass: None,
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             participants: SmallVec::new(),
             readings: Some(Vec::new()),

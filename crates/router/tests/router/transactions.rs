@@ -342,3 +342,30 @@ fn once_a_read_is_known_to_lead_to_a_write_that_write_needs_no_round_trip() {
     }
     assert_eq!(cluster.counts(), [20, 0, 0]);
 }
+
+#[test]
+fn reruns_after_conflicts_start_a_few_at_a_time_and_first_attempts_pass_them() {
+    let mut cluster = Cluster::with_stock();
+    let losers: Vec<_> = (1..=12).map(id).collect();
+    for &loser in &losers {
+        read_in(&mut cluster, loser, 0);
+    }
+    cluster.run(0, async |client| client.write(add(0, 1)).await).unwrap();
+    for &loser in &losers {
+        assert_rerun(cluster.write_in(0, loser, vec![add(0, 1)]), Code::WriteConflict);
+    }
+    let rerun = |id: TransactionId| TransactionId { number: id.number + 1, ..id };
+    let reads = Vec::from_iter(losers.iter().map(|&loser| {
+        cluster.start(0, async move |client| client.in_transaction(rerun(loser)).find(find(rawdoc! {})).await)
+    }));
+    let begun = || reads.iter().take_while(|read| read.is_done()).count();
+    cluster.pass(50);
+    cluster.write_in(0, id(20), vec![add(2, 1)]).unwrap();
+    assert_eq!(begun(), 8);
+    cluster.commit(0, rerun(losers[0]), None).unwrap();
+    cluster.pass(50);
+    assert_eq!(begun(), 9);
+    // The others stay open and idle.
+    cluster.pass(600);
+    assert_eq!(begun(), 12);
+}
