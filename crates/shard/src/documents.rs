@@ -12,6 +12,7 @@ use crate::cache::Cache;
 use crate::dead_runs::LeapingRows;
 use crate::delta;
 use crate::halt::damaged;
+use crate::holders::Holders;
 use crate::keys::DocumentKey;
 use crate::overlay::{EntryNumber, View, ViewRows};
 
@@ -28,11 +29,17 @@ pub(crate) struct Version {
 /// Holds the latest version of recently used documents, so that a busy one is neither sought nor rebuilt.
 pub(crate) struct Documents {
     latest: Cache<DocumentKey, Version>,
+    pub(crate) holders: Holders,
 }
 
 impl Documents {
     pub(crate) fn new(cache_bytes: usize) -> Self {
-        Self { latest: Cache::new(cache_bytes) }
+        Self { latest: Cache::new(cache_bytes), holders: Holders::new() }
+    }
+
+    /// The latest version, if that needs no reading. It is only for deciding what to wait for.
+    pub(crate) fn peek(&mut self, key: &DocumentKey) -> Option<&Document> {
+        self.latest.get(key)?.body.as_ref()
     }
 
     pub(crate) fn latest(&mut self, view: View<'_>, key: &DocumentKey) -> Result<Version, StoreError> {

@@ -29,6 +29,7 @@ mod filters;
 mod format_samples;
 mod global;
 mod halt;
+mod holders;
 mod hot;
 mod increment;
 mod index_build;

@@ -72,18 +72,19 @@ impl Shard {
 
     /// Returns once nothing that the search could find at `time` can change any more.
     fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<()> {
+        let sole = search.sole_document(&mut self.documents);
         if matches!(read.time, ReadTime::Fresh { .. }) && progress.read_time.is_none() {
             // A transaction prepared before this read arrived may have been acknowledged already, with a commit time
             // far above our clock. Its decision raises the clock, so the time is picked for good only after that.
             let arrival_time = *progress.arrival_time.get_or_insert(time);
-            if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, arrival_time) {
+            if let Some(lock) = search.overlapping(sole.as_ref(), &self.sealed, &self.escrow, arrival_time) {
                 return Err(Wait::ToRead(lock).into());
             }
             progress.read_time = Some(time);
         }
         self.read_at(&search.collection, time)?;
         if progress.arrival_time != Some(time)
-            && let Some(lock) = search.overlapping(&self.sealed, &self.escrow, time)
+            && let Some(lock) = search.overlapping(sole.as_ref(), &self.sealed, &self.escrow, time)
         {
             return Err(Wait::ToRead(lock).into());
         }

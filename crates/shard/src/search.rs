@@ -19,6 +19,7 @@ use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::entries::EntryScan;
 use crate::escrow::Escrow;
 use crate::halt::{Halt, Result, fail};
+use crate::holders::UniqueKey;
 use crate::keys::{DocumentKey, collection_prefix, index_prefix};
 use crate::locks::LockKey;
 use crate::open::Writes;
@@ -287,18 +288,40 @@ impl Search {
         }
     }
 
+    fn unique_key(&self) -> Option<UniqueKey<'_>> {
+        let [Leg { plan, index: Some(index) }] = self.legs() else { return None };
+        UniqueKey::sought_by(self.collection.id(), plan, index)
+    }
+
+    /// A document that any write must touch if it is to change the answer: the one with the `_id` that is sought, or the
+    /// one that now has the unique key, since no other can gain that unless this one gives it up.
+    pub(crate) fn sole_document(&self, documents: &mut Documents) -> Option<DocumentKey> {
+        self.point().cloned().or_else(|| {
+            let unique = self.unique_key()?;
+            let holder = documents.holders.guess(unique)?;
+            let body = documents.peek(&holder)?;
+            (unique.is_held_by(body) && self.collection.shows(body, Timestamp::MAX)).then_some(holder)
+        })
+    }
+
     /// The lock of a prepared write that could commit at or before `time` and change the answer. It covers the whole
     /// query and not one page, and nothing else: a transaction stuck on an election must not stall unrelated reads.
-    pub(crate) fn overlapping(&self, sealed: &SealedTransactions, escrow: &Escrow, time: Timestamp) -> Option<LockKey> {
+    pub(crate) fn overlapping(
+        &self,
+        sole: Option<&DocumentKey>,
+        sealed: &SealedTransactions,
+        escrow: &Escrow,
+        time: Timestamp,
+    ) -> Option<LockKey> {
         if !Rule::WaitForPrepared.holds() {
             return None;
         }
-        let key = match &self.access {
-            Access::Point(key) => {
+        let key = match sole {
+            Some(key) => {
                 let edited = sealed.edit_of(key).is_some_and(|prepared_at| prepared_at <= time);
                 (edited || escrow.pool(key).is_some_and(|pool| pool.was_prepared_by(time))).then_some(key)
             }
-            Access::Ranges { .. } => {
+            None => {
                 // A busy group has dozens prepared at any moment, and a key is far cheaper to test than a filter.
                 let ids = self.id_ranges();
                 let in_reach = |key: &DocumentKey| ids.is_none_or(|ids| is_within(ids, key.encoded_id()));
@@ -337,6 +360,7 @@ impl Search {
             legs_done: 0,
             ranges_done: 0,
             passed: Passed::default(),
+            is_resumed: bookmark.is_some(),
             misses_left: None,
         };
         let ran = self.drive(&mut run, bookmark);
@@ -403,6 +427,7 @@ struct Run<'a, 'b, 'c> {
     legs_done: usize,
     ranges_done: usize,
     passed: Passed,
+    is_resumed: bool,
     /// Present once a read has missed the cache. From then on the search only looks for more to prefetch.
     misses_left: Option<usize>,
 }
@@ -498,6 +523,12 @@ impl Run<'_, '_, '_> {
     }
 
     fn entries(&mut self, plan: &Plan, index: &Index, start: &[u8], end: &[u8]) -> Result<ControlFlow<()>> {
+        let unique = self.search.unique_key();
+        if let Some((entry, key, version)) = unique.map(|unique| self.guess_holder(unique)).transpose()?.flatten() {
+            self.searched.keys += 1;
+            let flow = self.offer(key, version, |_| Ok(true))?;
+            return Ok(if self.stops_at(&entry, flow) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) });
+        }
         let Source { view, time, rows_max, .. } = self.source;
         let own =
             self.source.own.map(|own| own.entries.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end))));
@@ -532,6 +563,7 @@ impl Run<'_, '_, '_> {
                     self.searched.keys += 1;
                     let (key, rows_before) = (entry.document(), self.searched.rows);
                     let version = self.fetch(&key)?;
+                    unique.into_iter().for_each(|unique| self.source.documents.holders.note(unique, &key));
                     // A document is offered once, at the first of its keys in range, and only if it has this one now.
                     let (mut listed, mut is_ahead) = (0, false);
                     let flow = self.offer(key.clone(), version, |body| {
@@ -554,6 +586,20 @@ impl Run<'_, '_, '_> {
                 return Ok(ControlFlow::Break(()));
             }
         }
+    }
+
+    /// The entry, and the document that had the key at the search's time, if the guess at it is right.
+    fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(Bytes, DocumentKey, Version)>> {
+        let guess = self.source.documents.holders.guess(unique);
+        let has_own_entries = self.source.own.is_some_and(|own| !own.entries.is_empty());
+        let Some(key) = guess.filter(|_| !has_own_entries && !self.is_resumed) else { return Ok(None) };
+        let version = self.fetch(&key)?;
+        let holds = |body| unique.is_held_by(body) && self.search.collection.shows(body, self.source.time);
+        Ok(version
+            .body
+            .as_ref()
+            .is_some_and(holds)
+            .then(|| (unique.entry_of(&key).bytes().clone(), key, version.clone())))
     }
 
     fn fetch(&mut self, key: &DocumentKey) -> Result<Version> {

@@ -227,9 +227,10 @@ impl Shard {
     /// Plans the search, once no prepared write could change what it finds.
     pub(crate) fn ready_search(&mut self, context: Context<'_>, target: &Target) -> Result<Search> {
         let mut search = self.search_for(context, target)?;
-        if let Some(lock) = search.overlapping(&self.sealed, &self.escrow, context.prepared_by) {
+        let sole = search.sole_document(&mut self.documents);
+        if let Some(lock) = search.overlapping(sole.as_ref(), &self.sealed, &self.escrow, context.prepared_by) {
             // In the writers' queue, a transaction that shares the document would be waiting for itself.
-            let queues = search.point().is_some()
+            let queues = sole.is_some()
                 && context.attempt.is_none_or(|attempt| self.locks.mode_held_by(&lock, attempt).is_none());
             return Err(if queues { Wait::ToWrite(lock) } else { Wait::ToRead(lock) }.into());
         }

@@ -223,3 +223,43 @@ fn a_first_statement_that_queues_and_is_then_told_its_route_is_stale_leaves_noth
     assert!(matches!(primary.await_answer(queued), Err(Failure::StaleRouting)));
     assert_eq!(primary.shard.status().open, 0);
 }
+
+#[test]
+fn a_unique_key_is_found_on_whichever_document_had_it_then() {
+    let mut primary = with_stock();
+    primary.write(set(2, 7));
+    let built = primary.add_index(rawdoc! { "key": { "count": 1 }, "name": "count", "unique": true });
+    primary.call(built).unwrap();
+    let ask = |primary: &mut Primary, time, transaction: Option<&Transaction>| {
+        primary.send(Request::Read(primary.read_request(query(rawdoc! { "count": 7 }), time, transaction)))
+    };
+    let ids = |answer| Vec::from_iter(page(answer).documents.iter().map(|it| trusted(it).get_i32("_id").unwrap()));
+    let holders = |primary: &mut Primary, time, transaction: Option<&Transaction>| {
+        let read = ask(primary, time, transaction);
+        ids(primary.await_answer(read))
+    };
+    primary.pass(1);
+    let mut swap = primary.begin();
+    let before = ReadTime::At(swap.snapshot);
+    assert_eq!(holders(&mut primary, before, None), [2]);
+    primary.write_in(&mut swap, set(2, 8));
+    assert!(holders(&mut primary, before, Some(&swap)).is_empty());
+    primary.write_in(&mut swap, set(1, 7));
+    assert_eq!(holders(&mut primary, before, None), [2]);
+    assert_eq!(holders(&mut primary, before, Some(&swap)), [1]);
+    assert_eq!(holders(&mut primary, before, None), [2]);
+
+    let Vote::Prepared { ballot, time } = primary.seal(&swap, &TWO_GROUPS) else { panic!("refused") };
+    let waiting = ask(&mut primary, FRESH, None);
+    primary.pass(100);
+    assert!(primary.answer(waiting).is_none());
+    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) });
+    assert_eq!(ids(primary.await_answer(waiting)), [1]);
+    assert_eq!(holders(&mut primary, before, None), [2]);
+
+    // The guess is now a document that has given the key up, so its writes are not the ones to wait for.
+    prepare(&mut primary, delete(rawdoc! { "_id": 1 }));
+    let waiting = ask(&mut primary, FRESH, None);
+    primary.pass(100);
+    assert!(primary.answer(waiting).is_none());
+}
