@@ -20,7 +20,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Routers settle transactions in doubt](settling-through-routers.md)
 - [Who waits, and who is wounded](locks-and-waiting.md)
 - [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md)
-- [Backlogs that did not drain, and convoys](backlogs.md)
+- [Backlogs that do not drain, and convoys](backlogs.md)
 - [Locking at the first read, and updates that need no round trip](deferred-writes.md)
 - [Leases on locks](leases.md)
 - [The busiest item: who goes first, and who need not wait](busiest-item.md)

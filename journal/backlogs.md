@@ -1,4 +1,4 @@
-# Backlogs that did not drain, and convoys
+# Backlogs that do not drain, and convoys
 
 **Problem.** At peak on sixty groups, the cluster had not recovered 45 s after a 3 s pause of a zone. We looked for the cause on six
 groups over eight virtual machines, at 7,000 writes a second with the busiest item at its full 189 moves a second.
@@ -29,17 +29,25 @@ group draws the half-seconds alike, so a convoy that has its first document is f
 for a younger transaction, and nobody is overtaken by more than half a second. An unbounded head start did as well, but lets a
 stream of holders starve the rest: with uneven warehouses its slowest moves took 7.0 s against 5.0.
 
-**On the machines**, one run each, with the time from the fault's end until the move p99 was back under 100 ms:
+**On the machines it is not cured.** One run each, in this order, while the hosts grew busier with other work. Two zones pause for
+3 s, so every group stops; the time is from then until the move p99 was back under 100 ms.
 
-| Round trip | Build | Two zones pause for 3 s, and every group stops |
-|---|---|---|
-| 2.2 ms | Before | never: the p99 rose to 12 s |
-| 1.5 ms | With convoys, and shorter holds | 52 s |
-| 2.9 ms | The same | 47 s |
+| Round trip | Build | Before the pause | Drained |
+|---|---|---|---|
+| 2.2 ms | Before | keeping up | never: the p99 rose to 12 s |
+| 2.9 ms | Convoys, and shorter holds | 2 s behind | after 47 s |
+| 1.5 ms | The same | keeping up | after 52 s |
+| 2.7 ms | The same | 1 s behind | never: 40 s |
+| 2.5 ms | Shorter holds alone | 4 s behind | never: 44 s |
+| 2.7 and 2.1 ms | Convoys, and fewer sweeps | 3 s and 1 s behind | never: 47 and 58 s |
 
-**So a backlog now drains, but after a 3 s stop of everything it misses the aim of 30 s.** Clients that had waited behind it took
-two seconds more to start, so the item began 6 to 7 s behind, and it gains about a sixth of a second in each. It has little to spare
-at 189 moves a second, and only a shorter hold can change that.
+So the aim of 30 s is missed, and only the simulator shows what convoys gain. Where the item does drain, it begins 6 to 7 s behind,
+and gains a sixth of a second in each: it has little to spare at 189 moves a second.
+
+**A fourth cause** showed in one of the runs that never drained: a router's one thread was full. A fifth of it went on the sweep over
+thousands of waiting requests. Every round trip of the transaction that holds the item goes through that thread, so the backlog
+slows its own cure. We made sweeps rarer under a backlog, and repeated stalls less; the last two runs were no better, so that was not
+kept. We would next give these routers a second thread, and then keep waiting requests in order of when they are due.
 
 Two other runs were spoilt, and are left out. The load generator of the first outlived its cluster and went on with the same
 database's name in the second's, so each saw the other's writes and the first reported wrong answers.
