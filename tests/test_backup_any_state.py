@@ -13,7 +13,7 @@ import threading
 import bson
 import pytest
 from bson.raw_bson import RawBSONDocument
-from commotion import Commotion, state
+from commotion import Commotion, nested, state
 from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
@@ -152,6 +152,17 @@ def test_no_update_can_store_what_is_too_deep_to_insert(old, round_trip):
         with pytest.raises(OperationFailure):
             old.shop.things.update_one({}, {operator: {".".join("p" * 180): {"$each": []}}})
     round_trip()
+
+
+def test_keys_too_deep_to_be_bounds_do_not_stop_a_drain():
+    with Cluster.running(groups=3) as cluster, MongoClient(cluster.uri) as client:
+        things = shard(client.shop.things, {"site": 1})
+        things.insert_many({"site": {"n": number, "deep": nested(178)}} for number in range(100))
+        before, [home] = state(client), locate(things, [things.find_one()])
+        eventually(lambda: client.admin.command("removeShard", home)["state"] == "completed", "it is drained")
+        assert not differences(before, state(client))
+        with fails(2, mentioning="bound"):
+            client.admin.command("split", things.full_name, middle={"site": nested(178)})
 
 
 def test_a_transaction_that_is_open_during_sharding_cannot_commit_an_array_key(old, round_trip):

@@ -4,13 +4,15 @@
 
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, KeyPattern, Result, compare, field, trusted};
+use waybill_document::{Code, Error, KeyPattern, Result, compare, field, is_deeper_than, trusted};
 use waybill_protocol::{Document, GroupId};
 
 use crate::fields::{array_of, group_id, list, malformed, owned, shared};
 
 /// An entry repeats the bounds of its latest moves.
 const BOUND_BYTES_MAX: usize = 2 << 10;
+/// An entry nests its bounds, and may itself be no deeper than any stored document.
+const BOUND_DEPTH_MAX: usize = 160;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
@@ -158,7 +160,7 @@ impl Layout {
     }
 
     pub(crate) fn can_start_at(&self, min: &[u8]) -> bool {
-        min.len() <= BOUND_BYTES_MAX && self.required_pattern().is_ok_and(|key| self.end_at(&key, min).is_none())
+        fits_in_entry(trusted(min)) && self.required_pattern().is_ok_and(|key| self.end_at(&key, min).is_none())
     }
 
     /// The place after the range that then ends at `max`.
@@ -181,8 +183,9 @@ impl Layout {
         if starts[place] == start {
             return Ok(place);
         }
-        if min.as_bytes().len() > BOUND_BYTES_MAX {
-            return Err(Error::new(Code::BadValue, format!("a range's bound may have {BOUND_BYTES_MAX} bytes")));
+        if !fits_in_entry(min) {
+            let message = format!("a range's bound may have {BOUND_BYTES_MAX} bytes and {BOUND_DEPTH_MAX} levels");
+            return Err(Error::new(Code::BadValue, message));
         }
         self.ranges.insert(place + 1, Range { min: shared(min), group: self.ranges[place].group });
         Ok(place + 1)
@@ -224,6 +227,10 @@ impl Layout {
         layout.encoded_starts()?;
         Ok(layout)
     }
+}
+
+fn fits_in_entry(bound: &RawDocument) -> bool {
+    bound.as_bytes().len() <= BOUND_BYTES_MAX && !is_deeper_than(bound, BOUND_DEPTH_MAX)
 }
 
 /// The range that holds `key`, given where each starts.

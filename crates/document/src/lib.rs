@@ -44,7 +44,7 @@ pub use sort::Sort;
 pub use sorter::Sorter;
 pub use stored::{EntryBytes, check_stored, encode_id};
 pub use update::{Update, UpdateContext};
-pub use validate::{DOCUMENT_BYTES_MAX, fill_timestamps, is_well_formed, storable, trusted, validate};
+pub use validate::{DOCUMENT_BYTES_MAX, fill_timestamps, is_deeper_than, is_well_formed, storable, trusted, validate};
 pub use validator::Validator;
 pub use value::{compare, field, show};
 pub use variables::Variables;

@@ -30,6 +30,11 @@ pub fn is_well_formed(bytes: &[u8]) -> bool {
     container(bytes, DEPTH_MAX + 32).is_ok_and(|size| size == bytes.len())
 }
 
+/// Whether documents and arrays nest more than `levels` deep, counting this one.
+pub fn is_deeper_than(document: &RawDocument, levels: usize) -> bool {
+    Value::from(document).is_deeper_than(levels)
+}
+
 /// For bytes that were validated earlier, or that Waybill wrote.
 pub fn trusted(bytes: &[u8]) -> &RawDocument {
     RawDocument::from_bytes(bytes).expect("a trusted document is well formed")
