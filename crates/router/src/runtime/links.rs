@@ -7,6 +7,7 @@
 //! The exception is a request that its primary has named as a suspect, which never goes to a later primary.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -33,7 +34,9 @@ const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
 const CONGESTION_WAIT: Duration = Duration::from_secs(2);
 /// A request that nobody waits for may be all that frees a transaction's locks before they lapse by themselves.
 const DETACHED_WAIT: Duration = Duration::from_secs(60);
-const OVERLOAD_PAUSE_MAX: Duration = Duration::from_millis(200);
+const OVERLOAD_PAUSES: RangeInclusive<Duration> = SWEEP_GAP..=Duration::from_millis(200);
+/// A congested group is a second behind, and turning away frequent copies could take all of its thread.
+const CONGESTION_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(1);
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
@@ -381,10 +384,13 @@ impl Links {
             group.handle_reply(from.member);
         }
         let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.group == from.group) else { return };
-        let patience = if let Err(Failure::Congested) = result { CONGESTION_WAIT } else { self.election_wait };
+        let (patience, pauses) = match result {
+            Err(Failure::Congested) => (CONGESTION_WAIT, CONGESTION_PAUSES),
+            _ => (self.election_wait, OVERLOAD_PAUSES),
+        };
         match result {
             Err(Failure::Overloaded | Failure::Congested) if now - flight.started < patience => {
-                flight.resend_due = now + (now - flight.started).clamp(SWEEP_GAP, OVERLOAD_PAUSE_MAX);
+                flight.resend_due = now + (now - flight.started).clamp(*pauses.start(), *pauses.end());
                 let due = flight.resend_due;
                 self.sweep_by(due);
             }
