@@ -147,6 +147,9 @@ def test_a_field_that_changes_all_the_time_is_withdrawn_unless_pinned(orders, db
     assert plan(orders.find({"customer": 1}))[0] is None
     orders.insert_one(order(900, 1))
 
+    key = orders.index_information()["by_customer"]["key"]
+    with pytest.raises(pymongo.errors.OperationFailure, match="change its 'global' with collMod"):
+        orders.create_index(key, name="by_customer", **{"global": True})
     assert db.command("collMod", "orders", index={"name": "by_customer", "global": True})["global_old"] == "auto"
     wait_for_state(orders, "ready")
     assert orders.index_information()["by_customer"]["global"] is True

@@ -198,6 +198,10 @@ fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)]) -> Result
     for (id, other) in present {
         let same = same_pattern(spec.pattern(), other.pattern()) && same_options(&document, &other.to_document());
         match (same, spec.name() == other.name()) {
+            (true, true) if spec.pinned_global().is_some_and(|pinned| other.pinned_global() != Some(pinned)) => {
+                let message = format!("The index {} already exists: change its 'global' with collMod", other.name());
+                return Err(Error::new(Code::IndexOptionsConflict, message));
+            }
             (true, true) if spec.lifetime() == other.lifetime() => return Ok(Some(*id)),
             (true, true) => {
                 let message = format!("The index {} already exists with a different expireAfterSeconds", other.name());
