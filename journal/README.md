@@ -21,6 +21,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Who waits, and who is wounded](locks-and-waiting.md)
 - [Hot documents: escrow, queues by age, and locking at the read](hot-documents.md)
 - [Backlogs that do not drain, and convoys](backlogs.md)
+- [A collapse at sixty groups: reruns, and hubs found by a unique key](hub-collapse.md)
 - [Locking at the first read, and updates that need no round trip](deferred-writes.md)
 - [Leases on locks](leases.md)
 - [The busiest item: who goes first, and who need not wait](busiest-item.md)
