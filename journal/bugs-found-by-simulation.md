@@ -83,3 +83,6 @@ None gave a wrong answer. Each seed is in `failed-seeds.txt`, and each fix was f
 - **1000105131**, at `cd5defc`, was a fault in the check. The run ended 3 ms after its last commit, which the final read had
   shown. No store had applied it yet, so all three were level, and the check did not find it. A group is now level only once
   its stores hold all that is majority-committed.
+- **610113041**, at `8049a3e`, was a fault in the check. The balancer rightly began a move 80 ms before the check for
+  leftovers, which found the donor's record of it. The check waited again if it had seen a parcel, but none had been sent yet.
+  It now also waits again after an offer, which is what makes that record.

@@ -119,7 +119,7 @@ impl Shift {
         let lost_router = world.routers.iter().position(|router| !router.is_running());
         let deadline = world.now() + seconds(90);
         loop {
-            let imports = world.watch.imports;
+            let move_steps = world.watch.move_steps;
             let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
                 let mut quiet = 0;
                 while quiet < 4 {
@@ -129,8 +129,8 @@ impl Shift {
                 Ok(())
             });
             world.finish(&[inspector], deadline.saturating_sub(world.now()), "the last moves and removals")?;
-            // A command that the operator gave up on can start a move at any time, even after the inspector's last look.
-            if world.watch.imports == imports {
+            // The balancer, or a command that the operator gave up on, can start a move after the inspector's last look.
+            if world.watch.move_steps == move_steps {
                 break;
             }
         }

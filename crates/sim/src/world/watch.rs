@@ -24,8 +24,8 @@ pub(crate) struct Watch {
     primaries: BTreeMap<(GroupId, Term), MemberId>,
     /// The first member to apply an entry sets what the others must apply.
     entries: BTreeMap<(GroupId, u64), Bytes>,
-    /// Parcels that routers have sent to recipients.
-    pub imports: u64,
+    /// Offers that routers have sent to donors, and parcels to recipients.
+    pub move_steps: u64,
     /// Set by whoever wants to strike at this stage.
     pub awaited: Option<Stage>,
     /// The router and node between which the awaited message passed.
@@ -82,7 +82,10 @@ impl World {
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
                 Transfer::Import { .. } => (Some(Stage::Import), None),
-                Transfer::Offer { leg, .. } => (None, (leg.number > 0).then_some(Path::MoveResumed)),
+                Transfer::Offer { leg, .. } => {
+                    self.watch.move_steps += 1;
+                    (None, (leg.number > 0).then_some(Path::MoveResumed))
+                }
                 Transfer::Pause { .. } => (Some(Stage::Pause), None),
                 Transfer::HandOver { ref next, .. } => {
                     (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce))
@@ -145,7 +148,7 @@ impl World {
     }
 
     fn sight(&mut self, router: Process, node: Process, stage: Option<Stage>, path: Option<Path>) {
-        self.watch.imports += u64::from(stage == Some(Stage::Import));
+        self.watch.move_steps += u64::from(stage == Some(Stage::Import));
         if self.watch.awaited.take_if(|awaited| Some(*awaited) == stage).is_some() {
             self.watch.sighting = Some((router, node));
         }
