@@ -86,3 +86,15 @@ None gave a wrong answer. Each seed is in `failed-seeds.txt`, and each fix was f
 - **610113041**, at `8049a3e`, was a fault in the check. The balancer rightly began a move 80 ms before the check for
   leftovers, which found the donor's record of it. The check waited again if it had seen a parcel, but none had been sent yet.
   It now also waits again after an offer, which is what makes that record.
+
+## Two removals at once
+
+In seed 660114998, at `8049a3e`, an insert into a new collection was told that the cluster had no groups. Both groups had
+been given to `removeShard` at once. Each removal marked its group as draining, looked for another that stayed, and undid
+the mark if there was none. In between no group was active, and a router that died there left the cluster so until an
+operator ran `stopShardDraining`.
+
+Retrying the insert would have hidden only the first of those. A transaction over both entries would do, but every other
+change to the catalog is a conditional write of one document. So a removal now claims its group, cancels any claim on a
+group that is to stay, and drains only if its own claim has survived. Nothing is ever undone. A router's test removes every
+group at once and kills a router at each step; it fails on the old code.

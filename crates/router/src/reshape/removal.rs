@@ -1,7 +1,7 @@
 //! Removing a group. `removeShard` only records the wish, and the balancer does the rest.
 //!
 //! Invariant: a group is listed as removed only when it owns nothing, can never vote for a transaction again, and the
-//! catalog's group has its ledger. So every transaction's status outlives it.
+//! catalog's group has its ledger. So every transaction's status outlives it. And at every moment some group is active.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,6 +21,8 @@ const SETTLING_TIME: Duration = Duration::from_millis(1500);
 /// How long a cursor that still reads the group can hold up its removal. It can read on until the nodes are stopped.
 const READERS_TIME_MAX: Duration = Duration::from_secs(20);
 const CLOSE_PAUSE: Duration = Duration::from_millis(100);
+/// Two removals can cancel each other's claims, so each tries again after a random pause.
+const RIVAL_PAUSE_MILLIS_MAX: u64 = 100;
 const FAILURE_CHARS_MAX: usize = 500;
 
 #[derive(Clone, Debug)]
@@ -96,25 +98,38 @@ impl Census {
 
 impl Worker {
     async fn begin_draining(&self, group: GroupId) -> Result<RemovalState, Cause> {
-        match self.standing(group).await? {
-            Standing::Active => {}
-            Standing::Removed => return Ok(RemovalState::Completed),
-            Standing::Draining | Standing::Closing => return Ok(RemovalState::Ongoing),
-        }
-        let others_stay = async || -> Result<bool, Cause> {
-            Ok(self.load_groups().await?.iter().any(|other| other.id != group && other.takes_data()))
-        };
-        if others_stay().await? {
-            self.change_standing(group, Standing::Active, Standing::Draining).await?;
-            // Another router may have been asked to remove the other.
-            if others_stay().await? {
+        loop {
+            let groups = self.load_groups().await?;
+            match self.standing_among(&groups, group)? {
+                Standing::Active => {}
+                Standing::Removed => return Ok(RemovalState::Completed),
+                Standing::Draining | Standing::Closing => return Ok(RemovalState::Ongoing),
+            }
+            let Some(staying) = groups.iter().find(|other| other.id != group && other.takes_data()) else {
+                let name = GroupEntry::name_of(group);
+                let message =
+                    format!("cannot remove {name}: it is the last shard, so its data would have nowhere to go");
+                return Err(Cause::new(Code::IllegalOperation, message));
+            };
+            if self.drain_if_other_stays(group, staying.id).await? {
                 return Ok(RemovalState::Started);
             }
-            self.change_standing(group, Standing::Draining, Standing::Active).await?;
+            self.sleep(Duration::from_millis(self.random() % RIVAL_PAUSE_MILLIS_MAX)).await;
         }
-        let name = GroupEntry::name_of(group);
-        let message = format!("cannot remove {name}: it is the last shard, so its data would have nowhere to go");
-        Err(Cause::new(Code::IllegalOperation, message))
+    }
+
+    /// Other routers may be removing other groups. Each claims its own, cancels any claim on the one that is to stay, and
+    /// drains only if its own claim has survived. So the group that the latest of them relies on does stay. A claim
+    /// binds nobody, so it does no harm if its router dies.
+    async fn drain_if_other_stays(&self, group: GroupId, staying: GroupId) -> Result<bool, Cause> {
+        let update = |filter, update| self.replace_in_catalog(SystemCollection::Groups, filter, update);
+        let active = |group: GroupId| rawdoc! { "_id": i64::from(group.0), "standing": Standing::Active.name() };
+        let claim = self.random() as i64;
+        let claimed = rawdoc! { "_id": i64::from(group.0), "claim": claim };
+        let drain = rawdoc! { "$set": { "standing": Standing::Draining.name() }, "$unset": { "claim": 1 } };
+        Ok(update(active(group), rawdoc! { "$set": { "claim": claim } }).await?
+            && update(active(staying), rawdoc! { "$unset": { "claim": 1 } }).await?
+            && update(claimed, drain).await?)
     }
 
     async fn removal(&self, group: GroupId, state: RemovalState) -> Result<Removal, Cause> {
@@ -158,8 +173,6 @@ impl Worker {
     /// For a group that seems to own nothing. It may be repeated, by any router, from any point.
     pub(super) async fn finish_removal(&self, group: GroupId) -> Result<(), Cause> {
         self.sleep(SETTLING_TIME).await;
-        // Its draining may have been stopped and begun again meanwhile, and the last other group removed.
-        self.active_groups().await?;
         self.change_standing(group, Standing::Draining, Standing::Closing).await?;
         if self.standing(group).await? != Standing::Closing {
             return Ok(());
@@ -213,7 +226,11 @@ impl Worker {
     }
 
     async fn standing(&self, group: GroupId) -> Result<Standing, Cause> {
-        match self.load_groups().await?.iter().find(|listed| listed.id == group) {
+        self.standing_among(&self.load_groups().await?, group)
+    }
+
+    fn standing_among(&self, groups: &[GroupEntry], group: GroupId) -> Result<Standing, Cause> {
+        match groups.iter().find(|listed| listed.id == group) {
             Some(listed) if !listed.joining => Ok(listed.standing),
             None if self.process().directory.is_removed(group) => Ok(Standing::Removed),
             _ => {

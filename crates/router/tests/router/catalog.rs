@@ -293,3 +293,26 @@ fn expiry_stops_when_its_index_is_dropped() {
     cluster.pass(10_000);
     assert_eq!(count(&mut cluster), left);
 }
+
+#[test]
+fn removing_every_group_at_once_leaves_one_active_even_if_a_router_dies() {
+    for (groups, steps) in [2, 3].into_iter().flat_map(|groups| (0..30).map(move |steps| (groups, steps))) {
+        let mut cluster = Cluster::new(groups);
+        let remove =
+            |router| async move |client: Client| client.begin().await?.remove_group(&format!("g{router}")).await;
+        let mut removals: Vec<_> = (0..groups as usize).map(|router| cluster.start(router, remove(router))).collect();
+        cluster.pass(steps);
+        cluster.kill_router(0);
+        let staying = |cluster: &mut Cluster| {
+            let listed = cluster.run(2, async |client| client.begin().await?.list_groups().await).unwrap();
+            listed.iter().filter(|group| !group.draining).count()
+        };
+        assert_ne!(staying(&mut cluster), 0, "{groups} groups, {steps} steps");
+        for removal in removals.split_off(1) {
+            if let Err(refusal) = cluster.finish(removal) {
+                assert_eq!((refusal.cause.code, staying(&mut cluster)), (Code::IllegalOperation, 1));
+            }
+        }
+        assert_ne!(staying(&mut cluster), 0, "{groups} groups, {steps} steps");
+    }
+}
