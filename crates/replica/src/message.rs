@@ -215,6 +215,14 @@ pub(crate) struct Offer {
     pub(crate) terms: TermHistory,
 }
 
+impl Offer {
+    /// Absent if no disk could hold it.
+    pub(crate) fn total_bytes(&self) -> Option<u64> {
+        let total = self.files.iter().fold(0, |total, file| file.size_bytes.saturating_add(total));
+        (total <= waybill_protocol::COUNT_MAX).then_some(total)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChunkId {
     pub(crate) checkpoint: u64,

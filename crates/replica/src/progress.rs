@@ -44,7 +44,10 @@ impl std::fmt::Display for Progress {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { done, total, .. } = *self;
         match self.unit {
-            Unit::Bytes => write!(f, "copied {}% of {} MiB", done * 100 / total.max(1), total.div_ceil(1 << 20))?,
+            Unit::Bytes => {
+                let percent = u128::from(done) * 100 / u128::from(total.max(1));
+                write!(f, "copied {percent}% of {} MiB", total.div_ceil(1 << 20))?;
+            }
             Unit::Entries => write!(f, "applied {done} of {total} log entries")?,
         }
         self.seconds_left.map_or(Ok(()), |seconds| write!(f, ", about {seconds} s left"))

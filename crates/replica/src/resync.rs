@@ -42,6 +42,7 @@ struct Copy {
     /// The throttle: nothing more is asked for until then.
     paid_until: Instant,
     done_bytes: u64,
+    total_bytes: u64,
     began: Instant,
 }
 
@@ -83,8 +84,7 @@ impl Resync {
 
     pub(crate) fn copying(&self) -> Option<ResyncProgress> {
         let Source { donor, copy: Some(copy), .. } = self.source.as_ref()? else { return None };
-        let total_bytes = copy.offer.files.iter().map(|file| file.size_bytes).sum();
-        Some(ResyncProgress { donor: *donor, done_bytes: copy.done_bytes, total_bytes })
+        Some(ResyncProgress { donor: *donor, done_bytes: copy.done_bytes, total_bytes: copy.total_bytes })
     }
 
     pub(crate) fn progress(&self, now: Instant) -> Option<Progress> {
@@ -186,6 +186,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let fits = self.resync_need().is_some_and(|need| need <= offer.applied);
         if fits
             && offer.files.iter().all(|file| plain(&file.name))
+            && let Some(total_bytes) = offer.total_bytes()
             && let Some(source @ Source { copy: None, .. }) = self.resync.heard_from(from, self.now)
         {
             tracing::info!(donor = from.0, applied = offer.applied.0, files = offer.files.len(), "resyncing");
@@ -196,6 +197,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 outstanding: BTreeMap::new(),
                 paid_until: self.now,
                 done_bytes: 0,
+                total_bytes,
                 began: self.now,
             });
         }

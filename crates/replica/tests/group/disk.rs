@@ -27,6 +27,7 @@ pub(crate) struct Image {
     pub(crate) set_aside: Vec<Vec<u64>>,
     pub(crate) has_no_room_aside: bool,
     pub(crate) full: bool,
+    pub(crate) overstates_checkpoints: bool,
 }
 
 /// The store is the list of the writes applied to it, so two histories are easy to compare.
@@ -147,7 +148,8 @@ impl ReplicaStore for Disk {
             return Ok(None);
         };
         let file = |name: &str, size_bytes| CheckpointFile { name: name.to_owned(), size_bytes };
-        Ok(Some(vec![file("empty", 0), file(CHECKPOINT_FILE, bytes.len() as u64)]))
+        let claimed = if image.overstates_checkpoints { u64::MAX } else { 0 };
+        Ok(Some(vec![file("empty", claimed), file(CHECKPOINT_FILE, bytes.len() as u64)]))
     }
 
     fn read_checkpoint(&mut self, _: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {

@@ -64,3 +64,15 @@ fn a_slow_copy_keeps_the_log_it_needs_and_resumes_after_a_crash() {
     assert_eq!(ALL.map(|member| group.status(member).counters.checkpoints_served).iter().sum::<u64>(), 1);
     assert!(group.status(group.roles()[0]).log_bytes <= 12 << 10, "the pin is released");
 }
+
+#[test]
+fn an_offer_of_more_than_any_disk_holds_is_refused_and_another_donor_asked() {
+    let mut group = Group::new(4, tiny);
+    let [primary, away, liar] = group.roles();
+    group.members[liar].disk.0.borrow_mut().overstates_checkpoints = true;
+    group.crash(away);
+    group.write(3000);
+    group.start(away);
+    group.run_until("it is installed", |group| group.status(away).counters.resyncs == 1);
+    assert_eq!([liar, primary].map(|member| group.status(member).counters.checkpoints_served), [1, 1]);
+}
