@@ -56,7 +56,7 @@ const AMOUNT_MAX: u64 = 1 << 48;
 
 #[cfg(test)]
 mod tests {
-    use crate::{Document, Query, Term, decode, encode};
+    use crate::{COUNT_MAX, Document, Query, Tally, Term, decode, encode};
 
     #[test]
     fn a_malformed_document_does_not_decode() {
@@ -68,5 +68,12 @@ mod tests {
     #[test]
     fn nor_does_a_count_that_would_overflow() {
         assert!(decode::<Term>(&encode(&Term(u64::MAX))).is_err());
+    }
+
+    #[test]
+    fn the_tallies_of_thousands_of_groups_can_be_added_up() {
+        let sent = Tally { documents: COUNT_MAX, bytes: COUNT_MAX, has_orphans: false };
+        let tally = decode::<Tally>(&encode(&sent)).unwrap();
+        assert!(tally.documents.max(tally.bytes).checked_mul(10_000).is_some());
     }
 }

@@ -113,9 +113,9 @@ pub struct Footprint {
 /// A group's running count of a collection's latest versions. It is exact, since it is logged with them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
-    #[serde(deserialize_with = "crate::countable")]
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub documents: u64,
-    #[serde(deserialize_with = "crate::countable")]
+    #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes: u64,
     /// It includes the copies of a range that is arriving, or has left.
     pub has_orphans: bool,
