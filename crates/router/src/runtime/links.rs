@@ -19,6 +19,7 @@ use waybill_protocol::{
     Term, Timestamp, check_size, encode,
 };
 
+use super::flights::Flights;
 use super::group::Group;
 use super::removed::{StandIn, stand_in};
 use crate::error::Cause;
@@ -83,7 +84,7 @@ pub(crate) struct Links {
     oldest_snapshot: Option<Timestamp>,
     groups: FxHashMap<GroupId, Group>,
     removed: BTreeSet<GroupId>,
-    flights: FxHashMap<RequestId, Flight>,
+    flights: Flights,
     last_id: RequestId,
     sweep_due: Option<Instant>,
     /// Since when it has been in touch with no group at all.
@@ -91,9 +92,9 @@ pub(crate) struct Links {
     outbox: Vec<Outgoing>,
 }
 
-struct Flight {
-    group: GroupId,
-    message: RouterMessage,
+pub(super) struct Flight {
+    pub(super) group: GroupId,
+    pub(super) message: RouterMessage,
     waiter: Waiter,
     started: Instant,
     resend_due: Instant,
@@ -104,8 +105,6 @@ struct Flight {
     stall: Stall,
     /// Why it is known to be waiting: for a lock, or for its place in a backlog.
     queued: Stall,
-    /// The term whose primary said that this request was stopping it.
-    suspected_in: Option<Term>,
 }
 
 enum Waiter {
@@ -135,7 +134,7 @@ impl Links {
             oldest_snapshot: None,
             groups: FxHashMap::default(),
             removed: BTreeSet::new(),
-            flights: FxHashMap::default(),
+            flights: Flights::default(),
             last_id: RequestId(0),
             sweep_due: None,
             cut_off_since: None,
@@ -160,8 +159,7 @@ impl Links {
             silent_since.filter(|&since| now - since >= REMOVED_SILENCE_MAX).and_then(|_| self.groups.remove(&id));
         self.outbox.extend(stopped.as_ref().map(|group| Outgoing::HangUp(id, group.addresses.len())));
         if self.removed.insert(id) || stopped.is_some() {
-            let flights = self.flights.iter().filter(|(_, flight)| flight.group == id && flight.is_unanswered());
-            for request in flights.map(|(&request, _)| request).collect::<BTreeSet<_>>() {
+            for request in self.flights.unanswered_by(id) {
                 self.redirect(request);
             }
         }
@@ -173,14 +171,14 @@ impl Links {
     }
 
     fn redirect(&mut self, id: RequestId) {
-        let Some(Flight { group, message: RouterMessage::Request { request, .. }, .. }) = self.flights.get_mut(&id)
+        let Some(Flight { group, message: RouterMessage::Request { request, .. }, .. }) = self.flights.get_mut(id)
         else {
             return;
         };
         match stand_in(*group, request, self.groups.contains_key(group)) {
             StandIn::Itself => {}
             StandIn::Catalog(poll) => {
-                (*group, *request) = (GroupId::CATALOG, poll);
+                self.flights.readdress(id, GroupId::CATALOG, poll);
                 self.outbox.push(Outgoing::Request(id));
             }
             StandIn::Answer(result) => self.answer(id, result),
@@ -268,7 +266,6 @@ impl Links {
             stall_due: silent_at.clamp(now + SWEEP_GAP, now + STALLED_AFTER),
             stall: Stall::Running,
             queued: Stall::Running,
-            suspected_in: None,
         };
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
@@ -282,11 +279,11 @@ impl Links {
     }
 
     pub(super) fn poll(&mut self, id: RequestId, waker: &Waker) -> Poll<Answer> {
-        if let Some(Flight { waiter: Waiter::Waiting(waiting), .. }) = self.flights.get_mut(&id) {
+        if let Some(Flight { waiter: Waiter::Waiting(waiting), .. }) = self.flights.get_mut(id) {
             *waiting = Some(waker.clone());
             return Poll::Pending;
         }
-        match self.flights.remove(&id) {
+        match self.flights.remove(id) {
             Some(Flight {
                 waiter: Waiter::Answered(result), message: RouterMessage::Request { request, .. }, ..
             }) => Poll::Ready(Answer { request, result }),
@@ -296,14 +293,14 @@ impl Links {
 
     /// Keeps sending the request, though nobody waits for its answer.
     pub(super) fn detach(&mut self, id: RequestId) {
-        match self.flights.get_mut(&id) {
+        match self.flights.get_mut(id) {
             Some(Flight { waiter: waiter @ Waiter::Waiting(_), .. }) => *waiter = Waiter::Nobody,
-            _ => drop(self.flights.remove(&id)),
+            _ => drop(self.flights.remove(id)),
         }
     }
 
     pub(super) fn cancel(&mut self, id: RequestId) {
-        if let Some(flight @ Flight { waiter: Waiter::Waiting(_), .. }) = self.flights.remove(&id)
+        if let Some(flight @ Flight { waiter: Waiter::Waiting(_), .. }) = self.flights.remove(id)
             && flight.is_statement()
         {
             self.tell(flight.group, RouterMessage::Cancel { id });
@@ -340,18 +337,14 @@ impl Links {
     }
 
     pub(crate) fn handle_suspect(&mut self, from: NodeId, id: RequestId, term: Term) {
-        if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.group == from.group) {
-            flight.suspected_in.get_or_insert(term);
-            self.fail_suspects(from.group);
-        }
+        self.flights.suspect(from.group, id, term);
+        self.fail_suspects(from.group);
     }
 
     /// Those whose primary has been replaced.
     fn fail_suspects(&mut self, group: GroupId) {
         let Some(term) = self.groups.get(&group).map(|group| group.term) else { return };
-        let is_culprit = |flight: &Flight| flight.group == group && flight.suspected_in.is_some_and(|then| then < term);
-        let culprits: BTreeSet<_> = self.flights.iter().filter(|(_, it)| is_culprit(it)).map(|(&id, _)| id).collect();
-        for id in culprits {
+        for id in self.flights.suspected_before(group, term) {
             let message = format!(
                 "this request seems to have stopped the primary of group {}, and was not given to its successor; \
                  if it was a write outside a transaction, it may or may not have taken effect",
@@ -364,10 +357,10 @@ impl Links {
     /// In their first order, which is their order in queues for locks. Statements are spread out: all at once, they
     /// and the reruns that they cause would hold up this router's work for every other group.
     fn resend_backlog(&mut self, now: Instant, group: GroupId) {
-        let backlog = self.flights.iter_mut().filter(|(_, flight)| flight.group == group && flight.is_unanswered());
-        let backlog: BTreeMap<_, _> = backlog.collect();
+        let backlog = self.flights.unanswered_by(group);
         let spacing = BACKLOG_SPACING.min(BACKLOG_TIME_MAX / backlog.len().max(1) as u32);
-        for (place, (&id, flight)) in (0u32..).zip(backlog) {
+        for (place, id) in (0u32..).zip(backlog) {
+            let Some(flight) = self.flights.get_mut(id) else { continue };
             flight.resend_after = RESEND_AFTER;
             if place > BACKLOG_AT_ONCE && flight.is_statement() {
                 (flight.resend_due, flight.queued) = (now + spacing * (place - BACKLOG_AT_ONCE), Stall::Stranded);
@@ -383,7 +376,7 @@ impl Links {
         if let Some(group) = self.groups.get_mut(&from.group) {
             group.handle_reply(from.member);
         }
-        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.group == from.group) else { return };
+        let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.group == from.group) else { return };
         let (patience, pauses) = match result {
             Err(Failure::Congested) => (CONGESTION_WAIT, CONGESTION_PAUSES),
             _ => (self.election_wait, OVERLOAD_PAUSES),
@@ -406,7 +399,7 @@ impl Links {
         if let Some(group) = self.groups.get_mut(&from.group) {
             group.handle_reply(from.member);
         }
-        if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_unanswered()) {
+        if let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_unanswered()) {
             flight.queued = stall;
             flight.report(stall, &mut self.outbox);
         }
@@ -414,11 +407,7 @@ impl Links {
 
     /// Fails the write that the transaction is waiting on. That aborts it, and so releases it everywhere.
     pub(crate) fn handle_wound(&mut self, attempt: Attempt) {
-        let is_its_write = |flight: &Flight| {
-            flight.watch.as_ref().is_some_and(|watch| watch.attempt == attempt)
-                && matches!(flight.message, RouterMessage::Request { request: Request::Write(_), .. })
-        };
-        if let Some(id) = self.flights.iter().filter(|(_, flight)| is_its_write(flight)).map(|(&id, _)| id).min() {
+        if let Some(id) = self.flights.first_write_of(attempt) {
             let message = "Write conflict: another transaction took a lock that this one held while it waited";
             self.answer(id, Err(Cause::new(Code::WriteConflict, message).into()));
         }
@@ -507,7 +496,7 @@ impl Links {
                     }
                     continue;
                 }
-                Outgoing::Request(id) => match self.flights.get(id).filter(|flight| flight.is_unanswered()) {
+                Outgoing::Request(id) => match self.flights.get(*id).filter(|flight| flight.is_unanswered()) {
                     Some(flight) => (flight.group, None, &flight.message),
                     None => continue,
                 },
@@ -534,13 +523,13 @@ impl Links {
     }
 
     fn answer(&mut self, id: RequestId, result: Result<Reply, Failure>) {
-        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_unanswered()) else { return };
+        let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_unanswered()) else { return };
         if flight.stall != Stall::Running {
             flight.report(Stall::Running, &mut self.outbox);
         }
         match std::mem::replace(&mut flight.waiter, Waiter::Answered(result)) {
             Waiter::Waiting(Some(waker)) => waker.wake(),
-            Waiter::Nobody => drop(self.flights.remove(&id)),
+            Waiter::Nobody => drop(self.flights.remove(id)),
             _ => {}
         }
     }
@@ -559,12 +548,17 @@ pub(crate) fn cut_off() -> Cause {
 }
 
 impl Flight {
-    fn is_unanswered(&self) -> bool {
+    pub(super) fn is_unanswered(&self) -> bool {
         !matches!(self.waiter, Waiter::Answered(_))
     }
 
     fn is_statement(&self) -> bool {
         matches!(self.message, RouterMessage::Request { request: Request::Read(_) | Request::Write(_), .. })
+    }
+
+    pub(super) fn writer(&self) -> Option<Attempt> {
+        let is_write = matches!(self.message, RouterMessage::Request { request: Request::Write(_), .. });
+        self.watch.as_ref().filter(|_| is_write).map(|watch| watch.attempt)
     }
 
     fn due(&self) -> Instant {

@@ -4,6 +4,7 @@ mod call;
 mod clock;
 mod detour;
 mod executor;
+mod flights;
 mod group;
 mod links;
 mod pacer;

@@ -1,0 +1,86 @@
+//! The requests in flight, indexed so that a node's message costs no more than the requests that it is about.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use waybill_protocol::{Attempt, GroupId, Request, RequestId, RouterMessage, Term};
+
+use super::links::Flight;
+
+const FIRST: RequestId = RequestId(0);
+const LAST: RequestId = RequestId(u64::MAX);
+
+#[derive(Default)]
+pub(super) struct Flights {
+    by_id: FxHashMap<RequestId, Flight>,
+    by_group: BTreeSet<(GroupId, RequestId)>,
+    /// Those of transactions that hold locks elsewhere.
+    writes: BTreeSet<(Attempt, RequestId)>,
+    /// With the term whose primary said that the request was stopping it.
+    suspects: BTreeMap<(GroupId, RequestId), Term>,
+}
+
+impl Flights {
+    pub(super) fn insert(&mut self, id: RequestId, flight: Flight) {
+        self.by_group.insert((flight.group, id));
+        self.writes.extend(flight.writer().map(|attempt| (attempt, id)));
+        self.by_id.insert(id, flight);
+    }
+
+    pub(super) fn remove(&mut self, id: RequestId) -> Option<Flight> {
+        let flight = self.by_id.remove(&id)?;
+        self.by_group.remove(&(flight.group, id));
+        self.suspects.remove(&(flight.group, id));
+        if let Some(attempt) = flight.writer() {
+            self.writes.remove(&(attempt, id));
+        }
+        Some(flight)
+    }
+
+    /// The only way to change a flight's group or its request.
+    pub(super) fn readdress(&mut self, id: RequestId, group: GroupId, request: Request) {
+        if let Some(mut flight) = self.remove(id) {
+            (flight.group, flight.message) = (group, RouterMessage::Request { id, request });
+            self.insert(id, flight);
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
+    pub(super) fn get(&self, id: RequestId) -> Option<&Flight> {
+        self.by_id.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: RequestId) -> Option<&mut Flight> {
+        self.by_id.get_mut(&id)
+    }
+
+    /// For the sweep, and not for anything that a message sets off.
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&RequestId, &mut Flight)> {
+        self.by_id.iter_mut()
+    }
+
+    /// In the order in which they were first sent.
+    pub(super) fn unanswered_by(&self, group: GroupId) -> Vec<RequestId> {
+        let sent = self.by_group.range((group, FIRST)..=(group, LAST)).map(|&(_, id)| id);
+        sent.filter(|id| self.by_id[id].is_unanswered()).collect()
+    }
+
+    pub(super) fn first_write_of(&self, attempt: Attempt) -> Option<RequestId> {
+        self.writes.range((attempt, FIRST)..=(attempt, LAST)).next().map(|&(_, id)| id)
+    }
+
+    /// A group can name only a request that was sent to it.
+    pub(super) fn suspect(&mut self, group: GroupId, id: RequestId, term: Term) {
+        if self.by_group.contains(&(group, id)) {
+            self.suspects.entry((group, id)).or_insert(term);
+        }
+    }
+
+    pub(super) fn suspected_before(&self, group: GroupId, term: Term) -> Vec<RequestId> {
+        let suspects = self.suspects.range((group, FIRST)..=(group, LAST));
+        suspects.filter(|&(_, &then)| then < term).map(|(&(_, id), _)| id).collect()
+    }
+}
