@@ -60,6 +60,7 @@ pub(crate) enum Chore {
     RefreshAccounts,
     RecordRoster(GroupId),
     Settle(Attempt),
+    Release(GroupId, Attempt),
     BuildIndexes(CollectionId),
     ReviewGlobalIndexes(CollectionId),
     FillGlobalIndex(CollectionId, IndexId),

@@ -229,7 +229,7 @@ impl Worker {
                     && !matches!(session.stage, Stage::Aborted { .. } | Stage::InDoubt(_))
             };
             if !self.process().sessions.0.shard(&id.session).get(&id.session).is_some_and(is_live) {
-                self.release(attempt, &[group]);
+                self.release_once(group, attempt);
             }
         }
     }
@@ -270,7 +270,7 @@ impl Worker {
                 (session.age, session.was_crowded_out) = (Some(age), stall != Stall::Stranded);
             }
             // It relies on no lease, and that group will refuse it.
-            None => self.release(attempt, &[group]),
+            None => self.release_once(group, attempt),
         }
     }
 

@@ -13,6 +13,7 @@ use super::copies::Copies;
 use super::habits::WatchedReads;
 use super::turnstile::Pass;
 use crate::runtime::Watch;
+use crate::worker::Chore;
 use crate::{CursorId, RecoveryToken, Worker};
 
 /// Past this, checking the reads again would cost more than running the transaction again. A read counts once,
@@ -263,6 +264,13 @@ impl Worker {
     pub(super) fn release(&self, attempt: Attempt, groups: &[GroupId]) {
         let floor = self.floor();
         self.call_each(groups, |_| Request::Release { attempt, floor }).detach();
+    }
+
+    /// For an attempt that the group has asked about. However often it asks, one request is in flight.
+    pub(super) fn release_once(&self, group: GroupId, attempt: Attempt) {
+        self.start_chore(Chore::Release(group, attempt), async move |worker| {
+            worker.call(group, Request::Release { attempt, floor: worker.floor() }, None).await.reply().map(drop)
+        });
     }
 
     pub(super) fn discard(&self, transaction: &Transaction) {

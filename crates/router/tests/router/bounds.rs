@@ -2,7 +2,7 @@
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, Timestamp};
+use waybill_protocol::{Attempt, GroupId, MemberId, NodeMessage, Request, RequestId, RouterId, Stall, Term, Timestamp};
 use waybill_router::*;
 use waybill_storage::Table;
 
@@ -219,4 +219,45 @@ fn a_move_takes_steps_in_proportion_to_its_range_even_by_a_hashed_id() {
     let steps = cluster.requests.iter().filter(|(_, request)| matches!(request, Request::Transfer(_))).count();
     assert!((5..60).contains(&steps), "{steps} steps");
     assert_eq!(cluster.counts().len(), 8000);
+}
+
+const NODE: NodeId = NodeId { group: GroupId(0), member: MemberId(1) };
+
+fn stranger(serial: u64) -> Attempt {
+    Attempt { router: RouterId(0), serial }
+}
+
+#[test]
+fn an_attempt_that_a_group_keeps_asking_about_is_released_by_one_request() {
+    let mut cluster = Cluster::with_stock();
+    let worker = cluster.worker(0);
+    for _ in 0..10 {
+        worker.handle_message(worker.now(), NODE, NodeMessage::StillOpen(vec![(id(0), stranger(0)); 10]));
+    }
+    cluster.pass(10);
+    let is_release = |request: &Request| matches!(request, Request::Release { attempt, .. } if *attempt == stranger(0));
+    assert_eq!(cluster.requests.iter().filter(|(_, request)| is_release(request)).count(), 1);
+}
+
+/// A search of every request for each message would take minutes. This takes a fraction of a second.
+#[test]
+#[allow(clippy::disallowed_methods, reason = "this is no core")]
+fn a_message_costs_no_more_for_the_requests_that_it_is_not_about() {
+    const REQUESTS: u64 = 100_000;
+    let cluster = Cluster::with_stock();
+    let (worker, now) = (cluster.worker(0), cluster.worker(0).now());
+    worker.handle_message(now, NODE, NodeMessage::StillOpen((0..REQUESTS).map(|n| (id(0), stranger(n))).collect()));
+    worker.run(now);
+
+    let (began, other) = (std::time::Instant::now(), NodeId { group: GroupId(1), ..NODE });
+    for n in 0..REQUESTS {
+        let (term, primary) = (Term(n + 2), Some(other.member));
+        let wound = NodeMessage::Wounded { id: id(0), attempt: stranger(n), stall: Stall::Waiting };
+        worker.handle_message(now, NODE, wound);
+        worker.handle_message(now, other, NodeMessage::Leadership { term, primary, clock: now.wall });
+        if n % 100 == 0 {
+            worker.handle_message(now, NODE, NodeMessage::Suspect { id: RequestId(n), term });
+        }
+        assert!(began.elapsed().as_secs() < 30, "only {n} rounds were done");
+    }
 }
