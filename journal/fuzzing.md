@@ -60,6 +60,15 @@ took a forged message or an edited log, which the cores had trusted since the li
 | `messages` | Times, counts and sizes near 2^64 overflowed in eight places. A release build would have wrapped. | Bounded as they are decoded, or saturating. |
 | `log`, `restart` | Entry 0 panicked recovery, and a sync numbered 0 or 2^64 - 1 overflowed in three places. | They count as damage. |
 
+A later hour of `messages` found two more. Both inputs had drifted by the time they were fixed, so ordinary tests stand for them.
+
+- The sizes of the files in an offered checkpoint overflowed as they were added up. Such an offer is now refused, and another
+  donor is asked. The groups' tallies of a collection, and a resync's percentage, could overflow in the same way.
+- One input took 6 s. Forged lists of open transactions named a few attempts over and over, and the router sent a `Release` for
+  each mention, until 81,000 were in flight. It also got 21,732 wounds, and searched every request in flight for each.
+  An honest overload would have met that search too, and the like for each suspect and each new primary. Requests in flight are now
+  indexed by group and by attempt, and what a group asks about is released by one request at a time. The timed sweep still visits them all.
+
 The first fix had a bug of its own, which the replay of the seeds caught: pipelines' partial results travelled as documents
 with one byte added, and so no longer decoded. The mark is now a field.
 
