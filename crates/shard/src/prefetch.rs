@@ -4,7 +4,8 @@
 //! while other threads repeat the reads that missed and discard the rows. Then it runs again from the start.
 //!
 //! Invariant: no answer rests on a prefetch. It changes only what is in memory, so it may fail, be overtaken by a
-//! write, or have its rows evicted again. A request that keeps missing is in the end allowed to wait for the disk.
+//! write, or have its rows evicted again. A request that keeps missing is in the end allowed to wait for the disk,
+//! and so at once is one that misses what has already been fetched for it.
 //!
 //! Votes and decisions change state between their reads, so they always wait. They read only the documents and the
 //! session that their transaction has just used.
@@ -110,6 +111,34 @@ impl Prefetches {
     }
 }
 
+/// One request's parks for the disk.
+#[derive(Default)]
+pub(crate) struct Parks {
+    count: usize,
+    /// The read that first missed in each of the latest runs, oldest first.
+    causes: VecDeque<Miss>,
+    last_was_repeat: bool,
+}
+
+impl Parks {
+    pub(crate) fn note(&mut self, misses: &[Miss]) {
+        self.count += 1;
+        self.last_was_repeat = misses.first().is_some_and(|cause| self.causes.contains(cause));
+        self.causes.extend(misses.first().cloned());
+        self.causes.drain(..self.causes.len().saturating_sub(PARKS_MAX));
+    }
+
+    /// Whether the next run may end in another. A repeat rules that out for one run, so a batch's later ones still can.
+    fn allow_another(&mut self, request: &Request) -> bool {
+        let statements = match request {
+            Request::Read(_) => 1,
+            Request::Write(write) => write.statements.len(),
+            _ => 0,
+        };
+        !std::mem::take(&mut self.last_was_repeat) && self.count < PARKS_MAX * statements
+    }
+}
+
 /// What the store has in memory, for one run of one request. It notes the reads that miss.
 pub(crate) struct Cached<'a> {
     store: Box<dyn Store + 'a>,
@@ -119,13 +148,8 @@ pub(crate) struct Cached<'a> {
 
 impl<'a> Cached<'a> {
     /// `None` if the request is to wait for the disk.
-    pub(crate) fn for_request(store: &'a dyn Store, request: &Request, times_parked: usize) -> Option<Self> {
-        let statements = match request {
-            Request::Read(_) => 1,
-            Request::Write(write) => write.statements.len(),
-            _ => 0,
-        };
-        (times_parked < PARKS_MAX * statements).then(|| Self::new(store, 0))?
+    pub(crate) fn for_request(store: &'a dyn Store, request: &Request, parks: &mut Parks) -> Option<Self> {
+        parks.allow_another(request).then(|| Self::new(store, 0))?
     }
 
     /// It reads ahead as if it had read this many rows already.

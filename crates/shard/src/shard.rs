@@ -30,7 +30,7 @@ use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
-use crate::prefetch::{Cached, Prefetch, PrefetchId, Prefetches};
+use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
@@ -128,7 +128,7 @@ pub(crate) struct Progress {
     /// When a write outside a transaction first met a lock.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
-    disk_waits: usize,
+    parks: Parks,
 }
 
 impl Shard {
@@ -369,12 +369,13 @@ impl Shard {
             _ => ("a vote, a decision or a definition", None),
         };
         self.config.activity.begin(kind, collection, requester);
-        let cached = Cached::for_request(store, &task.request, task.progress.disk_waits);
+        let cached = Cached::for_request(store, &task.request, &mut task.progress.parks);
         let in_memory = cached.as_ref().map_or(store, |cached| cached);
         let mut outcome = self.metered(|shard, _| shard.serve(store, in_memory, &mut task));
         if let (Err(Halt::Store(StoreError::Miss)), Some(cached)) = (&outcome, cached) {
-            task.progress.disk_waits += 1;
-            outcome = Err(Wait::Disk(cached.into_misses()).into());
+            let misses = cached.into_misses();
+            task.progress.parks.note(&misses);
+            outcome = Err(Wait::Disk(misses).into());
         }
         self.config.activity.end();
         self.overlay.mark_boundary();

@@ -132,6 +132,7 @@ fn a_request_is_answered_even_if_no_prefetch_works() {
     let served = serve(rawdoc! { "site": { "$gte": 0 } }, false);
     assert_eq!(served.page.matched, DOCUMENTS as u64);
     assert!(served.rows_waited_for > 0);
+    assert_eq!(served.parks, 2, "a third try at the same rows would only add to the wait");
 }
 
 #[test]
