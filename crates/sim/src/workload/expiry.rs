@@ -9,7 +9,7 @@ use bson::{DateTime, doc};
 use super::{Client, Sharding};
 use crate::client::DATABASE;
 use crate::coverage::Path;
-use crate::dice::{millis, seconds};
+use crate::dice::millis;
 use crate::violation::{Promise, Violation, ensure};
 
 pub(crate) const LEASES: &str = "leases";
@@ -50,14 +50,9 @@ impl Client {
                 renewals.insert(lease, was_there);
             }
         }
-        // With the shortest turns, a group takes more than a second to give up a few hundred leases.
-        self.driver.habits.timeout = seconds(5);
         loop {
             self.driver.back_off().await;
-            // In batches, since with a slow disk one call for all of them can outlast the driver's timeout every time.
-            let Some(leases) = self.read_whole(doc! {"find": LEASES, "batchSize": LEASES_AT_ONCE}).await? else {
-                continue;
-            };
+            let Some(leases) = self.read_whole(doc! {"find": LEASES}).await? else { continue };
             for (&id, &was_there) in &renewals {
                 let is_there = leases.iter().any(|lease| *lease == doc! {"_id": id, "until": RENEWED});
                 ensure!(is_there || !was_there, Promise::Durable, "lease {id} was renewed, and has expired");

@@ -77,7 +77,6 @@ impl Client {
     /// Absent if the cursor failed before its end.
     pub(super) async fn read_whole(&mut self, mut command: Document) -> Result<Option<Vec<Document>>, Violation> {
         let (collection, mut documents) = (command.values().next().cloned(), Vec::new());
-        let batch_size = command.get("batchSize").cloned();
         loop {
             let reply = self.driver.call(DATABASE, command).await?;
             let Some(body) = reply.success() else { return Ok(None) };
@@ -87,7 +86,6 @@ impl Client {
                 return Ok(Some(documents));
             }
             command = doc! {"getMore": id, "collection": &collection};
-            command.extend(batch_size.clone().map(|size| ("batchSize".to_owned(), size)));
         }
     }
 }
