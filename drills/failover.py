@@ -48,9 +48,9 @@ class Drill:
             while not write.done():
                 other_gaps.append(await self.write(OTHER_GROUP))
             gap = await write
-            await asyncio.sleep(self.args.hold_s)
             if blow == self.terminate:
                 gap = max(gap, await self.slowest_write_until_gone(primary))
+            await asyncio.sleep(self.args.hold_s)
         await asyncio.sleep(1)
         return gap, max(other_gaps)
 
