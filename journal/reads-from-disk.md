@@ -5,7 +5,7 @@ was 3.5 times its machines' memory had a move p99 of 2.2 s at 2,300 writes a sec
 
 **Design.** A read or a statement runs against what is in memory. On a miss it is parked, as if it had met a lock, while a
 pool of threads repeats the read and discards the rows. Then it runs again from the start. No answer rests on the pool: after
-16 parks a request waits for the disk itself, which is also how it would meet a bad block. Index builds, range moves and
+16 parks, or two for the same rows, a request waits for the disk itself, which is also how it would meet a bad block. Index builds, range moves and
 sweeps put their step off in the same way. The code is in `shard/src/prefetch.rs`.
 
 **How to tell a miss.** The plan was RocksDB's cache-only reads, with a new blob cache. But those cannot see the kernel's page
@@ -50,7 +50,19 @@ In half the seeds, 2% or 30% of rows miss at random, even in the middle of a sca
 passed, with 32 million parks. In three more batches, which were cut short, four seeds broke a time limit. All four drew both
 30% and a disk that takes up to 20 ms. In three, one read of all leases took too long, as in [the third hunt](third-hunt.md).
 In 400014929, at `a80851e`, creating the collections took more than 10 s. Its trace shows steady progress, with nearly 3 s for
-each `shardCollection`. That one is not mended. Letting a request wait for the disk as soon as a miss repeats might do it.
+each `shardCollection`. A read of one catalog entry took 36 ms on average, and a write 66.
+
+We first blamed the reader of the leases, and gave it 5 s and small batches. An independent check found one cause for all four:
+a request whose prefetch had not helped was parked for the same rows again, up to 16 times. Now a miss that repeats lets the next
+run wait for the disk. Seeds draw differently on later commits, so we replayed them at `a80851e`, with the test as first written:
+
+| Seed | Before | With that change alone |
+|---|---|---|
+| 400014929 | setup takes over 10 s | passes, and setup takes 5.1 s |
+| 200002259, 200002622, 200010210, 200012226, 200013110 | the leases cannot be read in 1 s | pass |
+
+So the test is back as it was, and passed 1,596 more seeds chosen for slow, cold disks or short turns on a slow network. The
+simulator flatters the gain: it forgets prefetched rows far more often than a cache does, and charges nothing for waiting.
 
 ## What still waits for the disk
 

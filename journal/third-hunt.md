@@ -42,7 +42,7 @@ vouching, and the reports of expiry and of a move that cannot finish a document.
 
 Seed 200000052 said that expiry took over 20 s. Its trace shows the last lease deleted under 4 s after healing. The *reader* that
 looked for leases never finished: with that seed's cache misses, one `getMore` for all of them outlasted its timeout of 1 s, ten
-times over. It now reads in batches. The limit, the seed and what is asserted are unchanged.
+times over. We made it read in batches, which was wrong: [the fault was the shard's](reads-from-disk.md#in-the-simulator), and the test is back as it was.
 
 ## The last pass
 
