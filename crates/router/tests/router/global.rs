@@ -96,3 +96,26 @@ fn a_generation_with_new_keepers_copies_every_entry_and_reads_no_document() {
     }
     assert_eq!(cluster.worker(1).router().stats().reads_narrowed, 69);
 }
+
+#[test]
+fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
+    for groups in [60, 300] {
+        let mut cluster = Cluster::new(groups);
+        let key = bytes(rawdoc! { "_id": "hashed" });
+        cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+        create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
+        let order = |id: i32| insert(rawdoc! { "_id": id, "customer": i32::from(id >= 3), "day": id });
+        cluster.run(0, async move |client| client.write_all((0..2000).map(order).collect(), false).await).unwrap();
+
+        let page = Find { limit: Some(20), ..first_two_orders() };
+        // Two keepers, and then a group for each entry at most. A page reads three more than it needs.
+        for (query, rows, requests_max) in [(page, 20, 2 + 23), (find(rawdoc! { "customer": 0 }), 3, 2 + 3)] {
+            cluster.requests.clear();
+            assert_eq!(cluster.run(0, async |client| client.find(query).await).unwrap().len(), rows);
+            let asked = cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Read(_) | Request::LookUp(_)));
+            let requests = asked.count();
+            println!("{groups} groups, {rows} rows: {requests} requests");
+            assert!(requests <= requests_max);
+        }
+    }
+}
