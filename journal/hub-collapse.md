@@ -20,6 +20,11 @@ how many transactions run.
 
 That is the *turnstile*. A transaction that waits there holds nothing.
 
+**As first built it broke the fifth promise**, which an independent check showed within a quarter of an hour. When 300 reruns needed a
+group that was down, each kept its place for the half second, and a rerun in a healthy group waited behind them for 8.5 s. We had only
+thought of reruns *caused* by an outage. Now the turnstile stands open while any group lacks a primary. And two more places go to the
+youngest in line, so that a crowd stuck on one lock does not hold up a stranger. The figures below are from before that.
+
 ## The hub's thread did each statement several times
 
 With the turnstile the cluster stopped thrashing, and was still behind. A profile of a hub's primary showed 9,000 lock waits a second for

@@ -2,7 +2,8 @@
 //!
 //! When busy documents fall behind, every transaction waits while it holds locks, is wounded, and is run again at once.
 //! The reruns alone can then keep the groups behind for ever. A transaction that waits here holds nothing and costs
-//! the groups nothing. First attempts never wait, and nor do reruns after an outage.
+//! the groups nothing. First attempts never wait, and nobody does while a group is without a primary: reruns that need
+//! that group would hold up those that do not.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -18,7 +19,9 @@ use super::session::IN_USE_PAUSE;
 use crate::Worker;
 
 /// For each of a router's threads.
-const RERUNS_MAX: usize = 8;
+const OLDEST_MAX: usize = 8;
+/// More, so that one who has just lost need not wait for a whole crowd that is stuck on other documents.
+const YOUNGEST_MAX: usize = 2;
 /// A rerun that takes longer stops counting, so that idle or stranded ones cannot close the turnstile.
 const PASS_LIFETIME: Duration = Duration::from_millis(500);
 /// Well within the two minutes for which drivers rerun a transaction.
@@ -32,10 +35,14 @@ type Rank = (Timestamp, u64);
 
 #[derive(Default)]
 pub(crate) struct Turnstile {
-    passes: RefCell<Vec<(Weak<()>, Instant)>>,
+    oldest: Passes,
+    youngest: Passes,
     line: RefCell<BTreeMap<Rank, Waker>>,
     arrivals: Cell<u64>,
 }
+
+#[derive(Default)]
+struct Passes(RefCell<Vec<(Weak<()>, Instant)>>);
 
 /// A place in line, given up when it is dropped.
 struct Place<'a>(&'a Turnstile, Rank);
@@ -44,31 +51,41 @@ impl Turnstile {
     pub(crate) async fn enter(&self, worker: &Worker, age: Timestamp) -> Option<Pass> {
         let place = Place(self, (age, self.arrivals.replace(self.arrivals.get() + 1)));
         let turn = pin!(async {
-            loop {
-                poll_fn(|context| place.poll_first(context.waker())).await;
-                match self.issue(worker.now().instant) {
-                    Some(pass) => return pass,
-                    None => worker.sleep(IN_USE_PAUSE).await,
+            while !worker.0.links.borrow().any_troubled() {
+                let (passes, most) = poll_fn(|context| place.poll_at_an_end(context.waker())).await;
+                if let Some(pass) = passes.issue(most, worker.now().instant) {
+                    return Some(pass);
                 }
+                worker.sleep(IN_USE_PAUSE).await;
             }
+            None
         });
-        worker.until(worker.now().instant + WAIT_MAX, turn).await
+        worker.until(worker.now().instant + WAIT_MAX, turn).await?
     }
+}
 
-    fn issue(&self, now: Instant) -> Option<Pass> {
-        let mut passes = self.passes.borrow_mut();
+impl Passes {
+    fn issue(&self, most: usize, now: Instant) -> Option<Pass> {
+        let mut passes = self.0.borrow_mut();
         passes.retain(|(pass, issued)| pass.strong_count() > 0 && now - *issued < PASS_LIFETIME);
-        let pass = (passes.len() < RERUNS_MAX).then(|| Pass(Arc::default()))?;
+        let pass = (passes.len() < most).then(|| Pass(Arc::default()))?;
         passes.push((Arc::downgrade(&pass.0), now));
         Some(pass)
     }
 }
 
-impl Place<'_> {
-    fn poll_first(&self, waker: &Waker) -> Poll<()> {
+impl<'a> Place<'a> {
+    /// Gives the passes for that end of the line, and how many there may be.
+    fn poll_at_an_end(&self, waker: &Waker) -> Poll<(&'a Passes, usize)> {
         let mut line = self.0.line.borrow_mut();
         line.insert(self.1, waker.clone());
-        if line.keys().next() == Some(&self.1) { Poll::Ready(()) } else { Poll::Pending }
+        if line.keys().next() == Some(&self.1) {
+            Poll::Ready((&self.0.oldest, OLDEST_MAX))
+        } else if line.keys().next_back() == Some(&self.1) {
+            Poll::Ready((&self.0.youngest, YOUNGEST_MAX))
+        } else {
+            Poll::Pending
+        }
     }
 }
 
@@ -76,6 +93,6 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut line = self.0.line.borrow_mut();
         line.remove(&self.1);
-        line.values().next().into_iter().for_each(Waker::wake_by_ref);
+        [line.values().next(), line.values().next_back()].into_iter().flatten().for_each(Waker::wake_by_ref);
     }
 }

@@ -105,6 +105,10 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().shard = None;
     }
 
+    pub(crate) fn drop_link(&mut self, router: usize, id: GroupId) {
+        self.worker(router).handle_link_down(self.now, node(id));
+    }
+
     pub(crate) fn elect(&mut self, id: GroupId) {
         let group = self.groups.get_mut(&id).unwrap();
         group.term.0 += 1;

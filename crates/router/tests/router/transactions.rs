@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Request, TransactionId};
+use waybill_protocol::{Document, GroupId, Request, TransactionId};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose};
+use crate::cluster::{Cluster, Lose, Pending};
 
 fn transfer() -> Vec<WriteOp> {
     vec![add(0, -1), add(1, 1)]
@@ -343,29 +343,49 @@ fn once_a_read_is_known_to_lead_to_a_write_that_write_needs_no_round_trip() {
     assert_eq!(cluster.counts(), [20, 0, 0]);
 }
 
-#[test]
-fn reruns_after_conflicts_start_a_few_at_a_time_and_first_attempts_pass_them() {
+/// Sessions 1 to 20 have each lost a conflict, in that order, and the first statements of their reruns have been sent.
+fn with_reruns() -> (Cluster, Vec<Pending<Result<Vec<Document>>>>) {
     let mut cluster = Cluster::with_stock();
-    let losers: Vec<_> = (1..=12).map(id).collect();
-    for &loser in &losers {
-        read_in(&mut cluster, loser, 0);
+    for session in 1..=20 {
+        read_in(&mut cluster, id(session), 0);
     }
     cluster.run(0, async |client| client.write(add(0, 1)).await).unwrap();
-    for &loser in &losers {
-        assert_rerun(cluster.write_in(0, loser, vec![add(0, 1)]), Code::WriteConflict);
+    for session in 1..=20 {
+        assert_rerun(cluster.write_in(0, id(session), vec![add(0, 1)]), Code::WriteConflict);
     }
-    let rerun = |id: TransactionId| TransactionId { number: id.number + 1, ..id };
-    let reads = Vec::from_iter(losers.iter().map(|&loser| {
-        cluster.start(0, async move |client| client.in_transaction(rerun(loser)).find(find(rawdoc! {})).await)
+    let reads = Vec::from_iter((1..=20).map(|session| {
+        let query = find(rawdoc! { "site": 1, "count": 0 });
+        cluster.start(0, async move |client| client.in_transaction(rerun(session)).find(query).await)
     }));
-    let begun = || reads.iter().take_while(|read| read.is_done()).count();
     cluster.pass(50);
-    cluster.write_in(0, id(20), vec![add(2, 1)]).unwrap();
-    assert_eq!(begun(), 8);
-    cluster.commit(0, rerun(losers[0]), None).unwrap();
+    (cluster, reads)
+}
+
+fn rerun(session: u32) -> TransactionId {
+    TransactionId { number: 2, ..id(session) }
+}
+
+#[test]
+fn reruns_after_conflicts_start_a_few_at_a_time_and_first_attempts_pass_them() {
+    let (mut cluster, reads) = with_reruns();
+    let begun = || reads.iter().filter(|read| read.is_done()).count();
+    cluster.write_in(0, id(30), vec![add(2, 1)]).unwrap();
+    assert_eq!(begun(), 10);
+    cluster.commit(0, rerun(1), None).unwrap();
     cluster.pass(50);
-    assert_eq!(begun(), 9);
-    // The others stay open and idle.
-    cluster.pass(600);
-    assert_eq!(begun(), 12);
+    assert_eq!(begun(), 11);
+    // The others stay open and idle, so their passes lapse, and both ends of the line get new ones.
+    cluster.pass(440);
+    assert!(reads[19].is_done());
+    cluster.pass(100);
+    assert_eq!(begun(), 20);
+}
+
+#[test]
+fn no_rerun_waits_while_a_group_is_without_a_primary() {
+    let (mut cluster, reads) = with_reruns();
+    cluster.lose_primary(G2);
+    cluster.drop_link(0, G2);
+    cluster.pass(50);
+    assert!(reads.iter().all(Pending::is_done));
 }
