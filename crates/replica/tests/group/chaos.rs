@@ -84,6 +84,7 @@ fn run(seed: u64) {
 fn lose_disk(group: &mut Group, member: usize, copy: &Image) {
     let how = group.random.random_range(0..5);
     if how == 0 {
+        group.members[member].disk.0.borrow_mut().is_said_damaged = true;
         return group.replica(member).handle_store_error(StoreError::Damaged("a block".into()));
     }
     if how > 1 {

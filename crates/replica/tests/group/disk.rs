@@ -28,6 +28,8 @@ pub(crate) struct Image {
     pub(crate) has_no_room_aside: bool,
     pub(crate) full: bool,
     pub(crate) overstates_checkpoints: bool,
+    /// The test has told the replica that this store is damaged, and nothing has replaced it since.
+    pub(crate) is_said_damaged: bool,
 }
 
 /// The store is the list of the writes applied to it, so two histories are easy to compare.
@@ -176,12 +178,15 @@ impl ReplicaStore for Disk {
         let staged = std::mem::take(&mut image.staged);
         image.store = decode(&staged[CHECKPOINT_FILE][..files[1].size_bytes as usize]).unwrap();
         image.flushed = image.store.clone();
+        image.is_said_damaged = false;
         Ok(())
     }
 
     fn wipe(&mut self) -> Result<(), StoreError> {
         // A store that is found damaged before anything is committed starts again from the log.
-        assert_eq!(self.0.borrow().store.0.index, LogIndex(0), "every copy here is good");
+        let mut image = self.0.borrow_mut();
+        assert!(std::mem::take(&mut image.is_said_damaged), "every copy here is good");
+        assert_eq!(image.store.0.index, LogIndex(0), "a store that holds writes is replaced, never wiped");
         Ok(())
     }
 
