@@ -179,6 +179,17 @@ def test_an_interrupted_backup_is_no_backup(source, old, tmp_path):
     assert "incomplete" in waybill("restore", "--check", "--from", tmp_path, succeeds=False)
 
 
+def test_a_backup_that_starts_while_its_router_is_down_waits_for_it(source, old, tmp_path):
+    old.shop.things.insert_one({})
+    router = next(process for process in source.processes() if process["kind"] == "router")
+    with contextlib.ExitStack() as stack:
+        with source.killed(router["name"]):
+            backup = stack.enter_context(started("backup", "--uri", f"mongodb://127.0.0.1:{router['port']}/", "--out", tmp_path))
+            wait_for(backup, "cannot reach a server")
+        finish(backup)
+    waybill("restore", "--check", "--from", tmp_path)
+
+
 def test_an_interrupted_restore_shows_nothing_and_expires_nothing(source, target, old, new, tmp_path):
     fill(shard(old.shop.things), 8000)
     old.shop.due.create_index("at", expireAfterSeconds=2)

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_bench::{Caller, Deployment};
+use waybill_bench::{Caller, Deployment, NoServer};
 
 pub(crate) const ADMIN: &str = "admin";
 
@@ -60,6 +60,20 @@ impl Target {
             eprintln!("warning: other users can read a command line; put the password in WAYBILL_PASSWORD");
         }
         Deployment::discover(&self.uri)
+    }
+
+    /// Waits for a router as long as a command would, since a backup is often begun by a timer.
+    pub(crate) fn connect_patiently(&self) -> Result<Deployment> {
+        let may_pass = |error: &&anyhow::Error| error.downcast_ref().is_some_and(|it: &NoServer| it.may_pass);
+        let (began, mut found) = (Instant::now(), self.connect());
+        if let Some(error) = found.as_ref().err().filter(may_pass) {
+            eprintln!("warning: {error}. Trying for {} s.", PATIENCE.as_secs());
+        }
+        while found.as_ref().err().filter(may_pass).is_some() && began.elapsed() < PATIENCE {
+            sleep(RETRY_PAUSE);
+            found = Deployment::discover(&self.uri);
+        }
+        found
     }
 }
 

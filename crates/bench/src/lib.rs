@@ -27,7 +27,7 @@ mod worker;
 
 pub use args::{Args, Workload};
 pub use audit::Audit;
-pub use client::{Caller, Deployment};
+pub use client::{Caller, Deployment, NoServer};
 pub use failure::{Violation, ViolationKind, Violations};
 pub use part::Part;
 pub use record::ErrorCount;

@@ -67,7 +67,7 @@ impl BackupArgs {
     pub fn run(self) -> Result<()> {
         let is_empty = fs::read_dir(&self.out).map_or(!self.out.exists(), |mut entries| entries.next().is_none());
         ensure!(is_empty, "{} is not an empty directory, and a backup overwrites nothing", self.out.display());
-        let deployment = self.target.connect()?;
+        let deployment = self.target.connect_patiently()?;
         let mut attempt = 1;
         let manifest = loop {
             match self.take(&deployment) {

@@ -19,6 +19,7 @@ pub use caller::{Caller, Deployment};
 pub(crate) use error::Error;
 pub(crate) use pool::Pool;
 pub(crate) use session::{ClusterTime, Command, ReadConcern, Session};
+pub use topology::NoServer;
 pub(crate) use topology::{Topology, ask_any};
 pub(crate) use transaction::Outcome;
 pub(crate) use writer::{Sequence, Writer};

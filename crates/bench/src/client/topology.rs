@@ -132,9 +132,17 @@ pub(crate) async fn ask_any(uri: &str, command: &RawDocument) -> anyhow::Result<
     reply.get_str("errmsg").map_or_else(|_| Ok(reply.to_owned()), |message| bail!("{message}"))
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("cannot reach a server ({}); start one, or name it with --uri, adding ?tls=true&tlsCAFile=ca.pem if it uses TLS", .problems.join(", "))]
+pub struct NoServer {
+    problems: Vec<String>,
+    /// Some server seemed to be down, and had not turned us away.
+    pub may_pass: bool,
+}
+
 /// A router that is cut off fails it, and is chosen only if no other answers.
 async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<(Connection, RawDocumentBuf)> {
-    let (mut problems, mut cut_off) = (Vec::new(), None);
+    let (mut problems, mut may_pass, mut cut_off) = (Vec::new(), false, None);
     for host in hosts {
         let mut reply = Vec::new();
         match timeout(CONNECT_TIMEOUT, Connection::open(dialer, host, &mut reply)).await {
@@ -142,12 +150,19 @@ async fn first_hello(dialer: &Dialer, hosts: &[String]) -> anyhow::Result<(Conne
                 hello if hello.get_str("errmsg").is_ok() => cut_off = Some((connection, hello)),
                 hello => return Ok((connection, hello)),
             },
-            Ok(Err(error)) => problems.push(format!("{host}: {error}")),
-            Err(_) => problems.push(format!("{host}: no answer")),
+            Ok(Err(error)) => {
+                use std::io::ErrorKind::*;
+                may_pass |=
+                    matches!(error.kind(), ConnectionRefused | ConnectionReset | UnexpectedEof | HostUnreachable);
+                problems.push(format!("{host}: {error}"));
+            }
+            Err(_) => {
+                may_pass = true;
+                problems.push(format!("{host}: no answer"));
+            }
         }
     }
-    let advice = "start one, or name it with --uri, adding ?tls=true&tlsCAFile=ca.pem if it uses TLS";
-    cut_off.with_context(|| format!("cannot reach a server ({}); {advice}", problems.join(", ")))
+    Ok(cut_off.ok_or(NoServer { problems, may_pass })?)
 }
 
 async fn monitor(topology: Weak<Topology>, index: usize) {
