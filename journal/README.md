@@ -100,3 +100,4 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [A second hunt for requests that stop a group](second-hunt.md)
 - [A third hunt](third-hunt.md)
 - [The last checks](final-checks.md)
+- [An independent check of the promises](independent-check.md)
