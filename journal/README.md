@@ -29,6 +29,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Reads without the shard key](reads-without-the-shard-key.md)
 - [Global indexes that only choose groups](global-indexes.md)
 - [Queries that go to every group](queries-to-every-group.md)
+- [Queries without the shard key, at the full peak](wide-at-the-peak.md)
 - [Entries written first, or in the same transaction](written-first-or-together.md)
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)

@@ -47,6 +47,10 @@ against the document on each use. Keeping the table current would have been anot
 
 We did not try the second without the first. The hubs' threads are still up to 91% full.
 
+**Eight is a guess, and too few where transactions are slow.** In [a later run](wide-at-the-peak.md) three or four overloaded routers took
+hundreds of milliseconds for a move, and their p99 rose in steps of 30 s, which is the longest wait at the turnstile. So there it let
+fewer through than were losing. The limit should grow while reruns succeed, and shrink when they lose again.
+
 ## Turning requests away was a load of its own
 
 In another run, with a tiny cache, two primaries on slow machines served 2,300 pages a second and refused 100,000: routers sent a
