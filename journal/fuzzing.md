@@ -85,5 +85,5 @@ from being read by a primary, which was the point of forging it.
 - Sockets, TLS, HTTP and RocksDB are outside the cores, and are not fuzzed. Nor is `commands` run with a login required.
 - Inputs are at most 4 KiB, and only `inflated` and `regex` enlarge them. `tests/test_limits.py` covers size.
 
-**Open.** Another 42 minutes on `ecd6e18` found one thing, in `messages`: among forged messages, a router sent a collection's
-definition that its group could not decode. We have not found which field was at fault. The other eight targets were clean.
+The latest run, of 42 minutes on `ecd6e18`, found one thing, in `messages`. A forged catalog record gave a move a number above
+any that a group will decode, and the router passed it on. Routers now refuse such a record. No clean hour has followed that fix yet.

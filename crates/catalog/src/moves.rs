@@ -10,9 +10,9 @@
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
-use waybill_protocol::{Document, GroupId, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp};
+use waybill_protocol::{COUNT_MAX, Document, GroupId, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp};
 
-use crate::fields::{array_of, list, number, owned, shared};
+use crate::fields::{array_of, list, malformed, number, owned, shared};
 use crate::{CollectionEntry, Layout, RangeChoice, Stage};
 
 /// Every group is told of these. A read from before the oldest fails.
@@ -261,14 +261,13 @@ impl Moves {
                 time: Timestamp::new(time.time, time.increment),
             })
         };
-        let turn =
-            |turn| -> Result<_> { Ok(Turn { of: MoveId(number(turn, "of")?), version: number(turn, "version")? }) };
+        let turn = |turn| -> Result<_> { Ok(Turn { of: move_id(turn, "of")?, version: number(turn, "version")? }) };
         Ok(Self {
             running: list(document, "running", Move::from_value)?,
             turn: document.get_document("turn").ok().map(turn).transpose()?,
             past: list(document, "past", past)?,
-            last: MoveId(number(document, "last")?),
-            cancelled: MoveId(number(document, "cancelled")?),
+            last: move_id(document, "last")?,
+            cancelled: move_id(document, "cancelled")?,
             by_hand_at: number(document, "byHandAt")?,
             even_over: number(document, "evenOver")?,
             failure: document.get_str("failure").ok().map(str::to_owned),
@@ -294,7 +293,7 @@ impl Move {
     fn from_value(value: RawBsonRef) -> Option<Self> {
         let document = value.as_document()?;
         Some(Self {
-            id: MoveId(number(document, "id").ok()?),
+            id: move_id(document, "id").ok()?,
             leg: number(document, "leg").ok()?,
             donor: GroupId(number(document, "donor").ok()?),
             recipient: GroupId(number(document, "recipient").ok()?),
@@ -307,6 +306,11 @@ impl Move {
     }
 }
 
+/// Groups refuse a definition that has a larger one.
+fn move_id(document: &RawDocument, name: &str) -> Result<MoveId> {
+    Some(number(document, name)?).filter(|&id| id < COUNT_MAX).map(MoveId).ok_or_else(|| malformed(name))
+}
+
 fn with_keys(mut document: RawDocumentBuf, keys: &KeySpan) -> RawDocumentBuf {
     let binary = |bytes| RawBinaryRef { subtype: BinarySubtype::Generic, bytes };
     document.append(cstr!("start"), binary(&keys.start));
@@ -317,4 +321,16 @@ fn with_keys(mut document: RawDocumentBuf, keys: &KeySpan) -> RawDocumentBuf {
 fn keys_in(document: &RawDocument) -> Option<KeySpan> {
     let key = |name| document.get_binary(name).ok().map(|key| Document::copy_from_slice(key.bytes));
     Some(KeySpan { start: key("start")?, end: key("end") })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_with_an_impossible_move_is_malformed() {
+        let read = |last| Moves::from_document(&Moves { last: MoveId(last), ..Moves::default() }.to_document());
+        assert!(read(26).is_ok());
+        assert!(read(26 << 56).is_err());
+    }
 }
