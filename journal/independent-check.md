@@ -47,3 +47,6 @@ The three staged drills passed on the first two commits. On `8633a72`, 3,001 pre
 - That data ends up even, and that a majority has synced at the very moment of a reply.
 - The keys workload met no commit with an unknown outcome, and no counter showed how often it used leases or the router's answers.
 - Commits after `ee257e4`.
+
+**After the last fixes**, others who had written none of this ran three more chaos seeds, once each: 910418 and 353383 on `10b63ff`, and 78853784
+on `e17607f`. They recorded 737,000 operations under 135 faults, with no violation.
