@@ -591,8 +591,12 @@ impl Run<'_, '_, '_> {
     /// The entry, and the document that had the key at the search's time, if the guess at it is right.
     fn guess_holder(&mut self, unique: UniqueKey<'_>) -> Result<Option<(Bytes, DocumentKey, Version)>> {
         let guess = self.source.documents.holders.guess(unique);
-        let has_own_entries = self.source.own.is_some_and(|own| !own.entries.is_empty());
-        let Some(key) = guess.filter(|_| !has_own_entries && !self.is_resumed) else { return Ok(None) };
+        // The transaction may have given the key to another document, or taken this one out of a partial or sparse index.
+        let is_affected =
+            |key| self.source.own.is_some_and(|own| !own.entries.is_empty() || own.edits.contains_key(key));
+        let Some(key) = guess.as_ref().filter(|key| !is_affected(*key) && !self.is_resumed).cloned() else {
+            return Ok(None);
+        };
         let version = self.fetch(&key)?;
         let holds = |body| unique.is_held_by(body) && self.search.collection.shows(body, self.source.time);
         Ok(version

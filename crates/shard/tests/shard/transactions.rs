@@ -263,3 +263,30 @@ fn a_unique_key_is_found_on_whichever_document_had_it_then() {
     primary.pass(100);
     assert!(primary.answer(waiting).is_none());
 }
+
+#[test]
+fn a_hinted_index_lacks_what_the_transaction_has_taken_out_of_it() {
+    let partial =
+        rawdoc! { "key": { "count": 1 }, "name": "i", "unique": true, "partialFilterExpression": { "live": true } };
+    let sparse = rawdoc! { "key": { "live": 1 }, "name": "i", "unique": true, "sparse": true };
+    for (index, live, filter) in [
+        (partial, bson::RawBson::from(true), rawdoc! { "count": 0 }),
+        (sparse, bson::RawBson::Null, rawdoc! { "live": null }),
+    ] {
+        let mut primary = with_stock();
+        primary.write(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "live": live } }));
+        let built = primary.add_index(index);
+        primary.call(built).unwrap();
+        primary.pass(1);
+        let matches = |primary: &mut Primary, transaction: &Transaction| {
+            let query = Query { hint: Some(bytes(rawdoc! { "hint": "i" })), ..query(filter.clone()) };
+            let read = primary.read_request(query, ReadTime::At(transaction.snapshot), Some(transaction));
+            let read = primary.send(Request::Read(read));
+            page(primary.await_answer(read)).documents.len()
+        };
+        let mut transaction = primary.begin();
+        assert_eq!(matches(&mut primary, &transaction), 1);
+        primary.write_in(&mut transaction, update(rawdoc! { "_id": 1 }, rawdoc! { "$unset": { "live": 1 } }));
+        assert_eq!(matches(&mut primary, &transaction), 0);
+    }
+}
