@@ -6,6 +6,8 @@
 pub enum Rule {
     /// A vote is sent only once its prepare record is majority-committed.
     ReplicatePrepare,
+    /// A guess at the holder of a unique key is checked against the document.
+    CheckHolder,
     /// A new primary takes over the locks of prepared transactions.
     InheritLocks,
     /// A group that has refused a transaction never prepares or commits it.
@@ -127,6 +129,7 @@ pub enum Rule {
 impl Rule {
     pub const ALL: &[Rule] = &[
         Rule::ReplicatePrepare,
+        Rule::CheckHolder,
         Rule::InheritLocks,
         Rule::WriteOnceVote,
         Rule::KeepOutcome,

@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 use waybill_document::{KeyRange, Plan, trusted};
-use waybill_protocol::{CollectionId, Document};
+use waybill_protocol::{CollectionId, Document, Rule};
 
 use crate::collections::Index;
 use crate::keys::{DocumentKey, EntryKey};
@@ -43,7 +43,7 @@ impl<'a> UniqueKey<'a> {
     pub(crate) fn is_held_by(&self, body: &Document) -> bool {
         let has_key =
             || self.index.spec.keys(trusted(body)).is_ok_and(|it| matches!(&it.keys[..], [key] if **key == *self.key));
-        body.len() <= DOCUMENT_BYTES_MAX && has_key()
+        body.len() <= DOCUMENT_BYTES_MAX && (has_key() || !Rule::CheckHolder.holds())
     }
 
     pub(crate) fn entry_of(&self, holder: &DocumentKey) -> EntryKey {

@@ -110,6 +110,7 @@ pub(crate) struct Filter {
     pub collection: Collection,
     pub ids: Option<RangeInclusive<i32>>,
     pub site: Option<i32>,
+    pub code: Option<i32>,
     pub tags: Option<RangeInclusive<i32>>,
     pub balance_min: Option<i32>,
     pub balance_max: Option<i32>,
@@ -117,7 +118,7 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub(crate) fn all(collection: Collection) -> Self {
-        Self { collection, ids: None, site: None, tags: None, balance_min: None, balance_max: None }
+        Self { collection, ids: None, site: None, code: None, tags: None, balance_min: None, balance_max: None }
     }
 
     pub(crate) fn one(key: Key, with_site: bool) -> Self {
@@ -152,6 +153,7 @@ impl Filter {
     pub(crate) fn select(&self, key: Key, row: Option<Row>) -> Option<Row> {
         row.filter(|row| {
             self.covers(key)
+                && self.code.is_none_or(|code| code == row.code)
                 && self.tags.as_ref().is_none_or(|tags| tags.contains(&row.tag))
                 && self.balance_min.is_none_or(|least| row.balance >= least)
                 && self.balance_max.is_none_or(|most| row.balance <= most)
@@ -160,8 +162,8 @@ impl Filter {
 
     pub(crate) fn document(&self) -> Document {
         let mut filter = Document::new();
-        let site = self.site.map(|site| site..=site);
-        for (field, range) in [("_id", &self.ids), ("site", &site), ("tag", &self.tags)] {
+        let [site, code] = [self.site, self.code].map(|value| value.map(|value| value..=value));
+        for (field, range) in [("_id", &self.ids), ("site", &site), ("code", &code), ("tag", &self.tags)] {
             match range.as_ref().map(|range| (*range.start(), *range.end())) {
                 Some((low, high)) if low == high => filter.insert(field, low),
                 Some((low, high)) if field == "tag" && high - low == 1 => {

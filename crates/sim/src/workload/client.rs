@@ -61,6 +61,7 @@ impl Client {
             Kind::UpdateBatch => self.update_batch().await,
             Kind::ItemWrite => self.item_write().await,
             Kind::PointRead => self.point_read().await,
+            Kind::UniqueKeyReads => self.unique_key_reads().await,
             Kind::Scan => self.scan().await,
             Kind::FavouritePage => self.favourite_page().await,
             Kind::SnapshotSession => self.snapshot_session().await,

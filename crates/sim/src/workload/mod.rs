@@ -67,6 +67,7 @@ pub(crate) enum Kind {
     UpdateBatch,
     ItemWrite,
     PointRead,
+    UniqueKeyReads,
     Scan,
     FavouritePage,
     SnapshotSession,
@@ -119,6 +120,7 @@ impl Workload {
         kinds.extend(dice.swarm(&[
             ReadOnlyTransaction,
             PointRead,
+            UniqueKeyReads,
             Scan,
             FavouritePage,
             FavouritePage,

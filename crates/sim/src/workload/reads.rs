@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bson::{Bson, Document, doc};
 
-use super::{Client, TAGS};
+use super::{CODES, Client, TAGS};
 use crate::client::{DATABASE, Transaction};
 use crate::coverage::Path;
 use crate::dice::millis;
@@ -39,6 +39,18 @@ impl Client {
         let filter = self.any_filter();
         let index = self.begin(Operation { fresh: true, ..Operation::default() });
         self.find(index, View::Fresh, filter).await.map(drop)
+    }
+
+    /// Asks for one key several times, so that it changes hands between the reads.
+    pub(super) async fn unique_key_reads(&mut self) -> Result<(), Violation> {
+        let filter = self.filter_by_unique_key();
+        for _ in 0..4 {
+            let index = self.begin(Operation { fresh: true, ..Operation::default() });
+            if self.find(index, View::Fresh, filter.clone()).await?.is_none() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Every client has the same few favourites, so that groups are asked for one page again and again.
@@ -92,14 +104,21 @@ impl Client {
         let dice = &mut self.driver.dice;
         let all = Filter::all(dice.pick(&[Collection::Accounts, Collection::Accounts, Collection::Items]));
         let tag = dice.within(0..TAGS);
-        match dice.within(0..7) {
+        match dice.within(0..9) {
             0 | 1 => all,
             2 => Filter { tags: Some(tag..=tag), ..all },
             3 => Filter { tags: Some(tag..=tag + 2), ..all },
             4 => Filter { site: Some(dice.within(0..3)), ..all },
             5 => Filter { ids: Some(account.id..=account.id + dice.within(0..4)), ..all },
-            _ => Filter::one(account, true),
+            6 => Filter::one(account, true),
+            _ => self.filter_by_unique_key(),
         }
+    }
+
+    /// A site's codes pass from one item to another.
+    fn filter_by_unique_key(&mut self) -> Filter {
+        let dice = &mut self.driver.dice;
+        Filter { site: Some(dice.within(0..3)), code: Some(dice.within(0..CODES)), ..Filter::all(Collection::Items) }
     }
 
     /// Returns the documents, unless the cursor failed before its end.
