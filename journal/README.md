@@ -31,6 +31,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Queries that go to every group](queries-to-every-group.md)
 - [Queries without the shard key, at the full peak](wide-at-the-peak.md)
 - [Entries written first, or in the same transaction](written-first-or-together.md)
+- [Writes whose keepers are all down](lost-keepers.md)
 - [Routers' clocks run at half speed after a jump](clocks-after-an-election.md)
 - [Writing one document without its shard key](writes-without-the-shard-key.md)
 - [Changing a shard key](changing-a-shard-key.md)

@@ -6,7 +6,7 @@ customer; see [honest generators](honest-generators.md).
 
 **The paper design** kept an entry for each document in a hidden, sharded collection. A read would fetch the documents that the
 entries named and test each. Dead entries would be cleaned one at a time, with proofs that expire so that cleaning could not race a
-late write. We kept its two rules: the entry is written first and the document commits above it, and each value has two keepers.
+late write. We kept its two rules: the entry is written first and the document commits above it, and each value has two keepers ([now three](lost-keepers.md)).
 We changed the rest, for these reasons. None of the alternatives here was built; [the one real trade-off](written-first-or-together.md) was.
 
 ## An entry chooses a group, not a document

@@ -189,9 +189,11 @@ def test_a_router_with_an_old_route_misses_nothing(orders, db, cluster):
         assert ids(stale.find({"customer": "new"})) == [900]
 
 
-def test_inserts_go_on_while_a_keeper_has_no_primary(orders, cluster):
-    elsewhere = [n for n, group in enumerate(locate(orders, ({"_id": 1000 + n} for n in range(100)))) if group != "g0"]
-    members = [process["pid"] for process in cluster.processes() if process.get("group") == "g0"]
+@pytest.mark.parametrize("stopped", [{"g0"}, {"g0", "g1"}], ids=["one", "two"])
+def test_inserts_go_on_while_a_keeper_has_no_primary(orders, cluster, stopped):
+    groups = locate(orders, ({"_id": 1000 + n} for n in range(100)))
+    elsewhere = [n for n, group in enumerate(groups) if group not in stopped]
+    members = [process["pid"] for process in cluster.processes() if process.get("group") in stopped]
     try:
         for pid in members:
             os.kill(pid, signal.SIGSTOP)

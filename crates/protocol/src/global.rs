@@ -1,8 +1,8 @@
 //! Global secondary indexes, which tell a router which groups a query need not ask.
 //!
 //! An entry says that a document with some shard key *may* have some index key. Entries are spread over the groups by
-//! the hash of the index's first field, and a group that stores them is their *keeper*. Each value has two keepers: a
-//! writer *posts* to either, so that one election stops no insert, and a reader asks both.
+//! the hash of the index's first field, and a group that stores them is their *keeper*. Each value has three keepers: a
+//! writer *posts* to any one, so that no two groups can stop an insert in another, and a reader asks them all.
 //!
 //! Invariant: if a document has a key at some time, a lookup at that time finds its entry. The entry is
 //! majority-committed before the document is, and the document commits at a later time than any lookup that missed it.
@@ -32,6 +32,10 @@ pub struct GlobalIndex {
     pub keepers: Vec<GroupId>,
 }
 
+/// The groups that may store one value's entries. A generation with only two keepers names the first again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Keepers([GroupId; 3]);
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GlobalEntry {
     pub key: Bytes,
@@ -44,7 +48,7 @@ pub struct GlobalEntry {
 /// What must be stored before a document may be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Posting {
-    pub keepers: [GroupId; 2],
+    pub keepers: Keepers,
     pub generation: IndexId,
     /// Absent for an *irregular* document: one with an array on an indexed path, or with keys that are too long. The
     /// keeper then stops answering for the generation.
@@ -96,9 +100,9 @@ pub struct IndexTraffic {
 
 impl GlobalIndex {
     /// For a value as `KeyPattern::leading_values_of` gives it.
-    pub fn keepers_of(&self, value: &[u8]) -> [GroupId; 2] {
+    pub fn keepers_of(&self, value: &[u8]) -> Keepers {
         let place = (xxh3_64(value) % self.keepers.len() as u64) as usize;
-        [self.keepers[place], self.keepers[(place + 1) % self.keepers.len()]]
+        Keepers([0, 1, 2].map(|step| self.keepers[(place + step) % self.keepers.len()]))
     }
 
     /// Sorted. There are none for a document that the index leaves out, or whose first indexed field is null or missing:
@@ -127,6 +131,13 @@ impl GlobalIndex {
     pub fn posting_of(&self, entry: GlobalEntry) -> Posting {
         let value = &entry.key[..entry.key.len().min(entry.value_bytes.into())];
         Posting { keepers: self.keepers_of(value), generation: self.generation, entry: Some(entry) }
+    }
+}
+
+impl Keepers {
+    /// Two or three, in the order that writers try them.
+    pub fn groups(&self) -> &[GroupId] {
+        if self.0[2] == self.0[0] { &self.0[..2] } else { &self.0 }
     }
 }
 

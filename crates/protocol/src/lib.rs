@@ -29,7 +29,8 @@ pub use codec::{
 pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement, Survivors, Tally};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
 pub use global::{
-    Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Lookup, Post, Posting, PostingDigest,
+    Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Keepers, Lookup, Post, Posting,
+    PostingDigest,
 };
 pub use ids::{
     Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId, SessionId, Term,

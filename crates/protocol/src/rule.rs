@@ -92,8 +92,8 @@ pub enum Rule {
     WriteAbovePosting,
     /// A transaction commits at a later time than its entries' keepers'.
     SealAbovePosting,
-    /// A lookup asks both of a value's keepers.
-    AskBothKeepers,
+    /// A lookup asks every one of a value's keepers.
+    AskEveryKeeper,
     /// A lookup raises its keeper's clock.
     LookupRaisesClock,
     /// A fresh lookup is answered only by a keeper that has confirmed that it still leads.
@@ -172,7 +172,7 @@ impl Rule {
         Rule::PostBeforeInserting,
         Rule::WriteAbovePosting,
         Rule::SealAbovePosting,
-        Rule::AskBothKeepers,
+        Rule::AskEveryKeeper,
         Rule::LookupRaisesClock,
         Rule::ConfirmKeeper,
         Rule::LookUpAgain,

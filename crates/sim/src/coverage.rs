@@ -105,6 +105,7 @@ paths! {
     // Where indexes are global.
     Posted,
     PostedToSecondKeeper,
+    PostedToThirdKeeper,
     PostingDemanded,
     LookedUp,
     LookupRefused,

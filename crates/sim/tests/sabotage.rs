@@ -55,7 +55,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::PostBeforeInserting
         | Rule::WriteAbovePosting
         | Rule::SealAbovePosting
-        | Rule::AskBothKeepers
+        | Rule::AskEveryKeeper
         | Rule::LookupRaisesClock
         | Rule::LookUpAgain
         | Rule::OwnersAtReadTime

@@ -14,6 +14,7 @@ scripts!(
     rollback,
     deposed_primary,
     deposed_keeper,
+    lost_keepers,
     new_generation,
     retiring_generation,
     inherited_prepare,

@@ -32,9 +32,10 @@ const RESHAPING_PATHS: [Path; 12] = [
     Path::PredecessorStopped,
 ];
 
-const GLOBAL_INDEX_PATHS: [Path; 9] = [
+const GLOBAL_INDEX_PATHS: [Path; 10] = [
     Path::Posted,
     Path::PostedToSecondKeeper,
+    Path::PostedToThirdKeeper,
     Path::PostingDemanded,
     Path::LookedUp,
     Path::LookupRefused,

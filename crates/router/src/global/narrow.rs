@@ -16,7 +16,9 @@ use futures::future::try_join_all;
 use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Groups, Phase, Route};
 use waybill_document::{Candidate, Filter, KeyRange, Sort, field, plan, trusted};
-use waybill_protocol::{Document, Entries, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp};
+use waybill_protocol::{
+    Document, Entries, GroupId, IndexId, Keepers, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp,
+};
 
 use super::misses::QueryKind;
 use crate::error::{Fault, unexpected_reply};
@@ -25,7 +27,7 @@ use crate::{Operation, Worker};
 
 /// More entries than there are groups would point to most of them. This is for small clusters.
 const ENTRIES_AMPLE: usize = 32;
-/// Each listed value costs two requests.
+/// Each listed value costs three requests.
 const GROUPS_PER_VALUE: usize = 4;
 const SECOND_TRY_GROWTH: usize = 3;
 
@@ -45,7 +47,7 @@ pub(crate) struct Narrowing {
 
 /// One value of the index's first field.
 struct Value {
-    keepers: [GroupId; 2],
+    keepers: Keepers,
     ranges: Vec<KeyRange>,
 }
 
@@ -95,7 +97,7 @@ impl Narrowing {
         };
         let values: Vec<_> = values.into_iter().map(value).collect();
         // The query must not come to wait for an election that it could have ignored.
-        if !values.iter().flat_map(|value| &value.keepers).all(|keeper| targets.contains(keeper)) {
+        if !values.iter().flat_map(|value| value.keepers.groups()).all(|keeper| targets.contains(keeper)) {
             return None;
         }
         let entries_max = targets.len().max(ENTRIES_AMPLE);
@@ -159,7 +161,7 @@ impl Narrowing {
         };
         let mut groups = owners(route, &found, keys.as_ref(), owned_at);
         // Some group must still check the query, and the time.
-        groups.extend(groups.is_empty().then_some(self.values[0].keepers[0]));
+        groups.extend(groups.is_empty().then_some(self.values[0].keepers.groups()[0]));
         let time = found.iter().map(|entries| entries.time).min().ok_or_else(unexpected_reply)?;
         Ok(Some(Candidates { groups, keys, time }))
     }
@@ -193,8 +195,11 @@ impl Narrowing {
         entries: usize,
         keys: &KeyRange,
     ) -> Result<Option<Vec<Entries>>, Fault> {
-        let asks = self.values.iter().flat_map(|value| value.keepers.map(|keeper| (keeper, &value.ranges)));
-        let asks = asks.step_by(if Rule::AskBothKeepers.holds() { 1 } else { 2 }).map(async |(keeper, ranges)| {
+        let asks = self.values.iter().flat_map(|value| {
+            let keepers = value.keepers.groups().iter().take(if Rule::AskEveryKeeper.holds() { usize::MAX } else { 2 });
+            keepers.map(|&keeper| (keeper, &value.ranges))
+        });
+        let asks = asks.map(async |(keeper, ranges)| {
             let lookup = Lookup {
                 collection: route.reference(),
                 generation: self.generation,

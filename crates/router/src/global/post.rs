@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join_all};
 use rustc_hash::FxHashSet;
-use waybill_catalog::Route;
+use waybill_catalog::{Groups, Route};
 use waybill_document::{WorkMeter, trusted};
 use waybill_protocol::{Change, GroupId, Post, Posting, PostingDigest, Request, Statement};
 
 use crate::Operation;
 use crate::error::Fault;
 
-/// After this long without an answer from the first keeper, the second is tried too.
+/// After this long without an answer from one keeper, the next is tried too.
 const KEEPER_PATIENCE: Duration = Duration::from_millis(30);
 const POSTINGS_PER_REQUEST_MAX: usize = 256;
 const REMEMBERED_MAX: usize = 1 << 16;
@@ -52,7 +52,7 @@ impl Poster {
         }
         let batches =
             postings.chunk_by(|a, b| a.keepers == b.keepers).flat_map(|it| it.chunks(POSTINGS_PER_REQUEST_MAX));
-        try_join_all(batches.map(|batch| post_to_either(operation, &route, batch))).await?;
+        try_join_all(batches.map(|batch| post_to_any(operation, &route, batch))).await?;
 
         operation.worker.process().postings.add(postings.len() as u64);
         let mut posted = self.0.borrow_mut();
@@ -64,22 +64,31 @@ impl Poster {
     }
 }
 
-async fn post_to_either(operation: &Operation, route: &Arc<Route>, postings: &[Posting]) -> Result<(), Fault> {
-    let (worker, [mut first, mut second]) = (&operation.worker, postings[0].keepers);
+async fn post_to_any(operation: &Operation, route: &Arc<Route>, postings: &[Posting]) -> Result<(), Fault> {
+    let (worker, mut keepers) = (&operation.worker, Groups::from_slice(postings[0].keepers.groups()));
     let now = worker.now().instant;
-    if worker.0.links.borrow().is_silent(now, first) {
-        (first, second) = (second, first);
+    keepers.sort_by_key(|&keeper| worker.0.links.borrow().is_silent(now, keeper));
+    post_in_turn(operation, route, postings, &keepers).await
+}
+
+/// Turns to the rest if the first keeper fails or is slow, and takes whichever answers first.
+async fn post_in_turn(
+    operation: &Operation,
+    route: &Arc<Route>,
+    postings: &[Posting],
+    keepers: &[GroupId],
+) -> Result<(), Fault> {
+    let (worker, post) = (&operation.worker, Post { collection: route.reference(), postings: postings.to_vec() });
+    let mut first = pin!(async { operation.ask(route, keepers[0], Request::Post(post)).await.map(drop) });
+    if keepers.len() == 1 {
+        return first.await;
     }
-    let post_to = async |keeper: GroupId| {
-        let post = Post { collection: route.reference(), postings: postings.to_vec() };
-        operation.ask(route, keeper, Request::Post(post)).await.map(drop)
-    };
-    let mut first = pin!(post_to(first));
-    match worker.until(now + KEEPER_PATIENCE, first.as_mut()).await {
-        Some(Err(Fault::Failed(_))) => Box::pin(post_to(second)).await,
+    let rest = || Box::pin(post_in_turn(operation, route, postings, &keepers[1..]));
+    match worker.until(worker.now().instant + KEEPER_PATIENCE, first.as_mut()).await {
+        Some(Err(Fault::Failed(_))) => rest().await,
         Some(result) => result,
-        None => match select(first, Box::pin(post_to(second))).await {
-            Either::Left((Err(Fault::Failed(_)), second)) => second.await,
+        None => match select(first, rest()).await {
+            Either::Left((Err(Fault::Failed(_)), rest)) => rest.await,
             Either::Right((Err(Fault::Failed(_)), first)) => first.await,
             Either::Left((result, _)) | Either::Right((result, _)) => result,
         },

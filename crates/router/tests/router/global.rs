@@ -60,7 +60,7 @@ fn a_transaction_looks_for_its_own_entries_only_where_a_keeper_proves_that_it_le
         Request::LookUp(lookup) => Some(matches!(lookup.time, ReadTime::Fresh { .. })),
         _ => None,
     });
-    assert_eq!(is_fresh.collect::<Vec<_>>(), [true; 2]);
+    assert_eq!(is_fresh.collect::<Vec<_>>(), [true; 3]);
 }
 
 #[test]
@@ -108,8 +108,8 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
         cluster.run(0, async move |client| client.write_all((0..2000).map(order).collect(), false).await).unwrap();
 
         let page = Find { limit: Some(20), ..first_two_orders() };
-        // Two keepers, and then a group for each entry at most. A page reads three more than it needs.
-        for (query, rows, requests_max) in [(page, 20, 2 + 23), (find(rawdoc! { "customer": 0 }), 3, 2 + 3)] {
+        // Three keepers, and then a group for each entry at most. A page reads three more than it needs.
+        for (query, rows, requests_max) in [(page, 20, 3 + 23), (find(rawdoc! { "customer": 0 }), 3, 3 + 3)] {
             cluster.requests.clear();
             assert_eq!(cluster.run(0, async |client| client.find(query).await).unwrap().len(), rows);
             let asked = cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Read(_) | Request::LookUp(_)));

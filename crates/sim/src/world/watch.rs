@@ -311,7 +311,10 @@ impl World {
 
 fn global_path_of(request: &Request, to: GroupId) -> Option<Path> {
     match request {
-        Request::Post(post) => (post.postings.first()?.keepers[0] != to).then_some(Path::PostedToSecondKeeper),
+        Request::Post(post) => {
+            let place = post.postings.first()?.keepers.groups().iter().position(|&keeper| keeper == to)?;
+            [None, Some(Path::PostedToSecondKeeper), Some(Path::PostedToThirdKeeper)][place]
+        }
         Request::Read(read) => field(trusted(read.query.hint.as_ref()?), "until").map(|_| Path::PageCutOff),
         Request::Install(install) => {
             let (newest, others) = install.collection.global_indexes.split_last()?;
