@@ -11,6 +11,7 @@ from pathlib import Path
 
 import bson
 import pytest
+from bson.raw_bson import RawBSONDocument
 from harness import locate, shard
 from pymongo import MongoClient
 from tools import awkward_documents, contents, definition, waybill
@@ -92,6 +93,20 @@ def test_a_document_that_json_would_change_is_reported(uri, db, tmp_path):
     db.things.insert_many([{"_id": 1}, {"_id": 2, "a": {"$numberInt": "7"}}])
     said = waybill("export", "--uri", uri, "-d", db.name, "-c", "things", "-o", tmp_path / "a.json", succeeds=False)
     assert "_id 2: JSON cannot hold it" in said
+
+
+def test_a_repeated_field_is_refused_and_never_lost(uri, db, tmp_path):
+    both = bson.encode({"n": {"$gt": 0}, "m": {"$lt": 9}}).replace(b"\x03m\0", b"\x03n\0")
+    db.command("create", "checked", validator=RawBSONDocument(both))
+    db.plain.insert_one({})
+    said = waybill("export", "--uri", uri, "-d", db.name, "-o", tmp_path, succeeds=False)
+    assert f"the metadata of {db.name}.checked: it repeats a field's name" in said
+    assert [path.name for path in (tmp_path / db.name).glob("*.metadata.json")] == ["plain.metadata.json"]
+
+    (tmp_path / "in.json").write_text('{"_id": 1, "a": [{"n": 1, "n": 2}]}\n{"_id": 2}\n')
+    said = waybill("import", "--uri", uri, "-d", db.name, "-c", "read", "--from", tmp_path / "in.json", succeeds=False)
+    assert "line 1" in said and 'the field "n" is repeated' in said
+    assert db.read.find_one({"_id": 1}) is None
 
 
 @pytest.mark.skipif("WAYBILL_TEST_MONGODB" not in os.environ, reason="needs MongoDB and its tools")

@@ -2,8 +2,9 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf};
-use serde::Deserialize;
-use serde_json::Value;
+use serde::de::{Error as _, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::{Map, Value};
 
 /// Room for the deepest document, with the wrappers around its values. It bounds the parser's stack.
 const DEPTH_MAX: usize = 210;
@@ -23,7 +24,7 @@ pub(crate) fn parse(text: &[u8]) -> Result<Value> {
     ensure!(depth(text) <= DEPTH_MAX, "it is nested more than {DEPTH_MAX} deep");
     let mut parser = serde_json::Deserializer::from_slice(text);
     parser.disable_recursion_limit();
-    let value = Value::deserialize(&mut parser)?;
+    let Unrepeated(value) = Unrepeated::deserialize(&mut parser)?;
     parser.end()?;
     Ok(value)
 }
@@ -43,6 +44,72 @@ pub(crate) fn write(document: &RawDocument) -> Result<String> {
     };
     read(written.as_bytes()).ok().filter(is_same).context("JSON cannot hold it exactly; export it as BSON")?;
     Ok(written)
+}
+
+/// Fails for a document that repeats a field's name, since the result would keep only the last.
+pub(crate) fn editable(raw: &RawDocument) -> Result<Document> {
+    let document = Document::try_from(raw)?;
+    let is_whole = RawDocumentBuf::try_from(&document)?.as_bytes().len() == raw.as_bytes().len();
+    ensure!(is_whole, "it repeats a field's name, which JSON cannot hold");
+    Ok(document)
+}
+
+/// A value in which no object repeats a name. Parsed as a plain `Value`, such an object would lose a field.
+struct Unrepeated(Value);
+
+struct UnrepeatedVisitor;
+
+impl<'de> Deserialize<'de> for Unrepeated {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        input.deserialize_any(UnrepeatedVisitor).map(Self)
+    }
+}
+
+impl<'de> Visitor<'de> for UnrepeatedVisitor {
+    type Value = Value;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("any JSON value")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> Result<Value, A::Error> {
+        let mut fields = Map::new();
+        while let Some((name, Unrepeated(value))) = input.next_entry::<String, _>()? {
+            if fields.contains_key(&name) {
+                return Err(A::Error::custom(format_args!("the field {name:?} is repeated")));
+            }
+            fields.insert(name, value);
+        }
+        Ok(fields.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<Value, A::Error> {
+        std::iter::from_fn(|| input.next_element().transpose()).map(|it| it.map(|Unrepeated(value)| value)).collect()
+    }
+
+    fn visit_unit<E>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Value, E> {
+        Ok(value.into())
+    }
 }
 
 fn depth(text: &[u8]) -> usize {

@@ -98,7 +98,11 @@ impl Export<'_> {
             let ending = if self.format == Format::Bson { ".bson" } else { ".jsonl" };
             self.write_file(&path(ending), |output| self.write_documents(client, definition, output))?;
         }
-        self.write_file(&path(METADATA), |output| Ok(output.write_all(write_metadata(definition)?.as_bytes())?))
+        match write_metadata(definition) {
+            Ok(text) => self.write_file(&path(METADATA), |output| Ok(output.write_all(text.as_bytes())?))?,
+            Err(problem) => self.problems.report(format_args!("the metadata of {}", definition.namespace()), problem),
+        }
+        Ok(())
     }
 
     fn write_documents(&self, client: &mut Client, definition: &Definition, output: &mut dyn Write) -> Result<()> {

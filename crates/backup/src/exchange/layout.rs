@@ -75,12 +75,12 @@ pub(super) fn find_metadata(directory: &Path, stem: &str) -> Option<PathBuf> {
 
 /// `shardKey` is our own addition, which mongorestore ignores.
 pub(super) fn write_metadata(definition: &Definition) -> Result<String> {
-    let indexes = definition.indexes.iter().map(bson::Document::try_from).collect::<Result<Vec<_>, _>>()?;
+    let indexes = definition.indexes.iter().map(|index| json::editable(index)).collect::<Result<Vec<_>>>()?;
     let mut metadata = doc! {
         "indexes": indexes,
         "collectionName": &definition.name,
         "type": &definition.kind,
-        "options": bson::Document::try_from(&definition.options)?,
+        "options": json::editable(&definition.options)?,
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
     metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
