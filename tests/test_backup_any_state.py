@@ -281,19 +281,40 @@ def test_a_restore_replaces_a_view_with_a_collection(pair, old, tmp_path):
         ({"indexes": [{"key": {"a": 1}, "name": "one"}, {"key": {"b": 1}, "name": "one"}]}, "same name"),
         ({"shard_key": {"site": 1}, "indexes": [{"key": {"n": 1}, "name": "one", "unique": True}]}, "shard key"),
         ({"options": {"validator": {"$nothing": 1}}}, "$nothing"),
+        ({"options": {"viewOn": "other", "pipeline": [{"$nothing": 1}]}}, "$nothing"),
+        ({"options": {"viewOn": "other", "pipeline": [{"$out": "copy"}]}}, "only read"),
     ],
 )
 def test_the_check_finds_what_a_restore_would_refuse(pair, old, tmp_path, change, complaint):
     """No cluster holds such things now, but backups outlive the releases that made them."""
     old.shop.things.insert_many({"site": 1, "n": number, "tags": [1, 2]} for number in range(2))
     waybill("backup", "--uri", pair[0].uri, "--out", tmp_path)
-    path, sums = tmp_path / "manifest.json", tmp_path / "SHA256SUMS"
+    said = check_altered(tmp_path, "collections", change)
+    assert "shop.things cannot be restored" in said and complaint in said
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [({"roles": [{"role": "pilot", "db": "shop"}]}, "roles"), ({"credentials": {}}, "SCRAM"), ({"user": ""}, "name")],
+)
+def test_the_check_finds_a_user_that_a_restore_would_refuse(pair, old, tmp_path, change, complaint):
+    old.shop.command("createUser", "ada", pwd="secret", roles=["read"])
+    try:
+        waybill("backup", "--uri", pair[0].uri, "--out", tmp_path)
+    finally:
+        old.shop.command("dropUser", "ada")
+    said = check_altered(tmp_path, "users", change)
+    assert "@shop cannot be restored" in said and complaint in said
+
+
+def check_altered(backup, part, change):
+    """Changes the first of a backup's collections or users, and gives the check's complaint."""
+    path, sums = backup / "manifest.json", backup / "SHA256SUMS"
     manifest, old_sum = json.loads(path.read_text()), hashlib.sha256(path.read_bytes()).hexdigest()
-    manifest["collections"][0].update(change)
+    manifest[part][0].update(change)
     path.write_text(json.dumps(manifest))
     sums.write_text(sums.read_text().replace(old_sum, hashlib.sha256(path.read_bytes()).hexdigest()))
-    said = waybill("restore", "--check", "--from", tmp_path, succeeds=False)
-    assert "shop.things cannot be restored" in said and complaint in said
+    return waybill("restore", "--check", "--from", backup, succeeds=False)
 
 
 @pytest.mark.parametrize("url", ["s3://bucket/monday", "gs://bucket/x", "file:///tmp/x", "s3:/bucket/monday"])

@@ -15,6 +15,7 @@ mod layout;
 mod lists;
 mod lookup;
 mod moves;
+mod namespace;
 mod options;
 mod rename;
 mod role;
@@ -32,13 +33,14 @@ pub use indexes::{IndexChoice, IndexEntry};
 pub use layout::{Layout, Range, RangeChoice};
 pub use lookup::LookupFields;
 pub use moves::{Move, Moves, Turn};
+pub use namespace::{check_namespace, database_of};
 pub use options::Modification;
 pub use rename::{Arrival, Departure, Replaced};
 pub use role::{ADMIN_DATABASE, Action, Role};
 pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use system::SystemCollection;
-pub use user::{User, UserName};
+pub use user::{OPERATOR, User, UserName};
+pub use view::View;
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";
-pub use view::View;

@@ -10,6 +10,11 @@ use waybill_scram::{MECHANISM, Verifier, from_base64, to_base64};
 use crate::fields::{array_of, list, malformed, number, shared};
 use crate::{Action, Role};
 
+/// The user that a cluster's own tools log in as. It is not in the catalog, and has every privilege.
+pub const OPERATOR: &str = "__operator";
+
+const NAME_BYTES_MAX: usize = 512;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     pub name: UserName,
@@ -33,6 +38,15 @@ impl UserName {
         Self { database: database.into(), user: user.into() }
     }
 
+    /// Whether a user may be created under it.
+    pub fn check(&self) -> Result<()> {
+        if (1..=NAME_BYTES_MAX).contains(&self.user.len()) && !self.user.contains('\0') && self.user != OPERATOR {
+            return Ok(());
+        }
+        let message = format!("a user's name has from 1 to {NAME_BYTES_MAX} bytes, and is not {OPERATOR}");
+        Err(Error::new(Code::BadValue, message))
+    }
+
     /// The `_id` of the user's document. A database's name has no dot, so this is unambiguous.
     pub fn key(&self) -> String {
         format!("{}.{}", self.database, self.user)
@@ -46,6 +60,9 @@ impl fmt::Display for UserName {
 }
 
 impl User {
+    pub const ROLES_MAX: usize = 1000;
+    pub const CUSTOM_DATA_BYTES_MAX: usize = 64 << 10;
+
     pub fn may(&self, action: Action, database: &str) -> bool {
         self.roles.iter().any(|role| role.allows(action, database))
     }
@@ -111,10 +128,15 @@ impl User {
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self> {
+        Ok(Self { revision: number(document, "revision")?, ..Self::from_description(document)? })
+    }
+
+    /// Reads what `usersInfo` shows when it is asked for credentials.
+    pub fn from_description(document: &RawDocument) -> Result<Self> {
         Ok(Self {
             name: UserName::new(document.get_str("user")?, document.get_str("db")?),
             id: document.get_binary("userId")?.bytes.try_into().map_err(|_| malformed("userId"))?,
-            revision: number(document, "revision")?,
+            revision: 0,
             verifier: Self::read_credentials(document.get_document("credentials")?)?,
             roles: list(document, "roles", |role| {
                 let role = role.as_document()?;

@@ -3,12 +3,14 @@
 //! A view has no documents and no groups. It is kept in the options of an entry that is `Dropped`, so to everything
 //! that moves, measures or serves collections, its name is simply unused.
 
-use bson::{RawDocument, RawDocumentBuf};
-use waybill_document::{Result, trusted};
+use bson::{RawArrayBuf, RawDocument, RawDocumentBuf};
+use waybill_document::{
+    Access, Code, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces, trusted,
+};
 use waybill_protocol::Document;
 
 use crate::fields::{list, shared};
-use crate::{CollectionEntry, Stage};
+use crate::{CollectionEntry, Stage, check_namespace, database_of};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
@@ -20,11 +22,34 @@ pub struct View {
 impl View {
     /// As `listCollections` shows it.
     pub fn to_options(&self) -> RawDocumentBuf {
-        let pipeline: bson::RawArrayBuf = self.stages.iter().map(|stage| trusted(stage)).collect();
+        let pipeline: RawArrayBuf = self.stages.iter().map(|stage| trusted(stage)).collect();
         bson::rawdoc! { "viewOn": self.source.as_str(), "pipeline": pipeline }
     }
 
-    fn from_options(options: &RawDocument) -> Result<Self> {
+    /// Whether it may be defined under this name. The time and the resources are only for parsing its stages.
+    pub fn check(&self, namespace: &str, time: UpdateContext, resources: Resources) -> Result<()> {
+        let database = database_of(namespace);
+        let source = format!("{database}.{}", self.source);
+        check_namespace(namespace).and_then(|()| check_namespace(&source))?;
+        // Whoever may read a view's database may read all that the view does.
+        let mut reached = namespaces(database, self.stages.iter().map(|stage| trusted(stage)));
+        reached.push((source.clone(), Access::Read));
+        let is_open = |name: &str| database_of(name) == database && !name[database.len()..].starts_with(".system.");
+        if let Some((name, _)) = reached.iter().find(|(name, access)| *access != Access::Read || !is_open(name)) {
+            let message = format!("a view may only read the ordinary collections of its own database, not use {name}");
+            return Err(Error::new(Code::OptionNotSupportedOnView, message));
+        }
+
+        let (variables, mut stages) = (Variables::new(None, time)?, RawArrayBuf::new());
+        for stage in &self.stages {
+            stages.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
+        }
+        let database = database.to_owned();
+        let environment = Environment { database, resources, seed: 0.into(), given: Default::default() };
+        Pipeline::parse(Some(&source), &stages, environment).map(drop)
+    }
+
+    pub fn from_options(options: &RawDocument) -> Result<Self> {
         let stages = list(options, "pipeline", |stage| stage.as_document().map(shared))?;
         Ok(Self { source: options.get_str("viewOn")?.to_owned(), stages })
     }

@@ -1,7 +1,7 @@
 //! Finding, with no cluster, whatever a restore would refuse.
 //!
 //! Each collection is defined by the catalog's own code, in the order that a restore uses, and each document is put to
-//! the tests that a group puts an insert to.
+//! the tests that a group puts an insert to. Views and users are read and checked by the catalog's code too.
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -10,11 +10,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
-use waybill_catalog::{CollectionEntry, Layout, SystemCollection};
-use waybill_document::{EntryBytes, Error, IndexSpec, KeyPattern, check_stored, encode_id, field, show};
+use waybill_catalog::{CollectionEntry, Layout, SystemCollection, User, View, check_namespace};
+use waybill_document::{
+    EntryBytes, Error, IndexSpec, KeyPattern, Resources, UpdateContext, check_stored, encode_id, field, show,
+};
 
 use super::checksums::Sums;
-use super::manifest::{Collection, DataFile, Manifest};
+use super::manifest::{Collection, DataFile, Manifest, plain};
 use super::verify::read_file;
 use crate::definition::Definition;
 use crate::progress::Progress;
@@ -59,17 +61,36 @@ pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs:
             share(&collection.files, jobs, |_| Ok(()), check).map(drop)
         })
     };
+    for user in plain(&manifest.users) {
+        let [name, database] = ["user", "db"].map(|field| user.get_str(field).unwrap_or_default());
+        check_user(&user).with_context(|| format!("the user {name}@{database} cannot be restored"))?;
+    }
     progress.show_during("Verifying", || {
-        let mut collections = manifest.collections.iter().filter(|collection| !collection.definition().is_view());
-        collections.try_for_each(|collection| {
-            let what = || format!("{} cannot be restored", collection.definition().namespace());
-            rehearse_one(collection).with_context(what)
+        manifest.collections.iter().try_for_each(|collection| {
+            let definition = collection.definition();
+            let checked = if definition.is_view() { check_view(&definition) } else { rehearse_one(collection) };
+            checked.with_context(|| format!("{} cannot be restored", definition.namespace()))
         })
     })
 }
 
+fn check_user(description: &RawDocument) -> Result<()> {
+    let user = User::from_description(description).map_err(plainly)?;
+    user.name.check().map_err(plainly)?;
+    ensure!(user.roles.len() <= User::ROLES_MAX, "it has too many roles");
+    ensure!(user.custom_data.unwrap_or_default().len() <= User::CUSTOM_DATA_BYTES_MAX, "its customData is too long");
+    Ok(())
+}
+
+fn check_view(definition: &Definition) -> Result<()> {
+    let time = UpdateContext { now: bson::DateTime::now(), timestamp: bson::Timestamp { time: 0, increment: 0 } };
+    let view = View::from_options(&definition.options);
+    view.and_then(|view| view.check(&definition.namespace(), time, Resources::default())).map_err(plainly)
+}
+
 impl Rules {
     fn of(definition: &Definition) -> Result<Self> {
+        check_namespace(&definition.namespace()).map_err(plainly)?;
         let blank = SystemCollection::Nothing.route().entry().clone();
         let mut entry = CollectionEntry::with_options(blank, &definition.options).map_err(plainly)?;
         let mut shard_key = None;

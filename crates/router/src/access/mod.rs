@@ -12,8 +12,7 @@ pub(crate) use key::Secrets;
 pub use owner::Owner;
 pub use times::Signature;
 
-/// The user that a cluster's own tools log in as. It is not in the catalog, and has every privilege.
-pub const OPERATOR: &str = "__operator";
+pub use waybill_catalog::OPERATOR;
 
 #[derive(Clone, Default)]
 pub struct AccessConfig {

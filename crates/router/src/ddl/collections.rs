@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bson::{RawDocument, RawDocumentBuf};
-use waybill_catalog::{CollectionEntry, Modification, Route, Stage};
+use waybill_catalog::{CollectionEntry, Modification, Route, Stage, check_namespace};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Reply, Request};
 
@@ -11,8 +11,6 @@ use super::check_not_view;
 use crate::error::{Cause, unexpected_reply};
 use crate::global::Builder;
 use crate::{CollectionInfo, Operation, Result, Worker};
-
-const NAMESPACE_BYTES_MAX: usize = 255;
 
 impl Operation {
     /// Whether it was created, rather than there already. Allowed in a transaction, but not undone if that aborts.
@@ -159,17 +157,4 @@ impl Worker {
     pub(crate) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         self.call_each(&entry.layout.groups(), |_| Request::Install(entry.install())).all().await
     }
-}
-
-pub(super) fn check_namespace(namespace: &str) -> Result<(), Cause> {
-    let valid = namespace.split_once('.').is_some_and(|(database, collection)| {
-        !database.is_empty()
-            && !database.contains(['/', '\\', ' ', '"'])
-            && !collection.is_empty()
-            && !collection.starts_with('.')
-    });
-    if valid && namespace.len() <= NAMESPACE_BYTES_MAX && !namespace.contains(['\0', '$']) {
-        return Ok(());
-    }
-    Err(Cause::new(Code::InvalidNamespace, format!("Invalid namespace specified '{namespace}'")))
 }

@@ -3,11 +3,10 @@
 
 use std::time::Duration;
 
-use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage};
+use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_namespace};
 use waybill_document::Code;
 use waybill_protocol::Request;
 
-use super::collections::check_namespace;
 use crate::error::{Cause, is_outage};
 use crate::{Operation, Result, Worker};
 

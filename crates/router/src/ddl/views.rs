@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bson::{RawArrayBuf, rawdoc};
-use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View};
-use waybill_document::{Access, Code, Environment, Pipeline, Variables, namespaces, trusted};
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View, database_of};
+use waybill_document::{Code, trusted};
 use waybill_protocol::Document;
 
-use super::collections::check_namespace;
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
@@ -28,7 +27,7 @@ pub enum ViewChange {
 impl Operation {
     pub async fn define_view(&mut self, namespace: &str, view: View, change: ViewChange) -> Result<()> {
         perform!(self, async {
-            self.check_view(namespace, &view)?;
+            view.check(namespace, self.time(), self.resources())?;
             if change == ViewChange::Restore { Ok(()) } else { self.worker.check_nesting(namespace, &view).await }
         })?;
         let replace = change == ViewChange::Replace;
@@ -54,28 +53,6 @@ impl Operation {
     /// Of one database, or of all, by namespace.
     pub async fn list_views(&mut self, database: Option<&str>) -> Result<BTreeMap<String, View>> {
         perform!(self, self.worker.list_views(database))
-    }
-
-    fn check_view(&self, namespace: &str, view: &View) -> Result<(), Cause> {
-        let database = database_of(namespace);
-        let source = format!("{database}.{}", view.source);
-        check_namespace(namespace).and_then(|()| check_namespace(&source))?;
-        // Whoever may read a view's database may read all that the view does.
-        let mut reached = namespaces(database, view.stages.iter().map(|stage| trusted(stage)));
-        reached.push((source.clone(), Access::Read));
-        let is_open = |name: &str| database_of(name) == database && !name[database.len()..].starts_with(".system.");
-        if let Some((name, _)) = reached.iter().find(|(name, access)| *access != Access::Read || !is_open(name)) {
-            let message = format!("a view may only read the ordinary collections of its own database, not use {name}");
-            return Err(Cause::new(Code::OptionNotSupportedOnView, message));
-        }
-
-        let (variables, mut stages) = (Variables::new(None, self.time())?, RawArrayBuf::new());
-        for stage in &view.stages {
-            stages.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
-        }
-        let (database, resources) = (database.to_owned(), self.resources());
-        let environment = Environment { database, resources, seed: 0.into(), given: Default::default() };
-        Pipeline::parse(Some(&source), &stages, environment).map(drop)
     }
 }
 
@@ -143,8 +120,4 @@ pub(crate) fn check_not_view(entry: &CollectionEntry) -> Result<(), Cause> {
 
 fn too_deep() -> Cause {
     Cause::new(Code::ViewDepthLimitExceeded, format!("views may be nested {DEPTH_MAX} deep"))
-}
-
-fn database_of(namespace: &str) -> &str {
-    namespace.split_once('.').map_or(namespace, |(database, _)| database)
 }

@@ -7,7 +7,7 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Action, Role, User, UserName};
 use waybill_document::{Code, Error, Filter, trusted};
 use waybill_protocol::Document;
-use waybill_router::{OPERATOR, Operation, Result};
+use waybill_router::{Operation, Result};
 use waybill_scram::{MECHANISM, Verifier};
 
 use super::collections::matching;
@@ -15,17 +15,9 @@ use crate::arguments::LooseBool;
 use crate::call::{Call, check_database};
 use crate::writer::Writer;
 
-const NAME_BYTES_MAX: usize = 512;
-const ROLES_MAX: usize = 1000;
-const CUSTOM_DATA_BYTES_MAX: usize = 64 << 10;
-
 pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = managed_user(call)?;
-    if name.user.is_empty() || name.user.len() > NAME_BYTES_MAX || name.user.contains('\0') || name.user == OPERATOR {
-        return Err(
-            bad_value(format!("a user's name has from 1 to {NAME_BYTES_MAX} bytes, and is not {OPERATOR}")).into()
-        );
-    }
+    name.check()?;
     let roles = granted_roles(call)?.ok_or_else(|| call.arguments.missing("roles"))?;
     let custom_data = custom_data(call)?;
     let verifier = verifier(call)?.ok_or_else(|| bad_value("Must provide a 'pwd' field for all user documents"))?;
@@ -164,7 +156,7 @@ pub(super) fn one_or_many<'a>(
         check_database(named.1).map(|()| named)
     };
     let all: Vec<_> = match value.as_array() {
-        Some(values) => values.into_iter().flatten().take(ROLES_MAX + 1).map(one).collect::<Result<_, _>>()?,
+        Some(values) => values.into_iter().flatten().take(User::ROLES_MAX + 1).map(one).collect::<Result<_, _>>()?,
         None => vec![one(value)?],
     };
     check_count(all.len()).map(|()| all)
@@ -215,15 +207,19 @@ fn verifier(call: &mut Call) -> Result<Option<Verifier>, Error> {
 
 fn custom_data(call: &mut Call) -> Result<Option<Document>, Error> {
     match call.arguments.optional::<Document>("customData")? {
-        Some(data) if data.len() > CUSTOM_DATA_BYTES_MAX => {
-            Err(bad_value(format!("customData may have {CUSTOM_DATA_BYTES_MAX} bytes")))
+        Some(data) if data.len() > User::CUSTOM_DATA_BYTES_MAX => {
+            Err(bad_value(format!("customData may have {} bytes", User::CUSTOM_DATA_BYTES_MAX)))
         }
         data => Ok(data),
     }
 }
 
 fn check_count(count: usize) -> Result<(), Error> {
-    if count > ROLES_MAX { Err(bad_value(format!("at most {ROLES_MAX} users or roles may be listed"))) } else { Ok(()) }
+    if count > User::ROLES_MAX {
+        Err(bad_value(format!("at most {} users or roles may be listed", User::ROLES_MAX)))
+    } else {
+        Ok(())
+    }
 }
 
 fn bad_value(message: impl Into<String>) -> Error {
