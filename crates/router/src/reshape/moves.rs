@@ -24,7 +24,10 @@ impl Operation {
     pub async fn move_range(&mut self, namespace: &str, range: RangeChoice, to: &str) -> Result<()> {
         let to = to.to_owned();
         self.change(namespace, async move |worker, namespace| {
-            worker.move_until_done(namespace, &range, GroupEntry::id_of(&to)?, Some(worker.now().wall)).await
+            worker.move_until_done(namespace, &range, GroupEntry::id_of(&to)?, Some(worker.now().wall)).await?;
+            // Another router may have recorded the move, or taken it over, so that this one has not passed the point yet.
+            worker.park(HoldPoint::MoveRecorded, &[namespace.to_owned()]).await;
+            Ok(())
         })
         .await
     }
@@ -224,20 +227,16 @@ impl Worker {
             }
             // The recipient need not wait for the catalog: no request can name this version until that has it.
             self.call(current.recipient, Request::Install(next.install()), None).detach();
-            let recorded = self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace));
             while !self.store_entry(&next).await? {
                 // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
                 match route.filter(|route| route.entry().id == entry.id && route.entry().version == entry.version) {
                     Some(route) => next = route.entry().finish_turn(current, &chosen)?,
-                    None => {
-                        // Another router met the donor's choice, and stored it first.
-                        recorded.await;
-                        return Ok(());
-                    }
+                    // Another router met the donor's choice, and stored it first.
+                    None => return Ok(()),
                 }
             }
-            recorded.await;
+            self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace)).await;
             self.call_each(&next.holders(), |_| Request::Install(next.install())).detach();
             Ok(())
         }
