@@ -116,29 +116,17 @@ impl Shift {
 
     /// Every move must end by itself, every draining group must go, and then no document may be on two groups' disks.
     pub(crate) fn check_tidy(&self, world: &mut World) -> Result<(), Violation> {
-        let lost_router = world.routers.iter().position(|router| !router.is_running());
-        let deadline = world.now() + seconds(90);
-        loop {
-            let move_steps = world.watch.move_steps;
-            let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
-                let mut quiet = 0;
-                while quiet < 4 {
-                    quiet = if is_at_rest(&mut driver, lost_router).await? { quiet + 1 } else { 0 };
-                    driver.port.sleep(millis(400)).await;
-                }
-                Ok(())
-            });
-            world.finish(&[inspector], deadline.saturating_sub(world.now()), "the last moves and removals")?;
-            // The balancer, or a command that the operator gave up on, can start a move after the inspector's last look.
-            if world.watch.move_steps == move_steps {
-                break;
-            }
-        }
+        await_last_moves(world)?;
         // A collection that is dropped in the middle of a move keeps both copies, as old versions. They too must go.
         let deadline = world.now() + LINGERING_MAX;
         while let Some(SecondCopy { place, is_lingering }) = find_second_copy(world) {
             ensure!(is_lingering && world.now() < deadline, Promise::NothingLeft, "{place}");
+            let move_steps = world.watch.move_steps;
             world.run_for(seconds(10))?;
+            // A move that the balancer has begun meanwhile rightly has two copies, until it ends.
+            if world.watch.move_steps != move_steps {
+                await_last_moves(world)?;
+            }
         }
         for host in world.groups().flatten().filter(|host| host.status().is_some_and(|it| it.shard.is_some())) {
             let rows = host.store().map(|store| rows_after_compaction(store.rows())).unwrap_or_default();
@@ -146,6 +134,27 @@ impl Shift {
             ensure!(outbound.is_none(), Promise::NothingLeft, "{} still has {outbound:?} to send", host.name());
         }
         Ok(())
+    }
+}
+
+fn await_last_moves(world: &mut World) -> Result<(), Violation> {
+    let lost_router = world.routers.iter().position(|router| !router.is_running());
+    let deadline = world.now() + seconds(90);
+    loop {
+        let move_steps = world.watch.move_steps;
+        let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
+            let mut quiet = 0;
+            while quiet < 4 {
+                quiet = if is_at_rest(&mut driver, lost_router).await? { quiet + 1 } else { 0 };
+                driver.port.sleep(millis(400)).await;
+            }
+            Ok(())
+        });
+        world.finish(&[inspector], deadline.saturating_sub(world.now()), "the last moves and removals")?;
+        // The balancer, or a command that the operator gave up on, can start a move after the inspector's last look.
+        if world.watch.move_steps == move_steps {
+            return Ok(());
+        }
     }
 }
 
