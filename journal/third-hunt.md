@@ -30,7 +30,7 @@ the first twin that it meets. Moving 75 such twins to join 75 others now takes 2
 | 60 idle cursors whose commands had comments of 8 MB | 640 MB in a router: a slice of the filter kept the whole message. | A small part of a large command is copied. |
 
 By reading, a move's walk counted a 4 MB shard key as a sixteenth of a row, and a parcel's departures did not count the
-documents that they deleted. Both are mended. Neither was reproduced, and they and the pause in filling have no test.
+documents that they deleted. Both are mended. Those two, and the router's two freezes, later got tests that count work. Each fails with its fix taken out.
 
 ## The replaced fault tests
 

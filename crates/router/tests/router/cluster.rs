@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use waybill_document::WorkMeter;
 use waybill_protocol::*;
 use waybill_router::{Config, Effect, NodeId, Router, TaskId, Worker};
 use waybill_shard::{Shard, ShardConfig, ShardStatus};
@@ -34,6 +35,8 @@ pub(crate) struct Cluster {
     doomed_replies: Vec<(usize, RequestId)>,
     /// Every request delivered to a group other than the catalog.
     pub(crate) requests: Vec<(GroupId, Request)>,
+    /// The most that any router has asked of the query engine without giving its thread back.
+    pub(crate) unbroken_work: usize,
 }
 
 struct Group {
@@ -69,6 +72,7 @@ impl Cluster {
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
             requests: Vec::new(),
+            unbroken_work: 0,
         };
         cluster.start_group(GroupId::CATALOG);
         for seed in 0..3 {
@@ -215,7 +219,9 @@ impl Cluster {
     fn run_router(&mut self, router: usize) {
         let Some(worker) = self.workers[router].clone() else { return };
         let (mut dialled, mut sent) = (Vec::new(), Vec::new());
+        let meter = WorkMeter::start();
         worker.run(self.now);
+        self.unbroken_work = self.unbroken_work.max(meter.read());
         worker.drain_effects(|effect| match effect {
             Effect::Dial { group, .. } => dialled.push(group),
             Effect::HangUp { .. } => {}

@@ -1,6 +1,7 @@
 //! Races with global indexes that are too narrow for the simulator's seeds to be relied on.
 
-use bson::{RawDocumentBuf, rawdoc};
+use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
+use waybill_catalog::Route;
 use waybill_protocol::{ReadTime, Request, Yield};
 use waybill_router::*;
 
@@ -118,4 +119,46 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
             assert!(requests <= requests_max);
         }
     }
+}
+
+/// Each costs a few million steps to test against `create_costly_index`'s filter.
+fn insert_costly_orders(cluster: &mut Cluster) {
+    let tags: RawArrayBuf = (0..300).collect();
+    let order = |id: i32| insert(rawdoc! { "_id": id, "site": 0, "customer": id, "paid": true, "tags": tags.clone() });
+    let orders = (0..40).map(order).collect();
+    let outcomes = cluster.run(0, async |client| client.write_all(orders, true).await).unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.result.is_ok()));
+}
+
+fn create_costly_index(cluster: &mut Cluster) {
+    let conditions = (0..300).map(|n| rawdoc! { "tags": { "$lt": -n } }).chain([rawdoc! { "paid": true }]);
+    let rule = rawdoc! { "$or": conditions.collect::<RawArrayBuf>() };
+    let spec = rawdoc! { "key": { "customer": 1 }, "name": "costly", "global": true, "partialFilterExpression": rule };
+    cluster.run(0, async |client| client.begin().await?.create_indexes(STOCK, vec![bytes(spec)]).await).unwrap();
+    cluster.pass(200);
+}
+
+fn assert_posted_without_freezing(cluster: &Cluster) {
+    let posted = cluster.requests.iter().flat_map(|(_, request)| match request {
+        Request::Post(post) => &post.postings[..],
+        _ => &[],
+    });
+    assert_eq!(posted.collect::<std::collections::BTreeSet<_>>().len(), 40);
+    assert!(cluster.unbroken_work < 3 * Route::FORESIGHT_WORK_MAX, "{}", cluster.unbroken_work);
+}
+
+#[test]
+fn inserting_documents_with_costly_entries_does_not_freeze_a_router() {
+    let mut cluster = Cluster::with_sites();
+    create_costly_index(&mut cluster);
+    insert_costly_orders(&mut cluster);
+    assert_posted_without_freezing(&cluster);
+}
+
+#[test]
+fn nor_does_filling_a_costly_index() {
+    let mut cluster = Cluster::with_sites();
+    insert_costly_orders(&mut cluster);
+    create_costly_index(&mut cluster);
+    assert_posted_without_freezing(&cluster);
 }
