@@ -129,8 +129,9 @@ impl Escrow {
         body: Document,
     ) -> Result<(), StoreError> {
         let pool = self.pools.entry(key).or_default();
+        let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
+        let terms = terms.ok_or_else(|| damaged("a prepared increment"))?;
         pool.body = body;
-        let terms = increment.terms(&mut pool.roles).ok_or_else(|| damaged("a prepared increment"))?;
         pool.shares.push(Share { attempt, increment, terms, prepared_at: Some(prepared_at), commits_at: None });
         Ok(())
     }

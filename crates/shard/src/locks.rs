@@ -83,6 +83,12 @@ pub(crate) fn rank(age: Timestamp, contended: bool) -> Timestamp {
     if contended { age.before(HEAD_START) } else { age }
 }
 
+impl Lock {
+    fn is_compatible(&self, mode: Mode) -> bool {
+        self.holders.is_empty() || (self.mode == mode && mode != Mode::Exclusive)
+    }
+}
+
 impl Locks {
     pub(crate) fn len(&self) -> usize {
         self.by_key.len()
@@ -111,6 +117,11 @@ impl Locks {
         })
     }
 
+    /// Whether `acquire` may be called, whoever is waiting.
+    pub(crate) fn admits(&self, key: &LockKey, mode: Mode, holder: Attempt) -> bool {
+        self.by_key.get(key).is_none_or(|lock| lock.holders.contains(&holder) || lock.is_compatible(mode))
+    }
+
     /// Returns whether the lock is new to this holder.
     pub(crate) fn acquire(&mut self, key: LockKey, mode: Mode, holder: Attempt) -> bool {
         let lock = self.by_key.entry(key).or_default();
@@ -120,8 +131,7 @@ impl Locks {
             lock.followers.push(holder);
             return true;
         }
-        let compatible = lock.holders.is_empty() || (lock.mode == mode && mode != Mode::Exclusive);
-        assert!(compatible, "{holder:?} took a lock that {:?} hold", lock.holders);
+        assert!(lock.is_compatible(mode), "{holder:?} took a lock that {:?} hold", lock.holders);
         lock.holders.push(holder);
         lock.mode = mode;
         true

@@ -329,6 +329,9 @@ impl Shard {
         }
         locks.extend(pins.into_iter().map(|key| (LockKey::Document(key), Mode::Pin)));
         for (lock, mode) in locks {
+            if !self.locks.admits(&lock, mode, attempt) {
+                return Err(crate::halt::damaged("two prepare records that hold one lock"));
+            }
             if !Rule::InheritLocks.holds() || self.locks.acquire(lock.clone(), mode, attempt) {
                 contents.locks.push(lock);
             }

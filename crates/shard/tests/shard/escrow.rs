@@ -269,3 +269,11 @@ fn increments_in_a_backlog_pass_together() {
         assert_eq!(primary.answer(second).is_some(), pass_together);
     }
 }
+
+#[test]
+fn a_stored_increment_that_cannot_apply_is_damage_and_not_a_crash() {
+    let ((mut primary, []), (mut forger, [mut transaction])) = (contenders(), contenders());
+    primary.write(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": "none" } }));
+    share(&mut forger, &mut transaction, take(1));
+    assert!(primary.is_damaged_by_prepare_of(&mut forger, &transaction));
+}

@@ -111,6 +111,14 @@ impl Primary {
         self.shard = Shard::open(&self.store, self.config.clone(), GROUP, self.term, self.now).unwrap();
     }
 
+    /// Stores an entry that another group's primary made, and says whether a successor would refuse the store.
+    pub(crate) fn is_damaged_by_prepare_of(&mut self, forger: &mut Self, transaction: &Transaction) -> bool {
+        forger.send(forger.seal_request(transaction, &[GROUP, GroupId(1)], Vec::new()));
+        let (_, entry) = forger.shard.take_entry(forger.now).unwrap();
+        self.store.apply_entry(&entry).unwrap();
+        Shard::open(&self.store, self.config.clone(), GROUP, Term(9), self.now).is_err()
+    }
+
     pub(crate) fn tell(&mut self, message: RouterMessage) {
         self.shard.handle_message(&self.store, self.now, LINK, message).unwrap();
     }

@@ -290,3 +290,14 @@ fn a_hinted_index_lacks_what_the_transaction_has_taken_out_of_it() {
         assert_eq!(matches(&mut primary, &transaction), 0);
     }
 }
+
+#[test]
+fn two_stored_prepares_of_one_document_are_damage_and_not_a_crash() {
+    let (mut primary, mut forger) = (with_stock(), with_stock());
+    prepare(&mut primary, set(1, 8));
+    forger.pass(50);
+    forger.begin();
+    let mut transaction = forger.begin();
+    forger.write_in(&mut transaction, set(1, 7));
+    assert!(primary.is_damaged_by_prepare_of(&mut forger, &transaction));
+}
