@@ -10,7 +10,7 @@
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
-use waybill_protocol::{COUNT_MAX, Document, GroupId, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp};
+use waybill_protocol::{COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp};
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
 use crate::{CollectionEntry, Layout, RangeChoice, Stage};
@@ -25,6 +25,7 @@ pub struct Moves {
     pub running: Vec<Move>,
     pub turn: Option<Turn>,
     pub past: Vec<PastMove>,
+    pub handovers: Handovers,
     /// Zero if none has ever begun, and so no group but an owner can have been sent documents.
     pub last: MoveId,
     /// An operator cancelled whichever moves up to this one were running.
@@ -163,6 +164,7 @@ impl CollectionEntry {
     pub fn handed_over(&self, current: &Move, time: Timestamp) -> Result<Self> {
         let mut next = self.without_moves(|running| running.id == current.id);
         (next.layout, next.moves.turn, next.moves.failure) = (self.layout.after(current)?, None, None);
+        next.moves.handovers = self.moves.handovers.and_one_between([current.donor, current.recipient], self.version);
         next.moves.past.push(PastMove { keys: current.keys.clone(), from: current.donor, time });
         if next.moves.past.len() > PAST_MOVES_MAX {
             next.placed_at = next.placed_at.max(next.moves.past.remove(0).time);
@@ -234,9 +236,12 @@ impl Moves {
             let time = bson::Timestamp { time: time.seconds(), increment: time.increment() };
             with_keys(rawdoc! { "from": i64::from(from.0), "time": time }, keys)
         });
+        let Handovers { after, through, ref latest } = self.handovers;
+        let latest = latest.iter().map(|(group, &version)| rawdoc! { "group": i64::from(group.0), "version": version as i64 });
         let mut document = rawdoc! {
             "running": array_of(self.running.iter().map(Move::to_document)),
             "past": array_of(past),
+            "handovers": { "after": after as i64, "through": through as i64, "latest": array_of(latest) },
             "last": self.last.0 as i64,
             "cancelled": self.cancelled.0 as i64,
             "byHandAt": i64::from(self.by_hand_at),
@@ -262,7 +267,17 @@ impl Moves {
             })
         };
         let turn = |turn| -> Result<_> { Ok(Turn { of: move_id(turn, "of")?, version: number(turn, "version")? }) };
+        let latest = |value: RawBsonRef| {
+            let latest = value.as_document()?;
+            Some((GroupId(number(latest, "group").ok()?), number(latest, "version").ok()?))
+        };
+        let handovers = document.get_document("handovers")?;
         Ok(Self {
+            handovers: Handovers {
+                after: number(handovers, "after")?,
+                through: number(handovers, "through")?,
+                latest: list(handovers, "latest", latest)?.into_iter().collect(),
+            },
             running: list(document, "running", Move::from_value)?,
             turn: document.get_document("turn").ok().map(turn).transpose()?,
             past: list(document, "past", past)?,

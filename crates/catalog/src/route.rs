@@ -68,8 +68,9 @@ impl Route {
         &self.entry
     }
 
-    pub fn reference(&self) -> CollectionRef {
-        CollectionRef { id: self.entry.id, version: self.entry.version }
+    /// For a request to this group.
+    pub fn reference(&self, group: GroupId) -> CollectionRef {
+        CollectionRef { id: self.entry.id, version: self.entry.moves.handovers.version_in(group, self.entry.version) }
     }
 
     pub fn shard_key(&self) -> Option<&KeyPattern> {

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Document, GlobalIndex, IndexId, Ownership, Timestamp};
+use crate::{CollectionId, Document, GlobalIndex, GroupId, IndexId, Ownership, Timestamp};
 
-/// The version of a collection by which a router planned a request. A group serves only the version that it holds.
+/// The version of a collection by which a router planned a request, as far as that concerns the request's group: see
+/// `Handovers`. A group serves only the version that it holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionRef {
     pub id: CollectionId,
@@ -45,6 +46,11 @@ pub struct Collection {
 impl Collection {
     pub fn reference(&self) -> CollectionRef {
         CollectionRef { id: self.id, version: self.version }
+    }
+
+    /// What requests to this group must name.
+    pub fn version_in(&self, group: GroupId) -> u64 {
+        self.ownership.handovers.version_in(group, self.version)
     }
 }
 

@@ -37,7 +37,7 @@ pub use ids::{
     TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
-pub use ownership::{KeySpan, MovesBegun, Ownership, PastMove};
+pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};
 pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};

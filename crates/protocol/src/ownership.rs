@@ -3,6 +3,8 @@
 //! Invariant: at every time each key has one owner, and that group holds the key's documents as they then were. A move
 //! copies only the latest versions, so a read of a time before it still goes to the donor.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,18 @@ pub struct Ownership {
     /// Every move since `Collection::placed_at`, oldest first.
     pub moves: Vec<PastMove>,
     pub begun: MovesBegun,
+    pub handovers: Handovers,
+}
+
+/// An unbroken run of a collection's versions that each only handed a range over. Such a version means nothing to a group
+/// that is neither donor nor recipient, so that group is not told of it, and goes on serving routes from either side of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handovers {
+    /// The version before the run, and its last. Any other change ends the run, by leaving `through` behind.
+    pub after: u64,
+    pub through: u64,
+    /// The latest version that each of the donors and recipients took part in.
+    pub latest: BTreeMap<GroupId, u64>,
 }
 
 /// Says which moves have ended. A move begins with no new version of its collection, but ends only with one. So two
@@ -61,6 +75,21 @@ impl Ownership {
     /// When a range last moved, or zero.
     pub fn moved_at(&self) -> Timestamp {
         self.moves.last().map_or(Timestamp::ZERO, |moved| moved.time)
+    }
+}
+
+impl Handovers {
+    /// The latest version up to `current` that concerns this group.
+    pub fn version_in(&self, group: GroupId, current: u64) -> u64 {
+        if self.through == current { self.latest.get(&group).copied().unwrap_or(self.after) } else { current }
+    }
+
+    /// For the version after `current`.
+    pub fn and_one_between(&self, groups: [GroupId; 2], current: u64) -> Self {
+        let mut next = if self.through == current { self.clone() } else { Self { after: current, ..Self::default() } };
+        next.through = current + 1;
+        next.latest.extend(groups.map(|group| (group, current + 1)));
+        next
     }
 }
 

@@ -125,7 +125,7 @@ impl Operation {
         to_the_end: bool,
     ) -> Result<GroupPlan, Fault> {
         let mut read = Read {
-            collection: route.reference(),
+            collection: route.reference(group),
             query: query.clone(),
             time: ReadTime::Fresh { floor: self.worker.floor() },
             transaction: None,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, IndexId, NameFilter, NameHash, SessionId, Survivors,
+    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId, Survivors,
     Timestamp,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
@@ -24,6 +24,7 @@ use crate::overlay::{EntryNumber, Overlay};
 const TURN_BYTES: usize = 256 << 10;
 
 pub(crate) struct Collections {
+    group: GroupId,
     /// Shared, so that a request can hold one while it changes the rest of the shard.
     by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
     dropped: Dropped,
@@ -158,11 +159,11 @@ impl Definitions {
 }
 
 impl Collections {
-    pub(crate) fn load(store: &dyn Store, mut definitions: Definitions) -> Result<Self, StoreError> {
+    pub(crate) fn load(store: &dyn Store, group: GroupId, mut definitions: Definitions) -> Result<Self, StoreError> {
         while !definitions.are_complete() {
             definitions.read_more(store)?;
         }
-        Ok(Self { by_id: definitions.by_id, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
+        Ok(Self { group, by_id: definitions.by_id, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
     }
 
     pub(crate) fn was_dropped(&self, id: CollectionId) -> bool {
@@ -184,7 +185,7 @@ impl Collections {
 
     /// The name that a session used for this version of a collection. Another version may have had any.
     pub(crate) fn names_in(&self, collection: CollectionRef, session: SessionId) -> NameFilter {
-        let held = self.known(collection.id).filter(|held| held.definition.version == collection.version);
+        let held = self.known(collection.id).filter(|held| held.definition.version_in(self.group) == collection.version);
         held.map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
     }
 
@@ -218,10 +219,10 @@ impl Collections {
     /// The collection that a request names, if its router and this group agree on the version.
     pub(crate) fn routed(&self, overlay: &Overlay, wanted: CollectionRef) -> Result<Arc<CollectionState>, Failure> {
         match self.known(wanted.id) {
-            Some(held) if held.definition.dropped || held.definition.version > wanted.version => {
+            Some(held) if held.definition.dropped || held.definition.version_in(self.group) > wanted.version => {
                 Err(Failure::StaleRouting)
             }
-            Some(held) if held.definition.version == wanted.version => {
+            Some(held) if held.definition.version_in(self.group) == wanted.version => {
                 overlay.note_seen(held.written_in);
                 Ok(held.clone())
             }

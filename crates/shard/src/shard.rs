@@ -152,7 +152,7 @@ impl Shard {
         term: Term,
         now: Now,
     ) -> Result<Self, StoreError> {
-        let collections = Collections::load(store, definitions)?;
+        let collections = Collections::load(store, group, definitions)?;
         let mut shard = Self {
             group,
             term,

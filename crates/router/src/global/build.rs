@@ -147,7 +147,7 @@ impl Builder<'_> {
                     return Ok(None);
                 }
                 let lookup = Lookup {
-                    collection: route.reference(),
+                    collection: route.reference(keeper),
                     generation: source.generation,
                     ranges: vec![keys],
                     reverse: false,

@@ -201,7 +201,7 @@ impl Narrowing {
         });
         let asks = asks.map(async |(keeper, ranges)| {
             let lookup = Lookup {
-                collection: route.reference(),
+                collection: route.reference(keeper),
                 generation: self.generation,
                 ranges: ranges.iter().filter_map(|range| range.intersection(keys)).collect(),
                 reverse: self.reverse,

@@ -150,7 +150,7 @@ impl Operation {
             }
             let pages = probes.iter().map(|(route, group, query)| {
                 let read = Read {
-                    collection: route.reference(),
+                    collection: route.reference(*group),
                     query: query.clone(),
                     time: ReadTime::Fresh { floor },
                     transaction: None,

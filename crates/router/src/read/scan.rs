@@ -430,7 +430,7 @@ impl Scan {
             }
         };
         let read = Read {
-            collection: self.route.reference(),
+            collection: self.route.reference(stream.group),
             query: Query {
                 filter: stream.filter.as_ref().unwrap_or(&self.plan.query.filter).clone(),
                 ..self.plan.query.clone()

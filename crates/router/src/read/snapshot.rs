@@ -99,7 +99,7 @@ impl Operation {
             let mut pages = 0;
             while pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES {
                 let (resume, yields) = (gathered.resume.clone(), Yield::Stored);
-                let read = Read { resume, yields, ..whole(route.reference(), ReadTime::At(time)) };
+                let read = Read { resume, yields, ..whole(route.reference(group), ReadTime::At(time)) };
                 let page = match self.worker.call(group, Request::Read(read), None).await.result {
                     Ok(Reply::Page(page)) => page,
                     Err(Failure::Error(cause)) => return Err(cause),
@@ -160,7 +160,7 @@ impl Operation {
 
     async fn read_nothing(&self, group: GroupId, time: ReadTime) -> Result<(), Cause> {
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
-        let page = self.ask_read(&nothing, group, whole(nothing.reference(), time)).await;
+        let page = self.ask_read(&nothing, group, whole(nothing.reference(group), time)).await;
         Fault::unless_moved(page)?.map(drop).ok_or_else(unexpected_reply)
     }
 

@@ -69,7 +69,7 @@ impl Operation {
                     | Request::Write(Write { collection, .. })
                     | Request::Post(Post { collection, .. }) = &mut request
                     {
-                        *collection = route.reference();
+                        *collection = route.reference(group);
                     }
                 }
             }

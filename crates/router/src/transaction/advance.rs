@@ -61,7 +61,7 @@ impl Operation {
         let (mut limit, mut resume) = (first_limit.map(|limit| limit.documents), None);
         for _ in 0..PAGES_MAX {
             let read = Read {
-                collection: reading.route.reference(),
+                collection: reading.route.reference(group),
                 query: reading.query.clone(),
                 time: ReadTime::At(to),
                 // Its own writes would hide the very change that made it advance.

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use waybill_catalog::Route;
 use waybill_protocol::{
     CollectionId, CollectionRef, DeferredWrite, Document, GroupId, Instant, Locked, LockedDocument, Pin, Rule,
 };
@@ -55,10 +56,10 @@ impl Copies {
     /// Those that an update may be worked out from, each with its place for `update`.
     pub(crate) fn usable(
         &self,
-        collection: CollectionRef,
+        route: &Route,
         now: Instant,
     ) -> impl Iterator<Item = (usize, &DocumentCopy)> {
-        let is_usable = move |copy: &DocumentCopy| copy.collection == collection && now - copy.locked_at < TRUSTED_FOR;
+        let is_usable = move |copy: &DocumentCopy| copy.collection == route.reference(copy.group) && now - copy.locked_at < TRUSTED_FOR;
         self.0.iter().enumerate().filter(move |(_, copy)| is_usable(copy))
     }
 

@@ -16,7 +16,7 @@ impl Operation {
     pub(super) fn defer(&mut self, route: &Route, round: &Round, write: &WriteOp) -> Option<Applied> {
         // A cursor's later pages would not show the write.
         let transaction = self.transaction().filter(|it| it.may_defer && it.cursors.is_empty())?;
-        let mut copies = transaction.copies.usable(route.reference(), self.worker.now().instant).peekable();
+        let mut copies = transaction.copies.usable(route, self.worker.now().instant).peekable();
         let (WriteOp::Update { query, update, multi: false, image, .. }, Some(_)) = (write, copies.peek()) else {
             return None;
         };

@@ -197,7 +197,7 @@ impl Operation {
         result: &StatementResult,
     ) -> Result<bool, Cause> {
         let receipt = home.map(|Home { group, id, statement, route }| {
-            (group, Receipt { id, statement, result: result.clone(), collection: route.reference() })
+            (group, Receipt { id, statement, result: result.clone(), collection: route.reference(group) })
         });
         let (sender, receiver) = oneshot::channel();
         self.worker.commit(transaction, receipt, move |outcome| {
@@ -254,7 +254,7 @@ impl Operation {
 
     async fn recall(&self, Home { group, id, statement, route }: Home<'_>) -> Result<Option<StatementResult>, Fault> {
         let answer =
-            self.worker.call(group, Request::Recall { id, statement, collection: route.reference() }, None).await;
+            self.worker.call(group, Request::Recall { id, statement, collection: route.reference(group) }, None).await;
         // The home refuses a receipt that was planned by an old route.
         if let Err(Failure::StaleRouting) = answer.result {
             self.worker.route_after(route).await?;

@@ -140,7 +140,7 @@ impl Operation {
                 (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
-            let (collection, unvalidated) = (route.reference(), this.unvalidated);
+            let (collection, unvalidated) = (route.reference(group), this.unvalidated);
             let mut write = Write { collection, scope, statements, ordered, unvalidated, posted: Vec::new() };
             note_posted(&mut write, &needed);
             let written = match this.ask_write(route, group, write).await {

@@ -94,7 +94,7 @@ impl Scan {
         for (grant, group) in grants.into_iter().zip(groups) {
             if let Some(locked) = grant.locked.filter(|_| grant.time == time) {
                 bodies.extend(locked.documents.iter().map(|document| document.body.clone()));
-                transaction.copies.keep(self.route.reference(), group, locked.documents, now);
+                transaction.copies.keep(self.route.reference(group), group, locked.documents, now);
             }
         }
         self.watch(
