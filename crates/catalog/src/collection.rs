@@ -105,7 +105,7 @@ impl CollectionEntry {
                 starts: self.layout.owners(),
                 moves: self.moves.past.clone(),
                 begun: self.moves.begun(),
-handovers: self.moves.handovers.clone(),
+                handovers: self.moves.handovers.clone(),
             },
             placed_at: self.placed_at,
             dropped: matches!(self.stage, Stage::Dropping | Stage::Dropped),

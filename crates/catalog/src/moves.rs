@@ -10,7 +10,9 @@
 use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
-use waybill_protocol::{COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp};
+use waybill_protocol::{
+    COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp,
+};
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
 use crate::{CollectionEntry, Layout, RangeChoice, Stage};
@@ -237,7 +239,8 @@ impl Moves {
             with_keys(rawdoc! { "from": i64::from(from.0), "time": time }, keys)
         });
         let Handovers { after, through, ref latest } = self.handovers;
-        let latest = latest.iter().map(|(group, &version)| rawdoc! { "group": i64::from(group.0), "version": version as i64 });
+        let latest =
+            latest.iter().map(|(group, &version)| rawdoc! { "group": i64::from(group.0), "version": version as i64 });
         let mut document = rawdoc! {
             "running": array_of(self.running.iter().map(Move::to_document)),
             "past": array_of(past),

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId, Survivors,
-    Timestamp,
+    Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId,
+    Survivors, Timestamp,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -185,7 +185,8 @@ impl Collections {
 
     /// The name that a session used for this version of a collection. Another version may have had any.
     pub(crate) fn names_in(&self, collection: CollectionRef, session: SessionId) -> NameFilter {
-        let held = self.known(collection.id).filter(|held| held.definition.version_in(self.group) == collection.version);
+        let held =
+            self.known(collection.id).filter(|held| held.definition.version_in(self.group) == collection.version);
         held.map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
     }
 

@@ -20,6 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const CATCH_UP_PARCELS_MAX: u32 = 100;
 /// Well within the time after which a donor takes its router to have gone.
 const REST_MAX: Duration = Duration::from_secs(2);
+const SPACING_PAUSE: Duration = Duration::from_millis(250);
 const TURN_PAUSE: Duration = Duration::from_millis(20);
 /// Another move's turn is ended after this long. It doubles each time, so that slow handovers do not starve each other.
 const FIRST_TURN_MAX: Duration = Duration::from_secs(3);
@@ -33,6 +34,8 @@ struct Carrier<'a> {
     /// How much of the range the recipient holds, once it has said.
     bytes: u64,
     recipient_is_busy: bool,
+    /// Either group had live traffic during the last parcel.
+    is_beside_traffic: bool,
     last_took: Duration,
 }
 
@@ -66,6 +69,7 @@ impl Worker {
             imported: 0,
             bytes: current.bytes,
             recipient_is_busy: true,
+            is_beside_traffic: false,
             last_took: Duration::ZERO,
         };
         carrier.run().await
@@ -76,6 +80,13 @@ impl Carrier<'_> {
     async fn run(mut self) -> Result<Handover, Cause> {
         while self.carry_parcel().await? == Backlog::FirstPass {
             self.park(HoldPoint::MoveCopying).await;
+        }
+        if self.is_beside_traffic && !self.current.by_hand {
+            let due = self.worker.0.spacing.reserve(self.step.leg.collection, self.now());
+            while self.now() < due {
+                self.catch_up().await?;
+                self.worker.sleep((due.max(self.now()) - self.now()).min(SPACING_PAUSE)).await;
+            }
         }
         let (copied_at, mut lease) = (self.now(), FIRST_LEASE);
         loop {
@@ -176,6 +187,7 @@ impl Carrier<'_> {
             rest = rest.max(wanted);
         }
         (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);
+        self.is_beside_traffic = rest.is_some();
         match rest.filter(|_| left == Backlog::FirstPass) {
             None => {}
             Some(Duration::ZERO) => worker.rest_after(began).await,

@@ -12,6 +12,7 @@ mod plan;
 mod progress;
 mod removal;
 mod settings;
+mod spacing;
 mod survey;
 mod usage;
 
@@ -23,6 +24,7 @@ use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Tran
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};
 pub use self::settings::BalancerSettings;
+pub(crate) use self::spacing::Spacing;
 pub use self::usage::Share;
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};

@@ -239,7 +239,7 @@ impl Worker {
             self.park(HoldPoint::MoveRecorded, std::slice::from_ref(&entry.namespace)).await;
             // A handover concerns no third group, but a missed turn is an ordinary new version.
             if next.moved_at() == entry.moved_at() {
-            self.call_each(&next.holders(), |_| Request::Install(next.install())).detach();
+                self.call_each(&next.holders(), |_| Request::Install(next.install())).detach();
             }
             Ok(())
         }

@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
-use bson::rawdoc;
+use bson::{RawDocument, rawdoc};
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
@@ -17,6 +18,10 @@ use crate::{Operation, Worker};
 
 /// Routes that have gone unused while this many new ones were cached, or half as many as there are, are let go.
 const ARRIVALS_PER_SWEEP: usize = 1024;
+/// How long a move's own router is given to record a handover. Every router meets it at once, and if all helped, the
+/// catalog would be asked for as many writes of the whole entry.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(100);
+const HANDOVER_PAUSE: Duration = Duration::from_millis(2);
 
 pub(crate) struct Routes {
     cache: RwLock<Cache>,
@@ -169,7 +174,18 @@ impl Worker {
         if let Some(route) = self.process().routes.get(namespace).filter(|route| good_enough(route)) {
             return Ok(Some(route));
         }
-        let route = match self.load_route(namespace).await? {
+        let (mut loaded, deadline) = (self.load_route(namespace).await?, self.now().instant + HANDOVER_PATIENCE);
+        let is_behind_donor = |route: &Route| route.entry().moves.turn.is_some() && !good_enough(route);
+        let mut pause = HANDOVER_PAUSE;
+        while loaded.as_deref().is_some_and(is_behind_donor) && self.now().instant < deadline {
+            self.sleep(pause).await;
+            pause *= 2;
+            loaded = match self.process().routes.get(namespace).filter(|route| good_enough(route)) {
+                None => self.load_route(namespace).await?,
+                cached => cached,
+            };
+        }
+        let route = match loaded {
             Some(route) if is_served(&route) && good_enough(&route) => Some(route),
             // Some group is ahead of the entry, so the donor has made its choice.
             Some(route) if route.entry().moves.turn.is_some() => {
@@ -203,6 +219,10 @@ impl Worker {
     /// The entry as the catalog has it now, at whatever stage.
     pub(crate) async fn load_route(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
         let found = self.read_catalog(SystemCollection::Collections, rawdoc! { "_id": namespace }).await?;
+        let cached = self.process().routes.get(namespace);
+        if let Some((cached, _)) = cached.zip(found.first()).filter(|(route, found)| is_from(route, trusted(found))) {
+            return Ok(Some(cached));
+        }
         match found.first().map(|document| CollectionEntry::from_document(trusted(document))).transpose()? {
             Some(entry) if !entry.is_claim() => self.cache_entry(entry).await.map(Some),
             _ => Ok(None),
@@ -221,6 +241,13 @@ impl Drop for Loading<'_> {
     fn drop(&mut self) {
         self.0.0.loads.borrow_mut().remove(self.1);
     }
+}
+
+/// Whether parsing this entry would only give the same route again.
+fn is_from(route: &Route, document: &RawDocument) -> bool {
+    let entry = route.entry();
+    let numbers = [("id", entry.id.0.into()), ("revision", entry.revision), ("version", entry.version)];
+    numbers.into_iter().all(|(name, number)| document.get_i64(name).is_ok_and(|stored| stored as u64 == number))
 }
 
 fn is_served(route: &Route) -> bool {

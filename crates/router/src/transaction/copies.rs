@@ -54,12 +54,10 @@ impl Copies {
     }
 
     /// Those that an update may be worked out from, each with its place for `update`.
-    pub(crate) fn usable(
-        &self,
-        route: &Route,
-        now: Instant,
-    ) -> impl Iterator<Item = (usize, &DocumentCopy)> {
-        let is_usable = move |copy: &DocumentCopy| copy.collection == route.reference(copy.group) && now - copy.locked_at < TRUSTED_FOR;
+    pub(crate) fn usable(&self, route: &Route, now: Instant) -> impl Iterator<Item = (usize, &DocumentCopy)> {
+        let is_usable = move |copy: &DocumentCopy| {
+            copy.collection == route.reference(copy.group) && now - copy.locked_at < TRUSTED_FOR
+        };
         self.0.iter().enumerate().filter(move |(_, copy)| is_usable(copy))
     }
 

@@ -6,6 +6,8 @@ use waybill_protocol::{Instant, Parcel};
 
 /// A small document's index entries and log rows cost about as much as this many bytes of a large one.
 const DOCUMENT_OVERHEAD_BYTES: usize = 256;
+/// What storing a session with its receipts counts for. A move may bring ten thousand, whatever its size.
+const SESSION_BYTES: usize = 512;
 /// One huge parcel must not hold up the others for long.
 const DEBT_MAX: Duration = Duration::from_secs(2);
 
@@ -17,7 +19,8 @@ pub(super) struct Throttle {
 impl Throttle {
     /// How long the parcel's carrier should rest.
     pub(super) fn charge(&mut self, now: Instant, parcel: &Parcel, bytes_per_second: u64) -> Duration {
-        let bytes: usize = parcel.documents.iter().map(|body| body.len() + DOCUMENT_OVERHEAD_BYTES).sum();
+        let documents = parcel.documents.iter().map(|body| body.len() + DOCUMENT_OVERHEAD_BYTES);
+        let bytes = documents.sum::<usize>() + parcel.sessions.len() * SESSION_BYTES;
         let rest = self.paid_at.max(now) - now;
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
         self.paid_at = now + (rest + cost).min(DEBT_MAX);
