@@ -52,12 +52,12 @@ impl CollectionEntry {
         let Some(shard_key) = self.layout.pattern()? else { return Ok(None) };
         let mut keepers = self.layout.groups();
         keepers.retain(|group| circumstances.staying.contains(group));
-        let suits = |generation: &Generation| {
-            let GlobalIndex { generation, keepers: present, .. } = &generation.definition;
-            present.iter().all(|keeper| keepers.contains(keeper))
-                && keepers.len() < 2 * present.len()
-                && !circumstances.worn.contains(generation)
+        let is_sound = |it: &Generation| {
+            keepers.len() < 2 * keepers_of([it].into_iter()).len()
+                && !circumstances.worn.contains(&it.definition.generation)
         };
+        let suits =
+            |it: &Generation| is_sound(it) && it.definition.keepers.iter().all(|keeper| keepers.contains(keeper));
         let mut next = self.redefined();
         for index in self.indexes.iter().filter(|index| !index.building) {
             // Half as many groups will do to stay global, so that removing one and adding one changes nothing.
@@ -69,7 +69,12 @@ impl CollectionEntry {
             });
             if is_wanted && !next.generations_of(index.id).any(suits) {
                 next.last_index.0 += 1;
-                let definition = GlobalIndex { generation: next.last_index, index: index.id, keepers: keepers.clone() };
+                let ready =
+                    next.generations_of(index.id).find(|it| matches!(it.phase, Phase::Ready(_)) && is_sound(it));
+                let inherited =
+                    ready.and_then(|it| Some((it.definition.stored_as, with_heirs(&it.definition.keepers, &keepers)?)));
+                let (stored_as, keepers) = inherited.unwrap_or_else(|| (next.last_index, keepers.clone()));
+                let definition = GlobalIndex { generation: next.last_index, stored_as, index: index.id, keepers };
                 next.generations.push(Generation { definition, phase: Phase::Filling });
             }
         }
@@ -154,6 +159,17 @@ impl IndexEntry {
     }
 }
 
+/// Gives each place of a keeper that is leaving to the group that has fewest. `None` if some value would be left with fewer keepers.
+fn with_heirs(present: &[GroupId], staying: &[GroupId]) -> Option<Vec<GroupId>> {
+    let (mut keepers, count) = (present.to_vec(), present.len());
+    for place in (0..count).filter(|&place| !staying.contains(&present[place])) {
+        let neighbours = [count - 2, count - 1, 1, 2].map(|step| keepers[(place + step) % count]);
+        let heirs = staying.iter().filter(|group| !neighbours.contains(group));
+        keepers[place] = *heirs.min_by_key(|&group| keepers.iter().filter(|&keeper| keeper == group).count())?;
+    }
+    Some(keepers)
+}
+
 fn keepers_of<'a>(generations: impl Iterator<Item = &'a Generation>) -> Vec<GroupId> {
     let mut keepers: Vec<_> = generations.flat_map(|it| it.definition.keepers.iter().copied()).collect();
     keepers.sort_unstable();
@@ -163,9 +179,10 @@ fn keepers_of<'a>(generations: impl Iterator<Item = &'a Generation>) -> Vec<Grou
 
 impl Generation {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        let GlobalIndex { generation, index, keepers } = &self.definition;
+        let GlobalIndex { generation, stored_as, index, keepers } = &self.definition;
         let keepers: RawArrayBuf = keepers.iter().map(|keeper| i64::from(keeper.0)).collect();
         let mut document = rawdoc! { "id": i64::from(generation.0), "index": i64::from(index.0), "keepers": keepers };
+        document.append(cstr!("storedAs"), i64::from(stored_as.0));
         document.append(cstr!("phase"), self.phase.name());
         if let Phase::Ready(time) = self.phase {
             document.append(cstr!("from"), bson::Timestamp { time: time.seconds(), increment: time.increment() });
@@ -183,6 +200,7 @@ impl Generation {
         };
         let definition = GlobalIndex {
             generation: IndexId(number(document, "id").ok()?),
+            stored_as: IndexId(number(document, "storedAs").ok()?),
             index: IndexId(number(document, "index").ok()?),
             keepers: list(document, "keepers", group_id).ok().filter(|keepers| keepers.len() >= 2)?,
         };
@@ -207,5 +225,19 @@ impl Withdrawal {
 
     pub(crate) fn from_document(document: &bson::RawDocument) -> Option<Self> {
         Some(Self { at: number(document, "at").ok()?, reason: document.get_str("reason").ok()?.to_owned() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_heir_is_never_a_neighbour_and_has_few_places() {
+        let groups = |ids: &[u32]| ids.iter().copied().map(GroupId).collect::<Vec<_>>();
+        let heirs = |present: &[u32], staying: &[u32]| with_heirs(&groups(present), &groups(staying));
+        assert_eq!(heirs(&[0, 1, 2, 3, 4, 5], &[0, 2, 3, 4, 5]), Some(groups(&[0, 4, 2, 3, 4, 5])));
+        assert_eq!(heirs(&[0, 1, 2, 3], &[0, 3, 4, 5]), Some(groups(&[0, 4, 5, 3])));
+        assert_eq!(heirs(&[0, 1, 2, 3, 4], &[0, 2, 3, 4]), None);
     }
 }

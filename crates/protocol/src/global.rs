@@ -8,7 +8,8 @@
 //! majority-committed before the document is, and the document commits at a later time than any lookup that missed it.
 //!
 //! Entries are never changed or removed. They go stale, which costs only time, until the whole index is replaced by a new
-//! *generation*. That is also how it changes keepers.
+//! *generation*. That is also how it changes keepers. If another group only takes one keeper's place, the new generation
+//! shares its predecessor's rows, so only that keeper's entries are copied.
 
 use bson::RawDocument;
 use bytes::Bytes;
@@ -27,7 +28,10 @@ pub const GLOBAL_ENTRY_BYTES_MAX: usize = 2048;
 pub struct GlobalIndex {
     /// Drawn from the same numbers as the collection's indexes, and never used again.
     pub generation: IndexId,
+    /// The generation whose rows it uses: itself, or an earlier one with as many keepers.
+    pub stored_as: IndexId,
     pub index: IndexId,
+    /// A group may have several places, but never two of one value's.
     #[serde(deserialize_with = "two_or_more")]
     pub keepers: Vec<GroupId>,
 }
@@ -49,7 +53,8 @@ pub struct GlobalEntry {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Posting {
     pub keepers: Keepers,
-    pub generation: IndexId,
+    /// As in `GlobalIndex`. Where two generations agree on this and on the keepers, one posting serves both.
+    pub stored_as: IndexId,
     /// Absent for an *irregular* document: one with an array on an indexed path, or with keys that are too long. The
     /// keeper then stops answering for the generation.
     pub entry: Option<GlobalEntry>,
@@ -115,11 +120,7 @@ impl GlobalIndex {
         let (key, shard_key) = (Bytes::from(key), Bytes::from(shard_key));
         let posting = |value: Vec<u8>| {
             let entry = GlobalEntry { key: key.clone(), value_bytes: value.len() as u16, shard_key: shard_key.clone() };
-            Posting {
-                keepers: self.keepers_of(&value),
-                generation: self.generation,
-                entry: is_regular.then_some(entry),
-            }
+            Posting { keepers: self.keepers_of(&value), stored_as: self.stored_as, entry: is_regular.then_some(entry) }
         };
         let mut postings: Vec<_> = spec.pattern().leading_values_of(document)?.into_iter().map(posting).collect();
         postings.sort_unstable();
@@ -130,7 +131,7 @@ impl GlobalIndex {
     /// For an entry of another generation.
     pub fn posting_of(&self, entry: GlobalEntry) -> Posting {
         let value = &entry.key[..entry.key.len().min(entry.value_bytes.into())];
-        Posting { keepers: self.keepers_of(value), generation: self.generation, entry: Some(entry) }
+        Posting { keepers: self.keepers_of(value), stored_as: self.stored_as, entry: Some(entry) }
     }
 }
 

@@ -110,6 +110,8 @@ pub enum Rule {
     HeedIrregular,
     /// A generation is ready only once the documents that predate it are posted.
     FillBeforeReady,
+    /// One that shares its predecessor's rows is given those of the keepers that it replaces.
+    CopyLeavingKeeper,
     /// It serves no read from before the time that it was filled at.
     ReadyFromFill,
     /// Its keepers know that it is retiring before writers may stop posting to it.
@@ -181,6 +183,7 @@ impl Rule {
         Rule::FillCutOffPage,
         Rule::HeedIrregular,
         Rule::FillBeforeReady,
+        Rule::CopyLeavingKeeper,
         Rule::ReadyFromFill,
         Rule::RetireBeforeRemoval,
         Rule::RetestExpiry,

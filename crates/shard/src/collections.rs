@@ -109,6 +109,10 @@ impl CollectionState {
         self.definition.global_indexes.iter().find(|global| global.generation == generation)
     }
 
+    pub(crate) fn global_index_stored_as(&self, id: IndexId) -> Option<&GlobalIndex> {
+        self.definition.global_indexes.iter().find(|global| global.stored_as == id)
+    }
+
     pub(crate) fn maintained_indexes(&self) -> impl Iterator<Item = &Index> {
         self.indexes.iter().filter(|index| !matches!(index.state.build, Build::Failed(_)))
     }

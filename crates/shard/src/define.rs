@@ -110,8 +110,8 @@ impl Shard {
             self.overlay.log(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
         }
         for global in held.iter().flat_map(|held| &held.definition.global_indexes) {
-            if state.global_index(global.generation).is_none() {
-                keeper::remove(&mut self.overlay, id, global.generation);
+            if state.global_index_stored_as(global.stored_as).is_none() {
+                keeper::remove(&mut self.overlay, id, global.stored_as);
             }
         }
         self.collections.save(&mut self.overlay, state);

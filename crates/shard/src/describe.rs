@@ -48,7 +48,7 @@ impl Shard {
             footprint.indexes.push((index.id, self.weigh(store, Table::Indexes, &index_prefix(id, index.id))?));
         }
         for global in &collection.definition.global_indexes {
-            let kept = keeper::kept(self.overlay.view(store), id, global.generation)?;
+            let kept = keeper::kept(self.overlay.view(store), id, global.stored_as)?;
             footprint.postings.push((global.generation, kept.postings));
         }
         footprint.tally = self.tally(&collection);

@@ -467,7 +467,7 @@ impl Shard {
                 }
                 keeper::post(&mut self.overlay, store, &collection, &post.postings)?;
                 let irregular = post.postings.iter().filter(|posting| posting.entry.is_none());
-                for global in irregular.filter_map(|posting| collection.global_index(posting.generation)) {
+                for global in irregular.filter_map(|posting| collection.global_index_stored_as(posting.stored_as)) {
                     self.traffic.note_irregular(&collection, global);
                 }
                 self.effort += post.postings.len();
@@ -485,7 +485,7 @@ impl Shard {
                 if Rule::LookupRaisesClock.holds() {
                     self.timeline.read_at(&mut self.overlay, self.now, time);
                 }
-                let entries = keeper::look_up(self.overlay.view(store), lookup, time)?;
+                let entries = keeper::look_up(self.overlay.view(store), global.stored_as, lookup, time)?;
                 self.traffic.note_lookup(&collection, global, lookup.spares, entries.is_none());
                 let gate = self.gate_on_seen();
                 (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))

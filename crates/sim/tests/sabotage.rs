@@ -62,6 +62,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::CutOffPage
         | Rule::FillCutOffPage
         | Rule::HeedIrregular
+        | Rule::CopyLeavingKeeper
         | Rule::FillBeforeReady => return catch_by_seed(rule, GLOBAL_INDEX_SEEDS.start),
         Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),
         _ => return catch_by_seed(rule, 0),

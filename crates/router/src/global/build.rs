@@ -19,6 +19,8 @@ use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan, shared};
 
 const POSTINGS_AT_ONCE: usize = 2048;
+/// A leaving keeper's entries all go to a few groups, so each page of them takes at least this long.
+const INHERITED_PAGE_TIME: Duration = Duration::from_millis(60);
 /// How long a command spends on a collection's global indexes, before it leaves them to the steward.
 const COMMAND_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -139,9 +141,15 @@ impl Builder<'_> {
         });
         let Some((source, from)) = predecessor else { return Ok(None) };
         let operation = self.worker.operation(Scope::Plain);
-        for &keeper in &source.keepers {
+        let shares_rows = source.stored_as == target.stored_as;
+        let places = source.keepers.iter().enumerate();
+        let changed = places.filter(|&(place, keeper)| {
+            !shares_rows || target.keepers.get(place) != Some(keeper) && Rule::CopyLeavingKeeper.holds()
+        });
+        for keeper in changed.map(|(_, &keeper)| keeper).collect::<BTreeSet<_>>() {
             let mut unread = Some(KeyRange::full()).filter(|_| Rule::FillBeforeReady.holds());
             while let Some(keys) = unread.clone() {
+                let due = self.worker.now().instant + INHERITED_PAGE_TIME;
                 let route = self.route_while_filling(route, target).await?;
                 if find(&route, source).is_none_or(|it| it.phase != Phase::Ready(from)) {
                     return Ok(None);
@@ -168,6 +176,9 @@ impl Builder<'_> {
                 let postings = page.entries.into_iter().map(|entry| target.posting_of(entry)).collect();
                 if Fault::unless_moved(operation.poster.post(&operation, &route, postings).await)?.is_some() {
                     unread = rest;
+                }
+                if shares_rows && unread.is_some() {
+                    self.worker.until(due, pin!(std::future::pending::<()>())).await;
                 }
             }
         }

@@ -46,7 +46,7 @@ impl Poster {
         postings.dedup();
         // A keeper ignores a generation that it does not know, so it must be brought to a version that has them all.
         let mut route = route.clone();
-        while postings.iter().any(|posting| posting.generation > route.entry().last_index) {
+        while postings.iter().any(|posting| posting.stored_as > route.entry().last_index) {
             let later = operation.worker.route_after(&route).await?;
             route = later.filter(|later| later.entry().id == id).ok_or(Fault::Moved)?;
         }

@@ -65,9 +65,9 @@ fn a_transaction_looks_for_its_own_entries_only_where_a_keeper_proves_that_it_le
 }
 
 #[test]
-fn a_generation_with_new_keepers_copies_every_entry_and_reads_no_document() {
+fn removing_a_keeper_copies_only_its_entries_and_reads_no_document() {
     const ORDERS: i32 = 5000;
-    let mut cluster = Cluster::with_balancer(4, Some(std::time::Duration::from_millis(200)));
+    let mut cluster = Cluster::with_balancer(6, Some(std::time::Duration::from_millis(200)));
     let key = bytes(rawdoc! { "_id": "hashed" });
     cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
     create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
@@ -88,7 +88,9 @@ fn a_generation_with_new_keepers_copies_every_entry_and_reads_no_document() {
         Request::Post(post) => &post.postings[..],
         _ => &[],
     });
-    assert_eq!(posted.collect::<std::collections::BTreeSet<_>>().len(), ORDERS as usize);
+    let posted: std::collections::BTreeSet<_> = posted.collect();
+    assert!((1..ORDERS as usize / 2).contains(&posted.len()), "{}", posted.len());
+    assert_eq!(cluster.run(1, async |client| client.find(find(rawdoc! { "customer": 0 })).await).unwrap().len(), 1550);
     for customer in 1..70 {
         let mut page = first_two_orders();
         page.query.filter = bytes(rawdoc! { "customer": customer });

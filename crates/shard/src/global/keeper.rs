@@ -27,8 +27,8 @@ pub(crate) struct Kept {
     pub(crate) is_irregular: bool,
 }
 
-pub(crate) fn kept(view: View<'_>, collection: CollectionId, generation: IndexId) -> Result<Kept, StoreError> {
-    Ok(view.record(&keys::kept(collection, generation))?.unwrap_or_default())
+pub(crate) fn kept(view: View<'_>, collection: CollectionId, stored_as: IndexId) -> Result<Kept, StoreError> {
+    Ok(view.record(&keys::kept(collection, stored_as))?.unwrap_or_default())
 }
 
 /// A generation that the definition lacks has been removed, so nobody will miss its entries.
@@ -39,32 +39,32 @@ pub(crate) fn post(
     postings: &[Posting],
 ) -> Result<()> {
     let id = collection.id();
-    for posting in postings.iter().filter(|posting| collection.global_index(posting.generation).is_some()) {
+    for posting in postings.iter().filter(|posting| collection.global_index_stored_as(posting.stored_as).is_some()) {
         if let Some(entry) = &posting.entry {
-            let row = row_of(&index_prefix(id, posting.generation), entry)?;
+            let row = row_of(&index_prefix(id, posting.stored_as), entry)?;
             overlay.put(Table::Indexes, row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
             if !posting.digest(id).0.is_multiple_of(POSTINGS_PER_SAMPLE) {
                 continue;
             }
         }
-        let mut kept = kept(overlay.view(store), id, posting.generation)?;
+        let mut kept = kept(overlay.view(store), id, posting.stored_as)?;
         match posting.entry {
             Some(_) => kept.postings += POSTINGS_PER_SAMPLE,
             None => kept.is_irregular = true,
         }
-        overlay.put_record(keys::kept(id, posting.generation), &kept);
+        overlay.put_record(keys::kept(id, posting.stored_as), &kept);
     }
     overlay.count_operation();
     Ok(())
 }
 
 /// The caller has promised that the group's clock will stay above `time`.
-pub(crate) fn look_up(view: View<'_>, lookup: &Lookup, time: Timestamp) -> Result<Option<Entries>> {
-    let is_irregular = kept(view, lookup.collection.id, lookup.generation)?.is_irregular;
+pub(crate) fn look_up(view: View<'_>, stored_as: IndexId, lookup: &Lookup, time: Timestamp) -> Result<Option<Entries>> {
+    let is_irregular = kept(view, lookup.collection.id, stored_as)?.is_irregular;
     if lookup.ranges.len() > RANGES_MAX || is_irregular && Rule::HeedIrregular.holds() {
         return Ok(None);
     }
-    let prefix = index_prefix(lookup.collection.id, lookup.generation);
+    let prefix = index_prefix(lookup.collection.id, stored_as);
     let mut ranges: Vec<_> = lookup.ranges.iter().filter(|range| range.start < range.end).collect();
     if lookup.reverse {
         ranges.reverse();
@@ -85,10 +85,10 @@ pub(crate) fn look_up(view: View<'_>, lookup: &Lookup, time: Timestamp) -> Resul
     Ok(Some(Entries { entries, next: None, time }))
 }
 
-pub(crate) fn remove(overlay: &mut Overlay, collection: CollectionId, generation: IndexId) {
-    let start = index_prefix(collection, generation);
+pub(crate) fn remove(overlay: &mut Overlay, collection: CollectionId, stored_as: IndexId) {
+    let start = index_prefix(collection, stored_as);
     overlay.log(Mutation::DeleteRange { table: Table::Indexes, start: &start, end: &prefix_end(&start) });
-    overlay.delete_record(keys::kept(collection, generation));
+    overlay.delete_record(keys::kept(collection, stored_as));
 }
 
 fn row_of(prefix: &[u8], GlobalEntry { key, value_bytes, shard_key }: &GlobalEntry) -> Result<Bytes> {
