@@ -8,6 +8,7 @@ mod crossings;
 mod global;
 mod lookups;
 mod medley;
+mod moves;
 mod outages;
 mod reads;
 mod receipts;

@@ -1,0 +1,35 @@
+//! What a move costs those who have no part in it.
+
+use bson::rawdoc;
+use waybill_protocol::{GroupId, Request};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+
+fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+    cluster.pass(100);
+}
+
+fn requests_to(cluster: &Cluster, group: GroupId) -> Vec<&Request> {
+    cluster.requests.iter().filter(|(to, _)| *to == group).map(|(_, request)| request).collect()
+}
+
+#[test]
+fn a_third_group_serves_routes_from_either_side_of_a_handover() {
+    let mut cluster = Cluster::with_stock();
+    assert_eq!(cluster.counts(), [0, 0, 0]);
+    cluster.requests.clear();
+    move_site(&mut cluster, 0, "g1");
+    // Only the first router has the new route.
+    for router in [0, 2] {
+        cluster.run(router, async |client| client.write(add(2, 1)).await).unwrap();
+    }
+    let requests = requests_to(&cluster, G2);
+    assert!(matches!(requests[..], [Request::Write(_), Request::Write(_)]), "{requests:?}");
+
+    cluster.run(2, async |client| client.write(add(0, 5)).await).unwrap();
+    assert_eq!(cluster.counts(), [5, 0, 2]);
+}
