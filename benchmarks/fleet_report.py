@@ -2,9 +2,11 @@
 
     python -m benchmarks.fleet_report add runs.jsonl --name peak report.json */usage.jsonl [--fault UNIX_S:WHAT]...
     python -m benchmarks.fleet_report plot runs.jsonl DIRECTORY
+    python -m benchmarks.fleet_report phases report.json grow.log drain.log
 
 `report.json` is the first generator's from `waybill bench`, or the Go job's from `stock-driver merge`. Each
-`usage.jsonl` is one machine's, from `fleet.py`. Only `waybill bench` knows the groups, which `--fault` needs.
+`usage.jsonl` is one machine's, from `fleet.py`. Only `waybill bench` knows the groups, which `--fault` needs. `phases` is for
+the Go job, and takes what `fleet.py grow` and `drain` printed.
 """
 
 import argparse
@@ -14,6 +16,7 @@ import json
 from pathlib import Path
 
 GATE_S = 30
+WARM_UP_S = 10
 KEPT = """rate docs generators clients seconds load_s writes_per_s reads_per_s txn_p50_ms txn_p99_ms txn_p999_ms txn_retries
 write_p50_ms write_p99_ms read_p50_ms read_p99_ms failures wrong_answers longest_gap_ms wide job backlog_max
 waited_for_client waited_for_connection""".split()
@@ -71,6 +74,29 @@ def add(args) -> None:
         print(json.dumps(run, separators=(",", ":")), file=runs)
 
 
+def phases(args) -> None:
+    """The latency of all the moves that were due in each log's span of time, and before, between and after them."""
+    report = json.loads(args.report.read_text())
+    start, timeline = report["started_unix_ms"] / 1000, report["timeline"]
+    spans, calm_from = [], WARM_UP_S
+    for log in args.logs:
+        times = [int(float(line.split()[0]) - start) for line in log.read_text().splitlines()]
+        spans += [("calm", calm_from, times[0] - 1), (log.stem, times[0] - 1, times[-1] + 1)]
+        calm_from = times[-1] + 1
+    for name, first, end in [*spans, ("calm", calm_from, len(timeline))]:
+        seconds = timeline[first:end]
+        counts = collections.Counter()
+        for second in seconds:
+            counts.update({int(us): count for us, count in second["txn_histogram_us"].items()})
+        if latencies := sorted(counts.elements()):
+            p50, p99, p999 = (latencies[int(len(latencies) * share)] / 1000 for share in (0.5, 0.99, 0.999))
+            print(
+                f"{name:8} from {first:3} s for {len(seconds):3} s: p50 {p50:.1f} ms, p99 {p99:.1f}, p99.9 {p999:.1f};",
+                f"worst second's p99 {max(second['txn_p99_ms'] for second in seconds):.1f};",
+                f"{sum(second['failures'] for second in seconds)} failures",
+            )
+
+
 def plot(args) -> None:
     from benchmarks import plots
 
@@ -94,6 +120,10 @@ def main() -> None:
     adding.add_argument("report", type=Path)
     adding.add_argument("usage", type=Path, nargs="+")
     plotting.add_argument("directory", type=Path)
+    phasing = steps.add_parser("phases")
+    phasing.set_defaults(step=phases)
+    phasing.add_argument("report", type=Path)
+    phasing.add_argument("logs", type=Path, nargs="*")
     args = parser.parse_args()
     args.step(args)
 
