@@ -138,3 +138,23 @@ def test_a_group_that_was_started_by_hand_joins_through_a_router_and_can_be_give
 
 def marks_directory():
     return tempfile.TemporaryDirectory(dir="/dev/shm")
+
+
+def test_a_group_with_a_very_busy_key_gives_up_most_of_its_other_busy_collections():
+    settings = {"busy_requests_per_s": 4, "busy_for_s": 1}
+    with Cluster.running(groups=4, settings=settings) as cluster, MongoClient(cluster.uri) as client:
+        stock, shipments, archive = collections = [shard(client.freight[name]) for name in ("stock", "shipments", "archive")]
+        for collection in collections:
+            collection.insert_many({"_id": key, "pad": "x" * 200} for key in range(DOCUMENTS))
+        [hub], before = locate(stock, [{"_id": 0}]), [spread(stock), spread(archive)]
+
+        def is_spared():
+            for key in range(200):
+                assert shipments.find_one(key) and stock.find_one(key) and stock.find_one(0)
+            return spread(shipments)[hub] < DOCUMENTS / 10 and client.admin.command("balancerStatus")["balanced"]
+
+        eventually(is_spared, "the hub's group has few shipments")
+        shares = {group: 1 if group == hub else 4 for group in ("g0", "g1", "g2", "g3")}
+        expected = {group: DOCUMENTS * share / 13 for group, share in shares.items()}
+        assert spread(shipments) == pytest.approx(expected, abs=DOCUMENTS / 30)
+        assert [spread(stock), spread(archive)] == before

@@ -1,6 +1,7 @@
 //! Deciding what to move, so that every group comes to hold the same amount of each collection.
 //!
 //! Each collection is evened out by itself. That evens out the total too, and spreads each collection's traffic.
+//! A group that is *spared* counts as holding more than it does, and so ends with a small share.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,8 @@ use crate::{CollectionEntry, Layout, RangeChoice};
 
 /// A group may be this many hundredths above or below the mean.
 const TOLERANCE_PERCENT: u64 = 6;
+/// A spared group's share is this part of another's.
+const SPARED_PART: u64 = 4;
 const HASHES_SAMPLED: i128 = 4096;
 
 /// A move that would help.
@@ -87,6 +90,12 @@ pub struct Cut {
 struct Weights(BTreeMap<Vec<u8>, (Document, u64)>);
 
 impl CollectionEntry {
+    /// What to count as held by each of the `staying` groups that is spared, beside its part of all the `bytes`.
+    pub fn ballast(&self, staying: &[GroupId], bytes: u64) -> u64 {
+        let parts = staying.iter().map(|group| if self.moves.spared.contains(group) { 1 } else { SPARED_PART });
+        bytes / parts.sum::<u64>().max(1) * (SPARED_PART - 1)
+    }
+
     pub fn runs_of(&self, group: GroupId) -> Result<Vec<Run>> {
         let (ranges, starts) = (&self.layout.ranges, self.layout.encoded_starts()?);
         let is_moving = |place: usize| self.moves.running.iter().any(|running| running.keys.contains(&starts[place]));

@@ -8,13 +8,13 @@
 //! during a turn.
 
 use bson::spec::BinarySubtype;
-use bson::{RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use bson::{RawArrayBuf, RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
 use waybill_protocol::{
     COUNT_MAX, Document, GroupId, Handovers, KeySpan, MoveId, MovesBegun, PastMove, Placement, Timestamp,
 };
 
-use crate::fields::{array_of, list, malformed, number, owned, shared};
+use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
 use crate::{CollectionEntry, Layout, RangeChoice, Stage};
 
 /// Every group is told of these. A read from before the oldest fails.
@@ -36,6 +36,8 @@ pub struct Moves {
     pub by_hand_at: u32,
     /// Stands for the groups over which the collection was last made even. Zero while the balancer is at it.
     pub even_over: u32,
+    /// The groups that are so busy otherwise that the balancer gives them a small share. In order.
+    pub spared: Vec<GroupId>,
     /// Why the balancer last failed to drain a group of it, if no range has moved since. Any router can then tell.
     pub failure: Option<String>,
 }
@@ -118,6 +120,11 @@ impl CollectionEntry {
 
     pub fn evened_over(&self, groups: &[GroupId]) -> Self {
         Self { moves: Moves { even_over: fingerprint(groups), ..self.moves.clone() }, ..self.revised() }
+    }
+
+    /// It must then be evened out afresh.
+    pub fn sparing(&self, spared: Vec<GroupId>) -> Self {
+        Self { moves: Moves { spared, even_over: 0, ..self.moves.clone() }, ..self.revised() }
     }
 
     pub fn with_failure(&self, failure: String) -> Self {
@@ -248,6 +255,7 @@ impl Moves {
             "last": self.last.0 as i64,
             "cancelled": self.cancelled.0 as i64,
             "byHandAt": i64::from(self.by_hand_at),
+            "spared": self.spared.iter().map(|group| i64::from(group.0)).collect::<RawArrayBuf>(),
             "evenOver": i64::from(self.even_over),
         };
         if let Some(failure) = &self.failure {
@@ -287,6 +295,7 @@ impl Moves {
             last: move_id(document, "last")?,
             cancelled: move_id(document, "cancelled")?,
             by_hand_at: number(document, "byHandAt")?,
+            spared: list(document, "spared", group_id)?,
             even_over: number(document, "evenOver")?,
             failure: document.get_str("failure").ok().map(str::to_owned),
         })

@@ -172,6 +172,9 @@ pub struct Holding {
     /// How much of `bytes` is orphans that are being deleted.
     #[serde(deserialize_with = "crate::checked::amount")]
     pub orphan_bytes: u64,
+    /// Reads and writes, over the last few seconds.
+    #[serde(deserialize_with = "crate::checked::amount")]
+    pub requests_per_second: u64,
     pub owns_keys: bool,
     pub sweeping: bool,
     /// Each move to this group, with how much of `bytes` it has brought.

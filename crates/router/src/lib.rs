@@ -33,7 +33,7 @@ pub use inspect::{GroupPlan, GroupSize, Validation};
 pub use memory::{ReplyMemory, Tenant};
 pub use operation::{Context, Mode, Operation};
 pub use read::{Batch, Batching, CursorId, Find, NO_COLLECTION, SnapshotListing, SnapshotPage};
-pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share};
+pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share, Sparing};
 pub use router::{Config, Router, Stats};
 pub use runtime::{Effect, NodeId, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};

@@ -14,6 +14,7 @@ use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, Pins};
+use crate::reshape::Sparing;
 use crate::routing::{Directory, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
@@ -32,6 +33,7 @@ pub struct Config {
     pub test_commands: bool,
     /// How often the balancer looks at an idle cluster. Either every router has one, or none does.
     pub balancer_period: Option<Duration>,
+    pub sparing: Sparing,
     /// How long a request waits for a group that has no primary.
     pub election_wait: Duration,
     pub transaction_lifetime: Duration,
@@ -127,6 +129,7 @@ impl Config {
             access: AccessConfig::default(),
             test_commands: false,
             balancer_period: None,
+            sparing: Sparing::default(),
             election_wait: Duration::from_secs(30),
             transaction_lifetime: Duration::from_secs(60),
             cursors_max: 50_000,

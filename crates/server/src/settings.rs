@@ -26,6 +26,8 @@ pub struct Settings {
     pub query_disk_mib: u64,
     pub cursors_max: usize,
     pub global_indexes_from_groups: usize,
+    pub busy_requests_per_s: u64,
+    pub busy_for_s: u64,
     pub client_timeout_s: u64,
     pub client_buffers_mib: u64,
     pub transaction_lifetime_s: u64,
@@ -67,6 +69,8 @@ impl Default for Settings {
             query_disk_mib: 8192,
             cursors_max: 50_000,
             global_indexes_from_groups: 16,
+            busy_requests_per_s: 5000,
+            busy_for_s: 300,
             client_timeout_s: 60,
             client_buffers_mib: 2048,
             transaction_lifetime_s: 60,
@@ -103,6 +107,8 @@ query_memory_mib     a router's memory for all its sorts, pipelines, cursors and
 query_disk_mib       a router's disk, under TMPDIR, for the sorts and groups that do not fit there [8192]
 cursors_max          open cursors of one router; one user, or without auth one address, may have half [50000]
 global_indexes_from_groups  a collection in this many groups gets global indexes; the same on every router [16]
+busy_requests_per_s  the balancer may spare a group that has this many reads and writes, and far more than others [5000]
+busy_for_s           how long that must last [300]
 client_timeout_s     for a client to send its first message, finish one, or take a reply [60]
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
@@ -176,6 +182,8 @@ test_commands        allow fail points; never in production [false]";
             ("query_memory_mib", settings.query_memory_mib, 16..=1 << 24),
             ("query_disk_mib", settings.query_disk_mib, 0..=1 << 24),
             ("cursors_max", settings.cursors_max as u64, 2..=1 << 24),
+            ("busy_requests_per_s", settings.busy_requests_per_s, 1..=1 << 24),
+            ("busy_for_s", settings.busy_for_s, 1..=1 << 24),
             ("client_timeout_s", settings.client_timeout_s, 1..=1 << 24),
             ("client_buffers_mib", settings.client_buffers_mib, 64..=1 << 24),
             ("transaction_lifetime_s", settings.transaction_lifetime_s, 1..=240),

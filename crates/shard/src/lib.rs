@@ -38,6 +38,7 @@ mod keys;
 mod leases;
 mod lingering;
 mod live_sessions;
+mod load;
 mod locks;
 mod moves;
 mod open;

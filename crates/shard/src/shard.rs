@@ -25,6 +25,7 @@ use crate::kept_pages::KeptPages;
 use crate::keys::DocumentKey;
 use crate::leases::Leases;
 use crate::live_sessions::Retirement;
+use crate::load::Load;
 use crate::locks::{Locks, rank};
 use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
@@ -86,6 +87,7 @@ pub struct Shard {
     pub(crate) takeovers: Takeovers,
     pub(crate) index_uses: IndexUses,
     pub(crate) traffic: Traffic,
+    pub(crate) load: Load,
     pub(crate) moves: Moves,
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
@@ -186,6 +188,7 @@ impl Shard {
             routers: Routers::default(),
             index_uses: IndexUses::new(now.wall),
             traffic: Traffic::default(),
+            load: Load::new(now.instant),
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
@@ -219,6 +222,7 @@ impl Shard {
             }
             RouterMessage::Request { id, .. } if self.waiting.contains(link, id) => {}
             RouterMessage::Request { id, request } => {
+                request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
                 let time = self.timeline.clock().max(now.wall);
                 let age = match &request {
                     Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
@@ -272,6 +276,7 @@ impl Shard {
         self.linger_until.take_if(|until| *until <= now.instant).inspect(|_| self.outbox.hurry(self.overlay.latest()));
         if now.instant >= self.upkeep_due {
             self.upkeep_due = now.instant + UPKEEP_PERIOD;
+            self.load.close_window_if_due(now.instant);
             self.upkeep(store)?;
         }
         if !self.builds.is_empty() && now.instant >= self.builds_due {

@@ -1,5 +1,5 @@
-//! The balancer: it evens out each collection, splits ranges that have grown, drains groups, and resumes the moves of
-//! routers that died.
+//! The balancer: it evens out each collection, spares busy groups, splits ranges that have grown, drains groups, and
+//! resumes the moves of routers that died.
 //!
 //! It runs on the router that the catalog's primary names, and keeps nothing that matters: two at once, or none for a
 //! while, do no harm. A round starts as many moves as the groups have room for, and the end of any starts the next round.
@@ -16,6 +16,7 @@ use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, MoveId, Request}
 
 use super::census::{Census, lags};
 use super::jobs::{Jobs, Subject};
+use super::load::{Loads, Report};
 use super::moves::is_carried;
 use super::plan::Outlook;
 use super::survey::Survey;
@@ -40,6 +41,7 @@ const SMALL_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 struct Memory {
+    loads: Loads,
     uneven_since: BTreeMap<CollectionId, Instant>,
     /// What a group held when no cut could be found in it, and the most that was then allowed. It is not searched
     /// again until one of those changes.
@@ -86,6 +88,7 @@ impl Balancer {
     async fn round(&self) -> Result<u32, Cause> {
         let worker = &self.worker;
         if !worker.is_first_router().await? {
+            self.memory.borrow_mut().loads = Loads::default();
             return Ok(0);
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
@@ -121,6 +124,13 @@ impl Balancer {
         let uneven = census.entries.iter().filter(|entry| census.astray(entry).is_some());
         let since = |id| (id, memory.uneven_since.get(&id).copied().unwrap_or(now));
         memory.uneven_since = uneven.map(|entry| since(entry.id)).collect();
+        let reports = census.holdings.all().map(|(group, held)| Report {
+            group,
+            collection: held.collection.id,
+            requests_per_second: held.requests_per_second,
+            bytes: held.owned_bytes(),
+        });
+        memory.loads.observe(now, self.worker.process().config.sparing, &census.staying(), reports);
         memory.uncuttable.retain(|(id, _), _| live.contains(id));
         memory.measured.retain(|(id, _), _| live.contains(id));
     }
@@ -158,6 +168,12 @@ impl Balancer {
     /// Whether the collection has moves to make, or is being marked as even.
     fn consider_moves(&self, census: &Census, entry: &CollectionEntry) -> Result<bool, Cause> {
         let (subject, now, staying) = (Subject::Collection(entry.id), self.worker.now(), census.staying());
+        let spared = self.memory.borrow().loads.to_spare(entry);
+        if spared != entry.moves.spared {
+            let next = entry.sparing(spared);
+            self.start(subject, async move |this| this.change_spared(&next).await);
+            return Ok(true);
+        }
         let outlook = census
             .outlook(entry)?
             .filter(|it| it.next_shift(|group| self.may_give(entry.id, it, group), |_| true).is_some());
@@ -182,6 +198,14 @@ impl Balancer {
             self.start(subject, async move |this| this.begin_moves(entry, outlook, leeway).await);
         }
         Ok(!leeway.is_held)
+    }
+
+    async fn change_spared(&self, next: &CollectionEntry) -> Result<(), Cause> {
+        if self.worker.store_entry(next).await? {
+            let groups: Vec<_> = next.moves.spared.iter().copied().map(GroupEntry::name_of).collect();
+            tracing::info!(namespace = next.namespace, ?groups, "these busy groups are now given a small share");
+        }
+        Ok(())
     }
 
     fn may_give(&self, collection: CollectionId, outlook: &Outlook, group: GroupId) -> bool {

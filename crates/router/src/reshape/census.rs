@@ -58,7 +58,16 @@ impl Census {
             return Ok(None);
         }
         staying.sort_by_cached_key(|&group| self.holdings.total_bytes(group));
-        Outlook::new(entry, &staying, |group| self.holdings.bytes(group, entry.id)).map(Some)
+        Outlook::new(entry, &staying, self.weights(entry)).map(Some)
+    }
+
+    /// How much each group counts as holding.
+    fn weights(&self, entry: &CollectionEntry) -> impl Fn(GroupId) -> u64 {
+        let (staying, bytes) = (self.staying(), move |group| self.holdings.bytes(group, entry.id));
+        let ballast = entry.ballast(&staying, self.groups.iter().map(|group| bytes(group.id)).sum());
+        move |group| {
+            bytes(group) + if entry.moves.spared.contains(&group) && staying.contains(&group) { ballast } else { 0 }
+        }
     }
 
     /// How much of a running move its recipient has.
@@ -68,7 +77,7 @@ impl Census {
     }
 
     fn is_far_from_even(&self, entry: &CollectionEntry) -> bool {
-        let sizes: Vec<_> = self.staying().into_iter().map(|group| self.holdings.bytes(group, entry.id)).collect();
+        let sizes: Vec<_> = self.staying().into_iter().map(self.weights(entry)).collect();
         let gap = sizes.iter().max().zip(sizes.iter().min()).map_or(0, |(most, least)| most - least);
         let is_unplaced = entry.moves.by_hand_at == 0 && entry.layout.is_ranged();
         gap >= if is_unplaced { UNPLACED_GAP_BYTES } else { GAP_BYTES }
@@ -82,7 +91,8 @@ impl Census {
             let mut held = self.groups.iter().filter_map(|group| self.holdings.get(group.id, entry.id));
             return (!self.is_current(entry) || held.any(Holding::has_spare_copies)).then_some(0);
         }
-        let bytes = |group: &GroupEntry| self.holdings.bytes(group.id, entry.id);
+        let weight = self.weights(entry);
+        let bytes = |group: &GroupEntry| weight(group.id);
         let mean = self.groups.iter().map(bytes).sum::<u64>() / self.staying().len().max(1) as u64;
         let excess = |group: &GroupEntry| bytes(group).saturating_sub(if group.takes_data() { mean } else { 0 });
         let copied = entry.moves.running.iter().map(|running| self.copied(entry, running)).sum();

@@ -7,6 +7,7 @@ mod balancer;
 mod carry;
 mod census;
 mod jobs;
+mod load;
 mod moves;
 mod plan;
 mod progress;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Transferred};
 
+pub use self::load::Sparing;
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};
 pub use self::settings::BalancerSettings;

@@ -20,7 +20,7 @@ use std::time::Duration;
 use mio::Poll;
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_document::Resources;
-use waybill_router::{AccessConfig, Config, Router};
+use waybill_router::{AccessConfig, Config, Router, Sparing};
 use waybill_wire::{Machine, Service};
 
 pub use admin::RouterStatus;
@@ -67,6 +67,11 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         resources,
         transit_bytes_max,
         balancer_period: Some(Duration::from_secs(1)),
+        sparing: Sparing {
+            requests_per_second_min: settings.busy_requests_per_s,
+            after_busy_for: Duration::from_secs(settings.busy_for_s),
+            ..Sparing::default()
+        },
         test_commands: settings.test_commands,
         cursors_max: settings.cursors_max,
         global_indexes_from_groups: settings.global_indexes_from_groups,

@@ -139,6 +139,7 @@ impl Shard {
                 collection: held.definition.reference(),
                 bytes: size.bytes,
                 documents: size.documents,
+                requests_per_second: self.load.requests_per_second(held.id()),
                 owns_keys: held.definition.ownership.includes(self.group),
                 orphan_bytes: held.custody.sweeps.iter().map(|sweep| sweep.bytes).sum(),
                 sweeping: !held.custody.sweeps.is_empty(),
