@@ -3,6 +3,7 @@
 //! Invariant: "aborted" is said only when the ID can commit nowhere. With a token, one named group's refusal shows
 //! that. Without, every group must refuse, including those that do not exist yet: the ID is written to the catalog
 //! before the list of groups is read, and a new group is listed before it is given those IDs.
+//! Such a *fence* lasts as long as the promise, which is for good. So it is one bit, as in the groups' own ledgers.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -21,6 +22,7 @@ use crate::{RecoveryToken, Result, Worker};
 
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
+const FENCES_PER_DOCUMENT: u64 = i64::BITS as u64;
 const FENCES_IN_FLIGHT_MAX: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,8 +69,7 @@ impl Worker {
         if self.canvass(id, &known, false).await? {
             return Ok(true);
         }
-        let fence = Binary { subtype: BinarySubtype::Generic, bytes: encode(&id) };
-        self.insert_in_catalog(SystemCollection::Fences, rawdoc! { "_id": fence }).await?;
+        self.add_fence(id).await?;
         self.load_groups().await?;
         let listed = self.process().directory.groups().into_iter();
         self.canvass(id, &listed.filter(|group| !known.contains(group)).collect::<Vec<_>>(), false).await
@@ -102,13 +103,25 @@ impl Worker {
         missing.map_or(Ok(false), Err)
     }
 
+    async fn add_fence(&self, id: TransactionId) -> Result<(), Cause> {
+        let place = id.number % FENCES_PER_DOCUMENT;
+        let first = TransactionId { number: id.number - place, ..id };
+        let filter = rawdoc! { "_id": Binary { subtype: BinarySubtype::Generic, bytes: encode(&first) } };
+        let change = rawdoc! { "$bit": { "numbers": { "or": 1_i64 << place } } };
+        self.upsert_in_catalog(SystemCollection::Fences, filter, change).await
+    }
+
     /// Makes a new group refuse every ID that was reported aborted before it was listed.
     pub(crate) async fn pass_on_fences(&self, group: GroupId) -> Result<(), Cause> {
         let mut polls = VecDeque::new();
-        let pass_on = async |fence: Document| {
-            let id = decode(trusted(&fence).get_binary("_id")?.bytes).map_err(|_| unexpected_reply())?;
-            polls.push_back(self.call(group, Request::Poll { id, attempt: None }, None));
-            if polls.len() > FENCES_IN_FLIGHT_MAX
+        let pass_on = async |fences: Document| {
+            let (first, numbers) = (trusted(&fences).get_binary("_id")?, trusted(&fences).get_i64("numbers")?);
+            let first: TransactionId = decode(first.bytes).map_err(|_| unexpected_reply())?;
+            for place in (0..FENCES_PER_DOCUMENT).filter(|place| numbers >> place & 1 == 1) {
+                let id = TransactionId { number: first.number | place, ..first };
+                polls.push_back(self.call(group, Request::Poll { id, attempt: None }, None));
+            }
+            while polls.len() > FENCES_IN_FLIGHT_MAX
                 && let Some(oldest) = polls.pop_front()
             {
                 oldest.await.reply()?;

@@ -184,6 +184,24 @@ fn a_new_group_is_given_every_fence_however_many() {
 }
 
 #[test]
+fn a_new_group_refuses_just_those_of_a_sessions_numbers_that_were_fenced() {
+    let mut cluster = Cluster::new(1);
+    let numbered = |number| waybill_protocol::TransactionId { number, ..id(1) };
+    let asked: Vec<_> = (1..200).step_by(2).map(numbered).collect();
+    asked.iter().for_each(|&id| assert_eq!(cluster.status(0, id), Status::Aborted));
+
+    cluster.requests.clear();
+    cluster.add_group(1);
+    let refused = cluster.requests.iter().filter_map(|(_, request)| match request {
+        Request::Poll { id, .. } => Some(*id),
+        _ => None,
+    });
+    let mut refused: Vec<_> = refused.collect();
+    refused.sort_by_key(|id| id.number);
+    assert_eq!(refused, asked);
+}
+
+#[test]
 fn a_view_is_not_forgotten_with_the_dropped_collections() {
     let mut cluster = Cluster::new(1);
     let view = waybill_catalog::View { source: "stock".into(), stages: Vec::new() };
