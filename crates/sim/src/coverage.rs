@@ -117,6 +117,7 @@ paths! {
     Joined,
     Replaced,
     ReplacedUnanswered,
+    BackedUp,
     LeaseRenewed,
     LeaseExpiredFirst,
 }

@@ -45,8 +45,8 @@ pub use busy_item::BusyItem;
 pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
 pub use run::{
-    CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS, RESHAPE_SEEDS, Report,
-    STOCKTAKE_SEEDS, run,
+    BACKUP_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
+    RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, run,
 };
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};

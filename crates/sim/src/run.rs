@@ -42,8 +42,14 @@ pub const GREY_SEEDS: std::ops::Range<u64> = 300_000_000..400_000_000;
 /// In these, indexes are global. The even ones move ranges too, and one in three takes stock.
 pub const GLOBAL_INDEX_SEEDS: std::ops::Range<u64> = 400_000_000..500_000_000;
 
+/// Those of them that drain one of six groups or more, which is enough for another to take a keeper's place.
+pub const HEIR_SEEDS: std::ops::Range<u64> = 450_000_000..500_000_000;
+
 /// These also run joins and `$out`, and let documents expire. The even ones move ranges too, and half have global indexes.
 pub const PIPELINE_SEEDS: std::ops::Range<u64> = 200_000_000..300_000_000;
+
+/// Those of them that take backups too.
+pub const BACKUP_SEEDS: std::ops::Range<u64> = 250_000_000..300_000_000;
 
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
@@ -69,18 +75,26 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let runs_pipelines = PIPELINE_SEEDS.contains(&seed);
     let is_global = GLOBAL_INDEX_SEEDS.contains(&seed) || runs_pipelines && seed % 4 < 2;
     let takes_stock = STOCKTAKE_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(3);
-    let reshapes =
-        RESHAPE_SEEDS.contains(&seed) || (takes_stock || is_global || runs_pipelines) && seed.is_multiple_of(2);
+    let has_heirs = HEIR_SEEDS.contains(&seed);
+    let reshapes = RESHAPE_SEEDS.contains(&seed)
+        || has_heirs
+        || (takes_stock || is_global || runs_pipelines) && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
     if is_global {
         GlobalIndexes::adapt_shape(&mut shape, &mut dice);
     }
+    if has_heirs {
+        shape.groups = 7;
+    }
     let mut workload = Workload::draw(&mut dice.fork(), shape.groups);
     let mut weather = Weather::draw(&mut dice.fork());
     if is_global {
         GlobalIndexes::adapt(&mut workload, &mut weather, &mut dice);
+    }
+    if has_heirs {
+        workload.accounts_sharding = Sharding::HashedId;
     }
     if runs_pipelines {
         workload.kinds.extend([Kind::Join; 3]);
@@ -132,6 +146,9 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
         let habits = Habits { timeout: seconds(1), causal: false, ..patient };
         clients.push(spawn(&mut world, &workload, habits, Client::copy_accounts));
     }
+    if BACKUP_SEEDS.contains(&seed) {
+        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::take_backups));
+    }
     if workload.changes_indexes {
         clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(3), ..patient }, Client::change_indexes));
     }
@@ -162,7 +179,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let reshaping = reshapes.then(|| Reshaping {
         collections,
         groups: workload.groups,
-        changes_groups: dice.chance(0.5),
+        changes_groups: dice.chance(0.5) || has_heirs,
         is_crowded,
     });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));

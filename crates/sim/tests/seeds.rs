@@ -3,8 +3,8 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS,
-    PIPELINE_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
+    BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS,
+    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -45,8 +45,14 @@ const GLOBAL_INDEX_PATHS: [Path; 10] = [
     Path::CountCompared,
 ];
 
-const PIPELINE_PATHS: [Path; 5] =
-    [Path::Joined, Path::Replaced, Path::ReplacedUnanswered, Path::LeaseRenewed, Path::LeaseExpiredFirst];
+const PIPELINE_PATHS: [Path; 6] = [
+    Path::BackedUp,
+    Path::Joined,
+    Path::Replaced,
+    Path::ReplacedUnanswered,
+    Path::LeaseRenewed,
+    Path::LeaseExpiredFirst,
+];
 
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
@@ -80,12 +86,12 @@ fn a_write_to_many_reaches_each_document_once_wherever_it_goes() {
 
 #[test]
 fn global_indexes_change_no_answer() {
-    assert_reached(&passing(GLOBAL_INDEX_SEEDS.take(100)), GLOBAL_INDEX_PATHS.into_iter());
+    assert_reached(&passing(GLOBAL_INDEX_SEEDS.take(100).chain(HEIR_SEEDS.take(20))), GLOBAL_INDEX_PATHS.into_iter());
 }
 
 #[test]
-fn joins_out_and_expiry_keep_the_promises() {
-    assert_reached(&passing(PIPELINE_SEEDS.take(60)), PIPELINE_PATHS.into_iter());
+fn joins_out_expiry_and_backups_keep_the_promises() {
+    assert_reached(&passing(PIPELINE_SEEDS.take(60).chain(BACKUP_SEEDS.take(30))), PIPELINE_PATHS.into_iter());
 }
 
 #[test]

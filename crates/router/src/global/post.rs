@@ -78,7 +78,8 @@ async fn post_in_turn(
     postings: &[Posting],
     keepers: &[GroupId],
 ) -> Result<(), Fault> {
-    let (worker, post) = (&operation.worker, Post { collection: route.reference(keepers[0]), postings: postings.to_vec() });
+    let (worker, post) =
+        (&operation.worker, Post { collection: route.reference(keepers[0]), postings: postings.to_vec() });
     let mut first = pin!(async { operation.ask(route, keepers[0], Request::Post(post)).await.map(drop) });
     if keepers.len() == 1 {
         return first.await;

@@ -1,6 +1,7 @@
 //! What simulated applications do. Workloads know nothing of faults: they act, and record what they are told.
 
 mod audit;
+mod backups;
 mod client;
 mod expiry;
 mod global;

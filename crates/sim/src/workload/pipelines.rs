@@ -90,7 +90,7 @@ impl Client {
     }
 }
 
-fn rows_of(collection: Collection, documents: &[Document]) -> Result<BTreeMap<Key, Row>, Violation> {
+pub(super) fn rows_of(collection: Collection, documents: &[Document]) -> Result<BTreeMap<Key, Row>, Violation> {
     let rows: BTreeMap<_, _> = documents.iter().map(|it| parse_row(collection, it)).collect::<Result<_, _>>()?;
     ensure!(rows.len() == documents.len(), Promise::Snapshot, "a document is twice among {documents:?}");
     Ok(rows)
