@@ -6,6 +6,7 @@
     $fleet status
     $fleet load --name peak -- --rate 70000 --seconds 600 --docs 5000000    # `waybill bench`; leaves logs/peak.json
     $fleet load --name go --stock ./stock-driver -- --rate 70000 --wide     # the Go job
+    $fleet finish                              # ends a load early, with its audit
     $fleet kill g0-a; $fleet cut host1,host2; $fleet mend                   # for drills/fleet.py
     $fleet grow                                # adds the --spare groups, and shows progress until the data is even
     $fleet drain g7
@@ -30,10 +31,12 @@ import socket
 import struct
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 
 SAMPLE_EVERY_S = 2
+NAP_S, STALL_S = 0.02, 0.06
 PATIENCE_S = 180
 
 
@@ -187,7 +190,7 @@ def run_on_admin(host, port, command, value):
 
 
 def down(args):
-    """Kills this machine's processes, and keeps their data."""
+    """Kills this machine's processes, its generator too, and keeps their data."""
     kill_all(args.logs.glob("*.pid"))
 
 
@@ -229,7 +232,15 @@ def load(args):
         command = [args.waybill, "bench", "--json", "--uri", uri_of(routers, args.port), "--near", f"{me}:{args.port}"]
     command += ["--database", args.name, "--generator", f"{routers.index(me) + 1}/{len(routers)}", *args.flags]
     with open(args.logs / f"{args.name}.json", "w") as report, open(args.logs / f"{args.name}.log", "w") as log:
-        sys.exit(subprocess.run(command, stdout=report, stderr=log).returncode)
+        generator = subprocess.Popen(command := list(map(str, command)), stdout=report, stderr=log)
+        (args.logs / "generator.pid").write_text(json.dumps([generator.pid, command]))
+        sys.exit(generator.wait())
+
+
+def finish(args):
+    """Ends the timed part of this machine's `waybill bench` early. It still audits and reports."""
+    if pid := running_pid(args.logs / "generator.pid"):
+        os.kill(pid, signal.SIGINT)
 
 
 def status(args):
@@ -255,9 +266,27 @@ def status(args):
     print(json.dumps(summary))
 
 
+def watch_for_stalls(processor, stalls):
+    """Notes when a thread that only sleeps wakes late, as it does if a virtual machine's host holds that processor."""
+    os.sched_setaffinity(0, {processor})
+    while True:
+        due = time.time() + NAP_S
+        time.sleep(NAP_S)
+        if (late_s := time.time() - due) >= STALL_S:
+            stalls.append([round(due, 2), processor, round(late_s * 1000)])
+
+
+def tcp_retransmissions():
+    names, counts = (line.split() for line in pathlib.Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    return int(counts[names.index("RetransSegs")])
+
+
 def sample(_args):
-    """Prints, for ever, the CPU time and memory of this machine and of each Waybill process and generator on it."""
+    """Prints, for ever, this machine's stalls, and its CPU time and memory and those of each Waybill process and generator."""
     tick_s, page_mib = 1 / os.sysconf("SC_CLK_TCK"), os.sysconf("SC_PAGESIZE") / 2**20
+    stalls = collections.deque()
+    for processor in os.sched_getaffinity(0):
+        threading.Thread(target=watch_for_stalls, args=(processor, stalls), daemon=True).start()
     while True:
         processes = []
         for directory in pathlib.Path("/proc").glob("[0-9]*"):
@@ -270,9 +299,11 @@ def sample(_args):
             if name.startswith(("waybill", "stock-driver")):
                 cpu_s, mib = round((int(stat[11]) + int(stat[12])) * tick_s, 2), round(int(stat[21]) * page_mib)
                 processes.append([int(directory.name), role if name.startswith("waybill") else "bench", cpu_s, mib])
-        user, nice, system, _idle, _wait, irq, softirq, *_ = map(int, pathlib.Path("/proc/stat").read_text().split()[1:9])
+        user, nice, system, _idle, _wait, irq, softirq, steal = map(int, pathlib.Path("/proc/stat").read_text().split()[1:9])
         busy_s = round((user + nice + system + irq + softirq) * tick_s, 2)
-        print(json.dumps({"unix_s": round(time.time(), 2), "busy_s": busy_s, "processes": processes}), flush=True)
+        machine = {"unix_s": round(time.time(), 2), "busy_s": busy_s, "stolen_s": round(steal * tick_s, 2)}
+        machine |= {"retransmissions": tcp_retransmissions(), "stalls": [stalls.popleft() for _ in range(len(stalls))]}
+        print(json.dumps({**machine, "processes": processes}), flush=True)
         time.sleep(SAMPLE_EVERY_S)
 
 
@@ -287,7 +318,7 @@ def main():
     parser.add_argument("--waybill", type=pathlib.Path, default="target/release/waybill")
     parser.add_argument("--logs", type=pathlib.Path, default="logs", help="also for reports and process numbers")
     steps = parser.add_subparsers(required=True)
-    functions = (up, status, uri, load, grow, drain, kill, cut, mend, down, sample)
+    functions = (up, status, uri, load, finish, grow, drain, kill, cut, mend, down, sample)
     parsers = {step: steps.add_parser(step.__name__, help=step.__doc__) for step in functions}
     for step, step_parser in parsers.items():
         step_parser.set_defaults(step=step)
