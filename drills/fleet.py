@@ -22,9 +22,15 @@ from benchmarks import fleet
 from drills.cluster import Process, Watched, wait_for
 
 OPERATOR_PATIENCE_S = 900
-# Under the main job a primary applies entries far more often than this, and it stays primary for far longer.
+# Under the main job a primary commits entries far more often than this, and it stays primary for far longer.
 STANDSTILL_S = 0.2
+# A slower answer shows that the primary's machine or this one has stalled, which is no cut.
+PROMPT_S = 0.1
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class LeadMoved(Exception):
+    """The primary handed over while the drill waited for it to be cut off, as spreading soon after a fault makes it."""
 
 
 class Fleet(Watched):
@@ -85,13 +91,16 @@ class Fleet(Watched):
         """Cuts a primary's whole machine off from its backups' machines."""
         [primary] = these
         self._ask_for(f"cut {','.join(backup.ip for backup in backups)}", these)
-        applied, moved_at = None, 0.0
+        committed, moved_at, answered_at = None, 0.0, 0.0
 
         def stands_still() -> bool:
-            nonlocal applied, moved_at
-            asked_at, latest = time.monotonic(), json.loads(_get(primary.ip, primary.port, "status"))["applied"]
-            if latest != applied:
-                applied, moved_at = latest, time.monotonic()
+            nonlocal committed, moved_at, answered_at
+            asked_at, status = time.monotonic(), json.loads(_get(primary.ip, primary.port, "status"))
+            if status["term"] != primary.term:
+                raise LeadMoved
+            if status["majority_committed"] != committed or time.monotonic() - answered_at > PROMPT_S:
+                committed, moved_at = status["majority_committed"], time.monotonic()
+            answered_at = time.monotonic()
             return asked_at - moved_at >= STANDSTILL_S
 
         def has_news() -> bool:

@@ -14,6 +14,7 @@ import pymongo
 
 from drills import staging
 from drills.cluster import Cluster, Process, wait_for
+from drills.fleet import LeadMoved
 from drills.staging import DATABASE, MainJob, connect, require, say
 
 BALLAST_DOCUMENT_BYTES = 16 << 10
@@ -68,10 +69,17 @@ class Drill:
 
     async def cut_off(self, ballast_bytes: int) -> tuple[Process, Process, float]:
         """Returns the primary before the cut and once it has caught up, and when the cut ended."""
-        self.cluster.wait_until_healthy()
-        primary = self.cluster.primary(self.group)
         keys = list(itertools.islice(self.keys, self.args.burst))
         batches = [[{"_id": key} for key in keys[at : at + BURST_BATCH]] for at in range(0, len(keys), BURST_BATCH)]
+        while True:
+            try:
+                return await self.cut_primary_off(batches, ballast_bytes)
+            except LeadMoved:
+                say("the primary handed over before it was cut off, and nothing was sent")
+
+    async def cut_primary_off(self, batches: list[list[dict]], ballast_bytes: int) -> tuple[Process, Process, float]:
+        self.cluster.wait_until_healthy()
+        primary = self.cluster.primary(self.group)
         # Opens the connections that the burst will need.
         await asyncio.gather(*(self.database.burst.find_one() for _ in batches))
         say(f"cutting {primary.name} off for {self.args.cut_s} s")

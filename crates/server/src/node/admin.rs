@@ -32,6 +32,7 @@ pub struct NodeStatus {
     /// Where it believes the group's members to be.
     pub members: Vec<String>,
     pub elections: u64,
+    pub majority_committed: u64,
     pub applied: u64,
     pub lag_entries: u64,
     pub log_base: u64,
@@ -170,6 +171,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         progress: replica.progress,
         members: replica.members,
         elections: replica.counters.elections,
+        majority_committed: replica.majority_committed.0,
         applied: replica.applied.0,
         lag_entries: replica.lag_entries,
         log_base: replica.log_base.0,
