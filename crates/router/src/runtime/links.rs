@@ -103,7 +103,7 @@ pub(super) struct Flight {
     stall_due: Instant,
     /// What the watching groups were last told.
     stall: Stall,
-    /// Why it is known to be waiting: for a lock, or for its place in a backlog.
+    /// Why it is known to be waiting: for a lock, for its place in a backlog, or for a handover.
     queued: Stall,
 }
 
@@ -385,6 +385,11 @@ impl Links {
             Err(Failure::Overloaded | Failure::Congested) if now - flight.started < patience => {
                 flight.resend_due = now + (now - flight.started).clamp(*pauses.start(), *pauses.end());
                 let due = flight.resend_due;
+                // A primary that is handing over waits for its open transactions, and they may wait for this one.
+                if matches!(result, Err(Failure::Overloaded)) && flight.is_unanswered() {
+                    flight.queued = Stall::Stranded;
+                    flight.report(Stall::Stranded, &mut self.outbox);
+                }
                 self.sweep_by(due);
             }
             Err(Failure::Overloaded | Failure::Congested) => {

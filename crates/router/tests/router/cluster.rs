@@ -132,6 +132,10 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_disk_full(full);
     }
 
+    pub(crate) fn begin_handover(&mut self, id: GroupId) {
+        self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_draining(true);
+    }
+
     pub(crate) fn kill_router(&mut self, router: usize) {
         self.workers[router].take().unwrap().shut_down();
     }

@@ -28,6 +28,15 @@ fn a_statement_to_a_silent_group_gives_up_its_locks_long_before_pings_fail() {
 }
 
 #[test]
+fn a_statement_that_waits_for_a_handover_gives_up_its_locks() {
+    let mut cluster = Cluster::with_stock();
+    cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+    cluster.begin_handover(G1);
+    cluster.start(0, async |client| client.in_transaction(id(1)).write(add(1, 1)).await);
+    assert!(is_writable_within(&mut cluster, 0, 40));
+}
+
+#[test]
 fn no_group_is_prepared_while_another_is_silent() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, -1), add(1, 1)]).unwrap();
