@@ -31,8 +31,8 @@ def new_session():
 
 
 class Connection(contextlib.AbstractContextManager):
-    def __init__(self, port):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout=60)
+    def __init__(self, port, source="127.0.0.1"):
+        self.socket = socket.create_connection(("127.0.0.1", port), timeout=60, source_address=(source, 0))
         self.stream = self.socket.makefile("rb")
 
     def __exit__(self, *_):

@@ -59,6 +59,17 @@ def test_a_client_beyond_the_limit_is_told_why(strict):
         later.admin.command("ping")
 
 
+def test_strangers_at_one_address_leave_room_for_others():
+    with contextlib.ExitStack() as stack:
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+            cluster = stack.enter_context(Cluster.running(groups=1, settings={"auth": "true", "connections_max": 300}))
+        crowd = [stack.enter_context(raw.Connection(cluster.ports[1], source="127.0.0.2")) for _ in range(400)]
+        assert crowd[0].command("admin", {"ping": 1})["ok"]
+        with cluster.router(1, username="admin", password=PASSWORD, serverSelectionTimeoutMS=10_000) as user:
+            user.shop.things.insert_one({})
+        logs(cluster, "router-1", "have not logged in")
+
+
 def test_silent_and_slow_clients_are_closed_and_idle_ones_are_not(strict, admin):
     created = admin.admin.command("hello")["connectionId"]
     with raw.Connection(strict.ports[0]) as silent, raw.Connection(strict.ports[0]) as slow:

@@ -15,6 +15,8 @@ pub enum Refusal {
     TooManyConnections,
     #[error("the router is out of file descriptors; raise its limit with `ulimit -n`, or LimitNOFILE under systemd")]
     OutOfDescriptors,
+    #[error("this address has too many connections that have not logged in; see the setting connections_max")]
+    TooManyStrangers,
     #[error("a message of more than {STRANGER_BYTES_MAX} bytes requires authentication")]
     TooLargeForStranger,
 }

@@ -17,6 +17,8 @@ use waybill_router::ReplyMemory;
 use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Refusal, frame_length};
 
 use super::allowance::{Allowance, Usage};
+use super::door::Admission;
+use super::strangers::Stranger;
 use crate::net::{self, Complaints, Source, Stream, tls};
 
 /// Requests that were read earlier can still add replies. No driver lets them pile up like this.
@@ -46,6 +48,8 @@ struct Client {
     unsent: Vec<ReplyMemory>,
     /// It is here only to be told why it cannot stay.
     turned_away: Option<Refusal>,
+    /// Dropped at the first review after it has logged in.
+    stranger: Option<Stranger>,
     /// What is still to come of a message that has been refused unread.
     skipped_bytes: usize,
 }
@@ -59,7 +63,7 @@ impl Clients {
     pub(super) fn adopt(
         &mut self,
         socket: TcpStream,
-        turned_away: Option<Refusal>,
+        admission: Admission,
         registry: &Registry,
         frontend: &mut Frontend,
     ) {
@@ -76,10 +80,21 @@ impl Clients {
         match register() {
             Ok((stream, address)) => {
                 let (is_ready, is_paused, failure, unsent, skipped_bytes) = Default::default();
+                let (turned_away, stranger) = (admission.as_ref().err().copied(), admission.ok().flatten());
                 let usage = self.allowance.admit(turned_away.is_some());
                 self.clients.insert(
                     id,
-                    Client { stream, is_ready, is_paused, failure, usage, unsent, turned_away, skipped_bytes },
+                    Client {
+                        stream,
+                        is_ready,
+                        is_paused,
+                        failure,
+                        usage,
+                        unsent,
+                        turned_away,
+                        stranger,
+                        skipped_bytes,
+                    },
                 );
                 frontend.handle_opened(id, address);
             }
@@ -151,6 +166,9 @@ impl Clients {
     }
 
     fn review(&mut self, frontend: &Frontend) {
+        for (&id, client) in &mut self.clients {
+            client.stranger.take_if(|_| !frontend.is_stranger(id));
+        }
         let all = self.clients.iter().map(|(id, client)| (*id, &client.usage, !client.unsent.is_empty()));
         for (id, reason) in self.allowance.review(all, frontend.is_short_of_memory(), |id| frontend.is_stranger(id)) {
             let client = self.clients.get_mut(&id).expect("it was just reviewed");

@@ -4,22 +4,27 @@
 //! hands out the lowest free number, so it is enough to refuse a client that was given one of the highest.
 
 use std::os::fd::{AsRawFd, RawFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
 use waybill_wire::Refusal;
 
+use super::strangers::{Stranger, Strangers};
 use super::visits::Mail;
 use crate::mailbox::Mailbox;
 use crate::net::{self, Complaints, Listener};
-use crate::process;
+use crate::{Settings, process};
 
 /// A worker batches only its own clients' requests, so the second is used only past this many clients, the third past
 /// four times as many, and the fourth past nine times.
 const CLIENTS_OF_A_LONE_WORKER: i64 = 32;
 /// So many may be waiting to be told why they are refused. Any more are just closed.
 const TURNED_AWAY_MAX: i64 = 64;
+const TURNED_AWAY_STAY_MAX: Duration = Duration::from_secs(2);
+
+/// A client that is let in counts as a stranger, if logins are required.
+pub(super) type Admission = Result<Option<Stranger>, Refusal>;
 
 #[derive(Clone)]
 pub(super) struct WorkerThread {
@@ -34,33 +39,58 @@ pub(super) fn spare_descriptors(descriptor: RawFd) -> (i64, i64) {
     (limit - reserve - i64::from(descriptor), reserve)
 }
 
+/// How many strangers have lately been told why they are refused.
+struct Told {
+    since: Instant,
+    count: i64,
+}
+
+impl Told {
+    fn allows(&mut self, now: Instant) -> bool {
+        if now - self.since > TURNED_AWAY_STAY_MAX {
+            *self = Self { since: now, count: 0 };
+        }
+        self.count += 1;
+        self.count <= TURNED_AWAY_MAX / 2
+    }
+}
+
 /// Gives each new client to the worker that has fewest, of those in use.
-pub(super) fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], connections_max: usize) -> ! {
+pub(super) fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], settings: &Settings) -> ! {
     let mut events = Events::with_capacity(1);
-    let mut complaints = Complaints::default();
+    let (mut complaints, strangers) = (Complaints::default(), Strangers::default());
+    let mut told = Told { since: Instant::now(), count: 0 };
     loop {
         net::wait(&mut poll, &mut events, &[listener.retry_at()]);
         let now = Instant::now();
         while let Some(socket) = listener.accept(now) {
             let clients: i64 = workers.iter().map(|worker| worker.connections.get()).sum();
             let (seats, (descriptors, reserve)) =
-                (connections_max as i64 - clients, spare_descriptors(socket.as_raw_fd()));
-            let refusal = match (seats, descriptors) {
-                (..=0, _) => Some(Refusal::TooManyConnections),
-                (_, ..=0) => Some(Refusal::OutOfDescriptors),
-                _ => None,
+                (settings.connections_max as i64 - clients, spare_descriptors(socket.as_raw_fd()));
+            let address = socket.peer_addr().ok().map(|peer| peer.ip());
+            let admission = match (seats, descriptors, address.filter(|_| settings.auth)) {
+                (..=0, ..) => Err(Refusal::TooManyConnections),
+                (_, ..=0, _) => Err(Refusal::OutOfDescriptors),
+                (.., None) => Ok(None),
+                (.., Some(address)) => {
+                    // Descriptors are reused, so a low one does not show that there is room.
+                    let room = seats.min(spare_descriptors(0).0 - clients);
+                    strangers.admit(address, room).map(Some).ok_or(Refusal::TooManyStrangers)
+                }
             };
-            if let Some(refusal) = refusal
+            if let Err(refusal) = admission
                 && let Some(unlogged) = complaints.allow(now)
             {
-                tracing::error!(clients, unlogged, "turning a client away: {refusal}");
+                tracing::error!(clients, ?address, unlogged, "turning a client away: {refusal}");
             }
-            if seats > -TURNED_AWAY_MAX && descriptors > -TURNED_AWAY_MAX.min(reserve / 4) {
+            // Those that are turned away take room too, until they have been told why.
+            let may_stay = !matches!(admission, Err(Refusal::TooManyStrangers)) || told.allows(now);
+            if may_stay && seats > -TURNED_AWAY_MAX && descriptors > -TURNED_AWAY_MAX.min(reserve / 4) {
                 let in_use = (clients / CLIENTS_OF_A_LONE_WORKER).isqrt() as usize + 1;
                 let worker = workers.iter().take(in_use).min_by_key(|worker| worker.connections.get());
                 let worker = worker.expect("there is a worker");
                 worker.connections.inc();
-                worker.mailbox.post(Mail::Client(socket, refusal));
+                worker.mailbox.post(Mail::Client(socket, admission));
             }
         }
     }

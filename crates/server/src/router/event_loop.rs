@@ -70,8 +70,8 @@ impl EventLoop {
                 Source::Waker | Source::Listener => {
                     for mail in self.inbox.try_iter() {
                         match mail {
-                            Mail::Client(socket, refusal) => {
-                                self.clients.adopt(socket, refusal, self.poll.registry(), &mut self.frontend)
+                            Mail::Client(socket, admission) => {
+                                self.clients.adopt(socket, admission, self.poll.registry(), &mut self.frontend)
                             }
                             Mail::Visit(visit) => visit(&self.core, &self.frontend),
                         }

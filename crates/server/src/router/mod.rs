@@ -10,6 +10,7 @@ mod drain;
 mod event_loop;
 mod scratch;
 mod slow_log;
+mod strangers;
 mod traffic;
 mod visits;
 
@@ -130,5 +131,5 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         process::exit(0)
     })?;
     tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as a router");
-    door::deal(poll, listener, &workers, settings.connections_max)
+    door::deal(poll, listener, &workers, settings)
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use mio::net::TcpStream;
 use waybill_router::Worker;
-use waybill_wire::{Frontend, Refusal};
+use waybill_wire::Frontend;
 
+use super::door::Admission;
 use crate::mailbox::Mailbox;
 
 pub(super) enum Mail {
-    Client(TcpStream, Option<Refusal>),
+    Client(TcpStream, Admission),
     Visit(Visit),
 }
 
