@@ -145,7 +145,8 @@ def test_a_group_with_a_very_busy_key_gives_up_most_of_its_other_busy_collection
     with Cluster.running(groups=4, settings=settings) as cluster, MongoClient(cluster.uri) as client:
         stock, shipments, archive = collections = [shard(client.freight[name]) for name in ("stock", "shipments", "archive")]
         for collection in collections:
-            collection.insert_many({"_id": key, "pad": "x" * 200} for key in range(DOCUMENTS))
+            # In order, it would take a request for each document, and that is traffic too.
+            collection.insert_many([{"_id": key, "pad": "x" * 200} for key in range(DOCUMENTS)], ordered=False)
         [hub], before = locate(stock, [{"_id": 0}]), [spread(stock), spread(archive)]
 
         def is_spared():

@@ -45,6 +45,8 @@ pub(super) struct Loads {
     /// The sum of the collections' medians.
     typical: u64,
     spells: BTreeMap<GroupId, Spell>,
+    /// Since when each has had enough traffic to be worth moving, and whether that is long enough.
+    worthwhile: BTreeMap<CollectionId, (Instant, bool)>,
 }
 
 /// One group's word on one collection.
@@ -113,6 +115,12 @@ impl Loads {
         self.traffic =
             by_collection.into_iter().map(|(id, reports)| (id, Traffic::of(&reports, groups.len()))).collect();
         self.typical = self.traffic.values().fold(0, |sum, traffic| sum.saturating_add(traffic.median));
+        let worthwhile = self.traffic.iter().filter(|(_, traffic)| traffic.median > self.typical / WORTHWHILE_PART);
+        let since = |(&id, _)| {
+            let since = self.worthwhile.get(&id).map_or(now, |&(since, _)| since);
+            (id, (since, now - since >= sparing.after_busy_for))
+        };
+        self.worthwhile = worthwhile.map(since).collect();
         let mut excesses = BTreeMap::<GroupId, u64>::new();
         for (&group, excess) in self.traffic.values().flat_map(|traffic| &traffic.excesses) {
             excesses.entry(group).and_modify(|sum| *sum = sum.saturating_add(*excess)).or_insert(*excess);
@@ -140,7 +148,7 @@ impl Loads {
         spared.retain(|group| self.spells.get(group).is_some_and(|spell| !has_been(spell, Level::Calm)));
         if let Some(Traffic { median, excesses }) = self.traffic.get(&entry.id)
             && entry.layout.shard_key.is_some()
-            && *median > self.typical / WORTHWHILE_PART
+            && self.worthwhile.get(&entry.id).is_some_and(|&(_, has_lasted)| has_lasted)
         {
             let is_ordinary = |group| excesses.get(group).is_none_or(|&excess| excess <= median / 2);
             let busy = self.spells.iter().filter(|(group, spell)| has_been(spell, Level::Busy) && is_ordinary(*group));
@@ -168,6 +176,7 @@ mod tests {
     struct Watch {
         loads: Loads,
         now: Instant,
+        archive_is_read: bool,
         entries: [CollectionEntry; 3],
     }
 
@@ -175,7 +184,7 @@ mod tests {
         fn new() -> Self {
             let entry = |id| CollectionEntry::new("a.b", CollectionId(id), GROUPS[0], None);
             let entries = [0, 1, 2].map(|id| entry(id).shard_in_place(&rawdoc! { "k": 1 }, &GROUPS).unwrap());
-            Self { loads: Loads::default(), now: Instant::default(), entries }
+            Self { loads: Loads::default(), now: Instant::default(), archive_is_read: false, entries }
         }
 
         /// Gives which collections the hub's group is then spared. Its traffic falls with its share.
@@ -185,12 +194,14 @@ mod tests {
                 let rates = GROUPS.iter().flat_map(|&group| {
                     let share = if self.entries[1].moves.spared.contains(&group) { ordinary / 4 } else { ordinary };
                     let stock = ordinary / 8 + if group == HUB { hub } else { 0 };
-                    [(0, stock), (1, share), (2, ordinary / 100)].map(|(id, rate)| Report {
-                        group,
-                        collection: CollectionId(id),
-                        requests_per_second: rate,
-                        bytes: 1,
-                    })
+                    [(0, stock), (1, share), (2, if self.archive_is_read { ordinary / 4 } else { ordinary / 100 })].map(
+                        |(id, rate)| Report {
+                            group,
+                            collection: CollectionId(id),
+                            requests_per_second: rate,
+                            bytes: 1,
+                        },
+                    )
                 });
                 self.loads.observe(self.now, Sparing::default(), &GROUPS, rates);
                 for entry in &mut self.entries {
@@ -206,6 +217,9 @@ mod tests {
     fn a_hub_is_spared_its_other_busy_collections_through_nights_and_weekends() {
         let mut watch = Watch::new();
         assert_eq!(watch.pass(HOUR, 3000, 2500), [false, true, false]);
+        watch.archive_is_read = true;
+        assert_eq!(watch.pass(240, 3000, 2500), [false, true, false]);
+        watch.archive_is_read = false;
         for (hours, ordinary, hub) in [(12, 3000, 2500), (64, 100, 0), (200, 3000, 1000), (90, 3000, 0)] {
             assert_eq!(watch.pass(hours * HOUR, ordinary, hub), [false, true, false]);
         }
