@@ -216,6 +216,9 @@ impl Balancer {
     }
 
     fn next_shift(&self, outlook: &Outlook, Leeway { collection, is_light, is_held }: Leeway) -> Option<Shift> {
+        if self.worker.0.spacing.has_queue(collection, self.worker.now().instant) {
+            return None;
+        }
         let has_room = |group| self.jobs.borrow().has_room_in(group, is_light, Subject::Collection(collection));
         let may_give = |group| has_room(group) && self.may_give(collection, outlook, group);
         outlook.next_shift(may_give, has_room).filter(|shift| shift.draining || !is_held)

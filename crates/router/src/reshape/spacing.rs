@@ -24,6 +24,11 @@ impl Spacing {
         let from = free_from.entry(collection).or_insert(now);
         std::mem::replace(from, *from + GAP)
     }
+
+    /// Another move of the collection would only wait, in a place that some other collection's could use.
+    pub(super) fn has_queue(&self, collection: CollectionId, now: Instant) -> bool {
+        self.0.borrow().get(&collection).is_some_and(|&from| now + GAP < from)
+    }
 }
 
 #[cfg(test)]
@@ -35,6 +40,7 @@ mod tests {
         let (spacing, now) = (Spacing::default(), Instant::default());
         let times = [1, 1, 2, 1].map(|id| spacing.reserve(CollectionId(id), now));
         assert_eq!(times, [now, now + GAP, now, now + 2 * GAP]);
+        assert!(spacing.has_queue(CollectionId(1), now) && !spacing.has_queue(CollectionId(2), now));
         assert_eq!(spacing.reserve(CollectionId(1), now + 4 * GAP), now + 4 * GAP);
     }
 }
