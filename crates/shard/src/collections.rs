@@ -41,6 +41,8 @@ pub(crate) struct CollectionState {
     pub(crate) custody: Custody,
     pub(crate) validator: Option<Arc<Validator>>,
     pub(crate) written_in: EntryNumber,
+    /// Rises with any change that a search could notice, and so not with each step of a move.
+    pub(crate) revision: u64,
 }
 
 #[derive(Clone)]
@@ -89,6 +91,7 @@ impl CollectionState {
             validator,
             custody: Custody::default(),
             written_in: EntryNumber::NONE,
+            revision: 0,
         })
     }
 
@@ -247,6 +250,7 @@ impl Collections {
         if self.known(state.id()).is_none_or(|held| held.definition.version != state.definition.version) {
             state.written_in = overlay.latest();
         }
+        state.revision = self.known(state.id()).map_or(0, |held| held.revision + 1);
         self.by_id.insert(state.id(), Arc::new(state));
     }
 
@@ -257,7 +261,10 @@ impl Collections {
     /// A row of its own, since it changes with every step of a move.
     pub(crate) fn save_custody(&mut self, overlay: &mut Overlay, id: CollectionId, custody: Custody) {
         overlay.log_record(&keys::custody(id), &custody);
-        self.by_id.entry(id).and_modify(|state| Arc::make_mut(state).custody = custody);
+        if let Some(state) = self.by_id.get_mut(&id).map(Arc::make_mut) {
+            state.revision += u64::from(!custody.is_a_step_from(&state.custody));
+            state.custody = custody;
+        }
     }
 
     pub(crate) fn change_index(

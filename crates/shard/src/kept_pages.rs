@@ -95,8 +95,7 @@ impl KeptPages {
         time: Timestamp,
     ) -> Option<Arc<KeptPage>> {
         let Slot { kept, fetched, passed, versions_checked, gained_checked } = self.pages.get_mut(key)?;
-        // Any change of its indexes, ranges or twins replaces the collection's state.
-        if !Arc::ptr_eq(&kept.search.collection, collection)
+        if kept.search.collection.revision != collection.revision
             || self.gained.any_since(gained_checked, |it| passed.contains(it)) && Rule::KeptPagesHeedEntries.holds()
             || self.versions.any_since(versions_checked, |it| fetched.contains(it))
                 && Rule::KeptPagesHeedVersions.holds()

@@ -54,6 +54,11 @@ impl Custody {
     pub(super) fn is_tidy(&self) -> bool {
         self.inbound.is_empty() && self.sweeps.is_empty()
     }
+
+    /// Whether it differs only in how far its moves have got. Each document's key is checked under both.
+    pub(crate) fn is_a_step_from(&self, earlier: &Self) -> bool {
+        !self.is_tidy() && !earlier.is_tidy() && self.twinned == earlier.twinned
+    }
 }
 
 impl Sweep {

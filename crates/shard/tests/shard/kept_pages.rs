@@ -113,3 +113,28 @@ fn kept_pages_agree_with_searches_through_random_writes_and_at_past_times() {
     }
     assert!(served_in_all > 1000, "{served_in_all}");
 }
+
+#[test]
+fn a_kept_page_outlives_the_steps_of_a_move() {
+    let (mut primary, _) = with_kept_page();
+    primary.collection.shard_key = Some(bytes(rawdoc! { "_id": 1 }));
+    let key = waybill_document::KeyPattern::parse(&rawdoc! { "_id": 1 }).unwrap();
+    let keys = KeySpan { start: key.shard_key(&rawdoc! { "_id": 100 }).unwrap().into(), end: None };
+    primary.collection.ownership.starts = vec![(Default::default(), GROUP), (keys.start.clone(), GroupId(9))];
+    primary.collection.version += 1;
+    primary.install();
+    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(Request::Transfer(Transfer::Receive { leg, keys }.into())).unwrap();
+    let query = Query { sort: Some(bytes(rawdoc! { "rank": 1 })), ..query(rawdoc! {}) };
+    let read = Request::Read(Read { limit: Some(2), ..primary.read_request(query, FRESH, None) });
+    (0..2).for_each(|_| drop(primary.call(read.clone())));
+
+    for (sequence, rank, is_kept) in [(0, 50, true), (1, -1, false)] {
+        let before = served(&primary);
+        let parcel =
+            Parcel { documents: vec![bytes(rawdoc! { "_id": 200 + rank, "rank": rank })], ..Parcel::default() };
+        primary.call(Request::Transfer(Transfer::Import { leg, sequence, parcel }.into())).unwrap();
+        assert_eq!(ids(primary.call(read.clone())), [0, 1]);
+        assert_eq!(served(&primary), before + u64::from(is_kept));
+    }
+}
