@@ -45,6 +45,32 @@ pub enum ReadTime {
     Fresh {
         floor: Timestamp,
     },
+    /// As `Fresh`, but the earliest such time that the group can be sure of, where `Fresh` takes the latest. Groups that
+    /// are given the same floor then seldom see anything above it, however long the request took to reach them.
+    EarliestFresh {
+        floor: Timestamp,
+    },
+}
+
+impl ReadTime {
+    pub fn is_fresh(self) -> bool {
+        !matches!(self, Self::At(_))
+    }
+
+    /// The read is at this time or later.
+    pub fn floor(self) -> Timestamp {
+        let (Self::At(floor) | Self::Fresh { floor } | Self::EarliestFresh { floor }) = self;
+        floor
+    }
+
+    /// Of the same kind, with this floor if that is later. An exact time stays as it is.
+    pub fn no_earlier_than(self, time: Timestamp) -> Self {
+        match self {
+            Self::At(_) => self,
+            Self::Fresh { floor } => Self::Fresh { floor: floor.max(time) },
+            Self::EarliestFresh { floor } => Self::EarliestFresh { floor: floor.max(time) },
+        }
+    }
 }
 
 /// What a page holds for each matching document.

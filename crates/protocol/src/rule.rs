@@ -30,11 +30,15 @@ pub enum Rule {
     RefillTrimmedPages,
     /// A list of shard keys is divided among their present owners only for a time since the last move.
     SplitOnlyCurrentLists,
-    /// A page is kept only if it was read at a time above every write so far.
-    KeepOnlyCurrentPages,
-    /// A kept page is dropped when a document that it fetched changes.
+    /// The earliest time for a fresh read is above every majority-committed entry.
+    FreshAboveCommitted,
+    /// It is above every decided commit too.
+    FreshAboveDecided,
+    /// A page that is kept is checked against the later writes that had been staged before it was read.
+    KeptPagesHeedStaged,
+    /// A kept page ends when a document that it fetched changes.
     KeptPagesHeedVersions,
-    /// A kept page is dropped when the part of the index that it passed gains an entry.
+    /// A kept page ends when the part of the index that it passed gains an entry.
     KeptPagesHeedEntries,
     /// A group that lost a transaction's earlier statements refuses the rest.
     CountStatements,
@@ -143,7 +147,9 @@ impl Rule {
         Rule::ConfirmLeadership,
         Rule::RefillTrimmedPages,
         Rule::SplitOnlyCurrentLists,
-        Rule::KeepOnlyCurrentPages,
+        Rule::FreshAboveCommitted,
+        Rule::FreshAboveDecided,
+        Rule::KeptPagesHeedStaged,
         Rule::KeptPagesHeedVersions,
         Rule::KeptPagesHeedEntries,
         Rule::CountStatements,

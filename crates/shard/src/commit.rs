@@ -196,6 +196,7 @@ impl Shard {
                 self.timeline.observe(time);
                 self.timeline.cover(&mut self.overlay, self.now, time);
             }
+            self.acknowledged.note_decision(time);
             self.await_turn(attempt, &shares, time)?;
         }
         let doubt_at = self.now.instant + self.config.decision_overdue;

@@ -137,7 +137,7 @@ impl Shard {
         if !self.collections.has_documents(key.collection()) {
             return;
         }
-        self.kept_pages.note_edit(&key, &entries);
+        self.kept_pages.note_edit(&key, &entries, time);
         let collection = self.collections.live(key.collection());
         if let Some(collection) = collection.filter(|_| before.body.is_some()) {
             self.traffic.note_update(collection, &entries);

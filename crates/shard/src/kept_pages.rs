@@ -3,10 +3,10 @@
 //! A query without the shard key comes to every group, so a popular one arrives far more often than any one group's
 //! part of its answer changes.
 //!
-//! Invariant: a kept page is what its search would find. It was read at a time above every write so far, from one
-//! index, so only two things can change it: a new version of a document that it fetched, and a new entry in the part of
-//! the index that it passed. Both are listed here as they are staged. A kept page spares its read nothing else: that
-//! still raises the clock, waits for prepared writes, and has the lead confirmed.
+//! Invariant: a kept page is what its search would find. It was read from one index, so only two things can change it: a
+//! later version of a document that it fetched, and a later entry in the part of the index that it passed. Both are
+//! listed here as they are staged, and the first of them ends the times that the page is good for. A kept page spares its
+//! read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -52,6 +52,8 @@ struct Slot {
     kept: Arc<KeptPage>,
     fetched: SmallVec<[DocumentMark; 6]>,
     passed: RangeInclusive<EntryMark>,
+    /// The earliest change to it that has been found.
+    changed_at: Timestamp,
     /// How many of each there had been when it was last checked.
     versions_checked: u64,
     gained_checked: u64,
@@ -59,8 +61,17 @@ struct Slot {
 
 /// The latest changes of one kind, oldest first.
 struct Recent<T> {
-    changes: VecDeque<T>,
+    changes: VecDeque<Change<T>>,
     count: u64,
+    /// No change that is missing from the list is later than this.
+    forgotten_through: Timestamp,
+}
+
+struct Change<T> {
+    mark: T,
+    time: Timestamp,
+    /// The highest time so far. Decisions come out of order, so `time` does not always rise.
+    highest: Timestamp,
 }
 
 /// All of a request but its time.
@@ -82,9 +93,10 @@ impl PageKey {
 }
 
 impl KeptPages {
-    pub(crate) fn new(bytes_max: usize) -> Self {
+    /// `clock` is above every write so far.
+    pub(crate) fn new(bytes_max: usize, clock: Timestamp) -> Self {
         let requests_seen = vec![0; REQUESTS_SEEN_MAX].into();
-        Self { pages: Cache::new(bytes_max), requests_seen, versions: Recent::new(), gained: Recent::new() }
+        Self { pages: Cache::new(bytes_max), requests_seen, versions: Recent::new(clock), gained: Recent::new(clock) }
     }
 
     /// The page, if it holds at `time`.
@@ -94,20 +106,23 @@ impl KeptPages {
         collection: &Arc<CollectionState>,
         time: Timestamp,
     ) -> Option<Arc<KeptPage>> {
-        let Slot { kept, fetched, passed, versions_checked, gained_checked } = self.pages.get_mut(key)?;
-        if kept.search.collection.revision != collection.revision
-            || self.gained.any_since(gained_checked, |it| passed.contains(it)) && Rule::KeptPagesHeedEntries.holds()
-            || self.versions.any_since(versions_checked, |it| fetched.contains(it))
-                && Rule::KeptPagesHeedVersions.holds()
-        {
-            self.pages.take(key);
+        let Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked } = self.pages.get_mut(key)?;
+        if Rule::KeptPagesHeedEntries.holds() {
+            let first = self.gained.first_after(kept.page.time, gained_checked, |it| passed.contains(it));
+            *changed_at = first.min(*changed_at);
+        }
+        if Rule::KeptPagesHeedVersions.holds() {
+            let first = self.versions.first_after(kept.page.time, versions_checked, |it| fetched.contains(it));
+            *changed_at = first.min(*changed_at);
+        }
+        if time >= *changed_at || kept.search.collection.revision != collection.revision {
             return None;
         }
         let since = kept.page.unchanged_since;
         (since <= time && collection.placed_as_of(time) <= since).then(|| kept.clone())
     }
 
-    /// For a complete page, read at a time above every write that has been staged.
+    /// For a complete page.
     pub(crate) fn offer(
         &mut self,
         key: PageKey,
@@ -121,6 +136,11 @@ impl KeptPages {
         if std::mem::replace(&mut self.requests_seen[hash as usize % REQUESTS_SEEN_MAX], hash) != hash {
             return;
         }
+        let from = if Rule::KeptPagesHeedStaged.holds() { page.time } else { Timestamp::MAX };
+        let Some((versions_checked, gained_checked)) = self.versions.through(from).zip(self.gained.through(from))
+        else {
+            return;
+        };
         let ranges =
             search.legs().iter().flat_map(|leg| leg.plan.rivals.iter().chain([&leg.plan])).flat_map(|it| &it.ranges);
         let range_bytes = ranges.map(|range| size_of_val(range) + range.start.len() + range.end.len());
@@ -130,44 +150,56 @@ impl KeptPages {
             + compiled_bytes;
         if bytes <= KEPT_BYTES_MAX {
             let kept = Arc::new(KeptPage { search, page: page.clone(), reveal_after });
-            let (versions_checked, gained_checked) = (self.versions.count, self.gained.count);
-            self.pages.insert(
-                key,
-                Slot { kept, fetched: fetched.into(), passed, versions_checked, gained_checked },
-                bytes,
-            );
+            let (fetched, changed_at) = (fetched.into(), Timestamp::MAX);
+            self.pages.insert(key, Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked }, bytes);
         }
     }
 
     /// Every version must pass through here.
-    pub(crate) fn note_edit(&mut self, key: &DocumentKey, entries: &[EntryChange]) {
+    pub(crate) fn note_edit(&mut self, key: &DocumentKey, entries: &[EntryChange], time: Timestamp) {
         if self.pages.is_empty() {
-            return;
+            self.versions.skip(time);
+            return self.gained.skip(time);
         }
-        self.versions.push(DocumentMark::of(key));
+        self.versions.push(DocumentMark::of(key), time);
         // An entry that is lost matters only if the page passed it, and then the page fetched its document.
         for change in entries.iter().filter(|change| change.gained) {
-            self.gained.push(EntryMark::of(change.entry.bytes()));
+            self.gained.push(EntryMark::of(change.entry.bytes()), time);
         }
     }
 }
 
 impl<T> Recent<T> {
-    fn new() -> Self {
-        Self { changes: VecDeque::new(), count: 0 }
+    fn new(forgotten_through: Timestamp) -> Self {
+        Self { changes: VecDeque::new(), count: 0, forgotten_through }
     }
 
-    fn push(&mut self, change: T) {
+    fn push(&mut self, mark: T, time: Timestamp) {
+        let highest = self.changes.back().map_or(time, |last| last.highest.max(time));
         if self.changes.len() == CHANGES_MAX {
-            self.changes.pop_front();
+            self.changes.pop_front().into_iter().for_each(|first| self.skip(first.time));
         }
-        self.changes.push_back(change);
+        self.changes.push_back(Change { mark, time, highest });
         self.count += 1;
     }
 
-    /// Whether any change after the first `checked` passes the test, or has been forgotten. Brings `checked` up to date.
-    fn any_since(&self, checked: &mut u64, test: impl Fn(&T) -> bool) -> bool {
+    /// For a change that is not worth listing, since no page is kept.
+    fn skip(&mut self, time: Timestamp) {
+        self.forgotten_through = self.forgotten_through.max(time);
+    }
+
+    /// How many changes came before the first one that is later than `time`, unless that may have been forgotten.
+    fn through(&self, time: Timestamp) -> Option<u64> {
+        let later = self.changes.iter().rev().take_while(|change| change.highest > time).count();
+        (self.forgotten_through <= time).then_some(self.count - later as u64)
+    }
+
+    /// The earliest time after `after` at which a change passes the test, leaving out the first `checked`. It is zero if
+    /// some have been forgotten. Brings `checked` up to date.
+    fn first_after(&self, after: Timestamp, checked: &mut u64, test: impl Fn(&T) -> bool) -> Timestamp {
         let unchecked = (self.count - std::mem::replace(checked, self.count)) as usize;
-        self.changes.len().checked_sub(unchecked).is_none_or(|first| self.changes.range(first..).any(test))
+        let Some(first) = self.changes.len().checked_sub(unchecked) else { return Timestamp::ZERO };
+        let changes = self.changes.range(first..).filter(|change| test(&change.mark) && change.time > after);
+        changes.map(|change| change.time).min().unwrap_or(Timestamp::MAX)
     }
 }

@@ -7,6 +7,7 @@
 //! reply is held until all that it saw is. A request that meets a lock, or needs the disk, is parked, and later
 //! run again from the start.
 
+mod acknowledged;
 mod activity;
 mod cache;
 mod collections;

@@ -5,9 +5,7 @@ use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
-use waybill_protocol::{
-    Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Rule, Timestamp, Yield, decode, encode,
-};
+use waybill_protocol::{Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
@@ -43,6 +41,12 @@ impl Shard {
                 self.timeline.observe(floor.max(self.now.wall));
                 self.timeline.clock()
             }
+            (ReadTime::EarliestFresh { floor }, None) => {
+                let acknowledged = *progress.arrival_time.get_or_insert(self.acknowledged.time());
+                // The router chose this group by where the ranges are now.
+                let readable = collection.placed_as_of(Timestamp::MAX).max(self.timeline.horizon());
+                floor.max(readable).max(acknowledged).max(self.acknowledged.decided())
+            }
         };
         let key = PageKey::of(read);
         if let Some(kept) = key.as_ref().and_then(|key| self.kept_pages.get(key, &collection, time)) {
@@ -61,10 +65,7 @@ impl Shard {
         if begins_query {
             self.note_use(&search);
         }
-        if let Some(key) = key
-            && page.resume.is_none()
-            && (time >= self.timeline.clock() || !Rule::KeepOnlyCurrentPages.holds())
-        {
+        if let Some(key) = key.filter(|_| page.resume.is_none()) {
             self.kept_pages.offer(key, &page, (search, compiled_bytes), &trail, self.overlay.seen());
         }
         Ok(page)
@@ -73,7 +74,7 @@ impl Shard {
     /// Returns once nothing that the search could find at `time` can change any more.
     fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<()> {
         let sole = search.sole_document(&mut self.documents);
-        if matches!(read.time, ReadTime::Fresh { .. }) && progress.read_time.is_none() {
+        if read.time.is_fresh() && progress.read_time.is_none() {
             // A transaction prepared before this read arrived may have been acknowledged already, with a commit time
             // far above our clock. Its decision raises the clock, so the time is picked for good only after that.
             let arrival_time = *progress.arrival_time.get_or_insert(time);
@@ -235,7 +236,7 @@ impl Shard {
         if let Some(stop) = searched.stopped_at.filter(|_| !(ordered && page.matched >= limit)) {
             let rows = bookmark.map_or(0, |bookmark| bookmark.rows).saturating_add(searched.rows);
             page.resume = Some(encode(&search.bookmark(stop, rows)).into());
-            if matches!(read.time, ReadTime::Fresh { .. }) {
+            if read.time.is_fresh() {
                 page.unchanged_since = time;
             }
             self.turns.note_long(self.now.instant, searched.rows);

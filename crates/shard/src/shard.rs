@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, ReadTime, Reply, Request,
-    RequestId, RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
+    Attempt, CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request, RequestId,
+    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
 };
 use waybill_storage::{Store, StoreError};
 
+use crate::acknowledged::Acknowledged;
 use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
 use crate::convoy;
@@ -58,6 +59,7 @@ pub struct Shard {
     pub(crate) overlay: Overlay,
     pub(crate) outbox: Outbox,
     pub(crate) timeline: Timeline,
+    pub(crate) acknowledged: Acknowledged,
     pub(crate) collections: Collections,
     pub(crate) documents: Documents,
     pub(crate) filters: ParsedFilters,
@@ -122,7 +124,7 @@ pub(crate) struct Task {
 /// What a request keeps from one run to the next.
 #[derive(Default)]
 pub(crate) struct Progress {
-    /// The group's clock when it first ran.
+    /// When it first ran, no transaction prepared above this could have been acknowledged.
     pub(crate) arrival_time: Option<Timestamp>,
     pub(crate) read_time: Option<Timestamp>,
     pub(crate) results: Vec<StatementResult>,
@@ -155,20 +157,22 @@ impl Shard {
         now: Now,
     ) -> Result<Self, StoreError> {
         let collections = Collections::load(store, group, definitions)?;
+        let timeline = Timeline::load(store, config.ceiling_lead, now)?;
         let mut shard = Self {
             group,
             term,
             now,
             overlay: Overlay::default(),
             outbox: Outbox::default(),
-            timeline: Timeline::load(store, config.ceiling_lead, now)?,
+            acknowledged: Acknowledged::starting_at(timeline.clock()),
             moves: Moves::load(store, &collections, now.instant)?,
             builds: collections.unbuilt_indexes().collect(),
             takeovers: Takeovers::of(&collections, now.instant),
             collections,
             documents: Documents::new(config.cache_bytes / 32 * 25),
             filters: ParsedFilters::default(),
-            kept_pages: KeptPages::new(config.cache_bytes / 32),
+            kept_pages: KeptPages::new(config.cache_bytes / 32, timeline.clock()),
+            timeline,
             sessions: Sessions::new(config.cache_bytes / 8),
             retirement: Retirement::default(),
             open: OpenTransactions::default(),
@@ -315,7 +319,7 @@ impl Shard {
             return None;
         }
         self.linger_until = None;
-        self.overlay.take_entry()
+        self.overlay.take_entry().inspect(|&(entry, _)| self.acknowledged.note_proposal(entry, self.timeline.clock()))
     }
 
     /// Whether a busy document stays locked for as long as the next entry waits.
@@ -325,6 +329,7 @@ impl Shard {
 
     /// The entries up to this one are majority-committed in this term.
     pub fn handle_committed(&mut self, through: EntryNumber) {
+        self.acknowledged.note_committed(through);
         self.outbox.handle_committed(through);
     }
 
@@ -395,7 +400,7 @@ impl Shard {
                 let page = self.read(cached, read, progress)?;
                 self.counters.pages += 1;
                 let gate = self.gate_on_seen();
-                (Reply::Page(page), self.confirmed_if(matches!(read.time, ReadTime::Fresh { .. }), gate))
+                (Reply::Page(page), self.confirmed_if(read.time.is_fresh(), gate))
             }
             Request::Write(write) => match write.scope {
                 WriteScope::Alone { id, floor } => {
@@ -483,10 +488,8 @@ impl Shard {
                 self.check_not_closed()?;
                 let global = collection.global_index(lookup.generation);
                 let global = global.ok_or_else(|| fail(Code::IndexNotFound, "there is no such global index"))?;
-                let (time, is_fresh) = match lookup.time {
-                    ReadTime::At(time) => (time, false),
-                    ReadTime::Fresh { floor } => (floor.max(self.now.wall).max(self.timeline.clock()), true),
-                };
+                let (floor, is_fresh) = (lookup.time.floor(), lookup.time.is_fresh());
+                let time = if is_fresh { floor.max(self.now.wall).max(self.timeline.clock()) } else { floor };
                 if Rule::LookupRaisesClock.holds() {
                     self.timeline.read_at(&mut self.overlay, self.now, time);
                 }

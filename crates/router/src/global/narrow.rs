@@ -68,9 +68,8 @@ impl Narrowing {
         time: ReadTime,
         targets: &[GroupId],
     ) -> Option<Self> {
-        let (ReadTime::At(earliest) | ReadTime::Fresh { floor: earliest }) = time;
         let usable = route.global_indexes().iter().filter(|global| {
-            matches!(global.phase, Phase::Ready(from) if from <= earliest || !Rule::ReadyFromFill.holds())
+            matches!(global.phase, Phase::Ready(from) if from <= time.floor() || !Rule::ReadyFromFill.holds())
                 && !global.spec.is_hidden()
         });
         let usable: Vec<_> = usable.collect();

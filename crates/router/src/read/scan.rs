@@ -2,7 +2,7 @@
 //!
 //! A fresh read lets each group pick its own time, and each says since when its page has been the same. The latest of
 //! those is the scan's time. A page read at or after it is good as it is; only a group that read earlier is asked
-//! again.
+//! again. To make that rare, they all stay as near to the router's time as their acknowledged writes allow.
 
 mod locking;
 
@@ -185,7 +185,7 @@ impl Scan {
         let mut scan = Self::new(route.clone(), plan, &candidates.groups)?;
         scan.narrowed_by = Some(narrowing.index_name.clone());
         let pages = async {
-            let mut pages = scan.first_pages(operation, time).await?;
+            let mut pages = scan.first_pages(operation, time.no_earlier_than(candidates.time)).await?;
             if scan.time > candidates.time && Rule::LookUpAgain.holds() {
                 let Some(missed) = narrowing.catch_up(operation, route, &candidates, scan.time).await? else {
                     return Ok(None);
@@ -336,15 +336,22 @@ impl Scan {
     }
 
     async fn first_pages(&mut self, operation: &Operation, mut time: ReadTime) -> Result<Pages, Fault> {
+        // A write would only have to search again, if it were given documents that have since changed.
+        if let ReadTime::Fresh { floor } = time
+            && (self.streams.len() > 1 || self.narrowed_by.is_some())
+            && !matches!(self.plan.yields, Yield::Ids)
+        {
+            time = ReadTime::EarliestFresh { floor };
+        }
         let mut pages: Pages = match self.streams.len() {
             1 => smallvec![self.read(operation, 0, time).await?],
             count => self.read_each(operation, &Vec::from_iter(0..count), time).await?.into(),
         };
         loop {
-            self.time = match time {
-                ReadTime::At(time) => time,
-                ReadTime::Fresh { floor } => pages.iter().map(|it| it.page.unchanged_since).fold(floor, Timestamp::max),
-            };
+            let changed_at = pages.iter().map(|it| it.page.unchanged_since).max().unwrap_or_default();
+            // Rows that were trimmed off may have changed later still, so a fresh read that wants them must settle anew.
+            time = time.no_earlier_than(changed_at);
+            self.time = time.floor();
             let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].page.time < self.time).collect();
             self.read_again(operation, &mut pages, &early, ReadTime::At(self.time)).await?;
             let short = self.trimmed_too_far(&pages)?;
@@ -352,10 +359,6 @@ impl Scan {
                 return Ok(pages);
             }
             short.iter().for_each(|&place| self.streams[place].trimmed_limit = None);
-            // The rows that were left out may have changed since the scan's time, so a fresh read must settle anew.
-            if let ReadTime::Fresh { floor } = &mut time {
-                *floor = self.time;
-            }
             self.read_again(operation, &mut pages, &short, time).await?;
         }
     }
