@@ -78,6 +78,7 @@ pub struct Lookup {
     /// Ascending and disjoint.
     pub ranges: Vec<KeyRange>,
     pub reverse: bool,
+    /// Entries that were posted a moment ago come on top of this, since their documents may not be there yet.
     pub entries_max: u32,
     pub time: ReadTime,
     /// How many requests its query would otherwise have taken. Only one of a query's lookups gives more than zero.

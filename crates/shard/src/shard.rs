@@ -19,7 +19,7 @@ use crate::documents::Documents;
 use crate::drain::Drain;
 use crate::escrow::Escrow;
 use crate::filters::ParsedFilters;
-use crate::global::{Traffic, keeper};
+use crate::global::{Newcomers, Traffic, keeper};
 use crate::halt::{Halt, Result, disk_full, fail};
 use crate::index_build::{BUILD_PAUSE, Takeovers};
 use crate::kept_pages::KeptPages;
@@ -90,6 +90,7 @@ pub struct Shard {
     pub(crate) index_uses: IndexUses,
     pub(crate) traffic: Traffic,
     pub(crate) load: Load,
+    newcomers: Newcomers,
     pub(crate) moves: Moves,
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
@@ -193,6 +194,7 @@ impl Shard {
             index_uses: IndexUses::new(now.wall),
             traffic: Traffic::default(),
             load: Load::new(now.instant),
+            newcomers: Newcomers::default(),
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
@@ -475,7 +477,13 @@ impl Shard {
                 if self.disk_full {
                     return Err(disk_full());
                 }
-                keeper::post(&mut self.overlay, store, &collection, &post.postings)?;
+                keeper::post(
+                    &mut self.overlay,
+                    store,
+                    &collection,
+                    &post.postings,
+                    self.newcomers.at(self.now.instant),
+                )?;
                 let irregular = post.postings.iter().filter(|posting| posting.entry.is_none());
                 for global in irregular.filter_map(|posting| collection.global_index_stored_as(posting.stored_as)) {
                     self.traffic.note_irregular(&collection, global);
@@ -493,7 +501,13 @@ impl Shard {
                 if Rule::LookupRaisesClock.holds() {
                     self.timeline.read_at(&mut self.overlay, self.now, time);
                 }
-                let entries = keeper::look_up(self.overlay.view(store), global.stored_as, lookup, time)?;
+                let entries = keeper::look_up(
+                    self.overlay.view(store),
+                    global.stored_as,
+                    lookup,
+                    time,
+                    self.newcomers.at(self.now.instant),
+                )?;
                 self.traffic.note_lookup(&collection, global, lookup.spares, entries.is_none());
                 let gate = self.gate_on_seen();
                 (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))

@@ -113,11 +113,11 @@ impl Narrowing {
         })
     }
 
-    /// How many entries each try reads. A page's first try has a few to spare, for inserts that have yet to commit, and it
-    /// has a second only if that would still spare some groups.
+    /// How many entries each try reads. A page's first try has a few to spare, for ties and for documents that are gone.
     pub(crate) fn tries(&self) -> impl Iterator<Item = usize> + use<> {
-        let first = self.page.map_or(self.entries_max, |page| page + page / 8 + 1);
-        std::iter::once(first).chain(Some(SECOND_TRY_GROWTH * first).filter(|&second| second <= self.entries_max))
+        let first = self.page.map_or(self.entries_max, |page| page + page / 16 + 1);
+        let second = self.entries_max.min(SECOND_TRY_GROWTH * first);
+        std::iter::once(first).chain(Some(second).filter(|&second| second >= 2 * first))
     }
 
     pub(crate) fn is_worth_trying(&self, worker: &Worker) -> bool {

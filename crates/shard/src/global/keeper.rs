@@ -9,6 +9,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{IndexEntry, Mutation, Scan, Store, StoreError, Table};
 
+use super::Newcomers;
 use crate::collections::CollectionState;
 use crate::halt::{Result, damaged, fail};
 use crate::keys::{self, index_prefix, prefix_end};
@@ -17,6 +18,8 @@ use crate::overlay::{Overlay, Secrecy, View};
 /// Only one posting in this many is counted, so that the others write one row and read none.
 const POSTINGS_PER_SAMPLE: u64 = 64;
 const ENTRIES_MAX: u32 = 1024;
+/// For each entry that a lookup wants.
+const NEWCOMERS_MAX: usize = 3;
 const RANGES_MAX: usize = 256;
 
 /// What a keeper knows of one generation, beside its entries.
@@ -37,11 +40,13 @@ pub(crate) fn post(
     store: &dyn Store,
     collection: &CollectionState,
     postings: &[Posting],
+    newcomers: &mut Newcomers,
 ) -> Result<()> {
     let id = collection.id();
     for posting in postings.iter().filter(|posting| collection.global_index_stored_as(posting.stored_as).is_some()) {
         if let Some(entry) = &posting.entry {
             let row = row_of(&index_prefix(id, posting.stored_as), entry)?;
+            newcomers.note(&row);
             overlay.put(Table::Indexes, row, IndexEntry::Live.encode().into(), Secrecy::UntilCommitted);
             if !posting.digest(id).0.is_multiple_of(POSTINGS_PER_SAMPLE) {
                 continue;
@@ -59,7 +64,13 @@ pub(crate) fn post(
 }
 
 /// The caller has promised that the group's clock will stay above `time`.
-pub(crate) fn look_up(view: View<'_>, stored_as: IndexId, lookup: &Lookup, time: Timestamp) -> Result<Option<Entries>> {
+pub(crate) fn look_up(
+    view: View<'_>,
+    stored_as: IndexId,
+    lookup: &Lookup,
+    time: Timestamp,
+    newcomers: &Newcomers,
+) -> Result<Option<Entries>> {
     let is_irregular = kept(view, lookup.collection.id, stored_as)?.is_irregular;
     if lookup.ranges.len() > RANGES_MAX || is_irregular && Rule::HeedIrregular.holds() {
         return Ok(None);
@@ -69,16 +80,18 @@ pub(crate) fn look_up(view: View<'_>, stored_as: IndexId, lookup: &Lookup, time:
     if lookup.reverse {
         ranges.reverse();
     }
-    let mut entries = Vec::new();
+    let wanted = lookup.entries_max.min(ENTRIES_MAX) as usize;
+    let (mut entries, mut uncounted) = (Vec::new(), 0);
     for range in ranges {
         let (start, end) = (&[&prefix, &range.start[..]].concat(), &[&prefix, &range.end[..]].concat());
         let mut rows =
             view.scan(Scan { table: Table::Indexes, start, end, reverse: lookup.reverse, one_document: false });
         while rows.advance()? {
             let entry = entry_of(&rows.key()[prefix.len()..]).ok_or_else(|| damaged("a global index's entry"))?;
-            if entries.len() >= lookup.entries_max.min(ENTRIES_MAX) as usize {
+            if entries.len() >= wanted + uncounted {
                 return Ok(Some(Entries { entries, next: Some(entry.key), time }));
             }
+            uncounted += usize::from(uncounted < NEWCOMERS_MAX * wanted && newcomers.includes(rows.key()));
             entries.push(entry);
         }
     }

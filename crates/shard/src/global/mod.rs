@@ -3,7 +3,9 @@
 
 mod demand;
 pub(crate) mod keeper;
+mod newcomers;
 mod traffic;
 
 pub(crate) use demand::unposted;
+pub(crate) use newcomers::Newcomers;
 pub(crate) use traffic::Traffic;
