@@ -82,6 +82,8 @@ pub struct Stats {
     /// Reads that a global index kept from asking every group, and those that tried one in vain.
     pub reads_narrowed: u64,
     pub reads_not_narrowed: u64,
+    /// Pages that a group had read too early for the others, and read again.
+    pub pages_read_again: u64,
 }
 
 pub(crate) struct Process {
@@ -110,6 +112,7 @@ pub(crate) struct Process {
     pub(crate) postings: Counter,
     pub(crate) narrowed: Counter,
     pub(crate) not_narrowed: Counter,
+    pub(crate) read_again: Counter,
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
@@ -179,6 +182,7 @@ impl Router {
             postings: Counter::default(),
             narrowed: Counter::default(),
             not_narrowed: Counter::default(),
+            read_again: Counter::default(),
             housekeeping_due: Mutex::default(),
             expiry_due: Mutex::default(),
             stopped_expiry: Default::default(),
@@ -227,6 +231,7 @@ impl Router {
             entries_posted: self.0.postings.get(),
             reads_narrowed: self.0.narrowed.get(),
             reads_not_narrowed: self.0.not_narrowed.get(),
+            pages_read_again: self.0.read_again.get(),
         }
     }
 }

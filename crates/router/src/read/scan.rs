@@ -353,6 +353,9 @@ impl Scan {
             time = time.no_earlier_than(changed_at);
             self.time = time.floor();
             let early: Vec<_> = (0..pages.len()).filter(|&place| pages[place].page.time < self.time).collect();
+            if !early.is_empty() {
+                operation.worker.process().read_again.add(early.len() as u64);
+            }
             self.read_again(operation, &mut pages, &early, ReadTime::At(self.time)).await?;
             let short = self.trimmed_too_far(&pages)?;
             if short.is_empty() {

@@ -65,6 +65,7 @@ impl Admin {
                 page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);
                 page.counter("reads_not_narrowed", "Reads that tried one, then asked all", stats.reads_not_narrowed);
+                page.counter("pages_read_again", "Pages read too early for other groups'", stats.pages_read_again);
                 if let Some(Reach { groups, groups_without_primary: lost, groups_relayed, .. }) =
                     reach(&self.console.worker)
                 {
