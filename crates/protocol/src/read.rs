@@ -101,7 +101,8 @@ pub struct Page {
     pub documents: Vec<Document>,
     #[serde(deserialize_with = "crate::checked::amount")]
     pub matched: u64,
-    /// The time that was read at. Nothing will ever be written at or beneath it in what was examined.
+    /// The time that was read at; for `EarliestFresh`, perhaps a later one that would have given the same page. Nothing
+    /// will ever be written at or beneath it in what was examined.
     pub time: Timestamp,
     /// The same read would have given the same page at every time from this one to `time`. It lets a router join
     /// pages that groups read at different times, and lets a transaction check that a read still holds. It equals

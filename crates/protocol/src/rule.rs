@@ -34,6 +34,8 @@ pub enum Rule {
     FreshAboveCommitted,
     /// It is above every decided commit too.
     FreshAboveDecided,
+    /// A page is made good for later times only up to the next write that would change it.
+    ProlongOnlyUnchanged,
     /// A page that is kept is checked against the later writes that had been staged before it was read.
     KeptPagesHeedStaged,
     /// A kept page ends when a document that it fetched changes.
@@ -149,6 +151,7 @@ impl Rule {
         Rule::SplitOnlyCurrentLists,
         Rule::FreshAboveCommitted,
         Rule::FreshAboveDecided,
+        Rule::ProlongOnlyUnchanged,
         Rule::KeptPagesHeedStaged,
         Rule::KeptPagesHeedVersions,
         Rule::KeptPagesHeedEntries,

@@ -27,10 +27,6 @@ impl<K: Hash + Eq, V> Cache<K, V> {
         self.slots.get_mut(key).map(|(value, _)| value)
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.slots.is_empty()
-    }
-
     pub(crate) fn take(&mut self, key: &K) -> Option<V> {
         let (value, bytes) = self.slots.remove(key)?;
         self.bytes -= bytes;

@@ -99,13 +99,13 @@ impl KeptPages {
         Self { pages: Cache::new(bytes_max), requests_seen, versions: Recent::new(clock), gained: Recent::new(clock) }
     }
 
-    /// The page, if it holds at `time`.
+    /// The page, if it holds at `time`, and the first time at which it no longer does.
     pub(crate) fn get(
         &mut self,
         key: &PageKey,
         collection: &Arc<CollectionState>,
         time: Timestamp,
-    ) -> Option<Arc<KeptPage>> {
+    ) -> Option<(Arc<KeptPage>, Timestamp)> {
         let Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked } = self.pages.get_mut(key)?;
         if Rule::KeptPagesHeedEntries.holds() {
             let first = self.gained.first_after(kept.page.time, gained_checked, |it| passed.contains(it));
@@ -119,7 +119,18 @@ impl KeptPages {
             return None;
         }
         let since = kept.page.unchanged_since;
-        (since <= time && collection.placed_as_of(time) <= since).then(|| kept.clone())
+        (since <= time && collection.placed_as_of(time) <= since).then(|| (kept.clone(), *changed_at))
+    }
+
+    /// When a search that has just run at `time` would first find something else, by the writes staged so far. It is zero if
+    /// that cannot be told.
+    pub(crate) fn first_change_after(&self, time: Timestamp, search: &Search, trail: &Trail) -> Timestamp {
+        let first = || {
+            let (fetched, passed) = trail.extent(search)?;
+            let version = self.versions.first_after(time, &mut self.versions.through(time)?, |it| fetched.contains(it));
+            Some(version.min(self.gained.first_after(time, &mut self.gained.through(time)?, |it| passed.contains(it))))
+        };
+        if Rule::ProlongOnlyUnchanged.holds() { first().unwrap_or(Timestamp::ZERO) } else { Timestamp::MAX }
     }
 
     /// For a complete page.
@@ -157,10 +168,6 @@ impl KeptPages {
 
     /// Every version must pass through here.
     pub(crate) fn note_edit(&mut self, key: &DocumentKey, entries: &[EntryChange], time: Timestamp) {
-        if self.pages.is_empty() {
-            self.versions.skip(time);
-            return self.gained.skip(time);
-        }
         self.versions.push(DocumentMark::of(key), time);
         // An entry that is lost matters only if the page passed it, and then the page fetched its document.
         for change in entries.iter().filter(|change| change.gained) {
@@ -176,16 +183,13 @@ impl<T> Recent<T> {
 
     fn push(&mut self, mark: T, time: Timestamp) {
         let highest = self.changes.back().map_or(time, |last| last.highest.max(time));
-        if self.changes.len() == CHANGES_MAX {
-            self.changes.pop_front().into_iter().for_each(|first| self.skip(first.time));
+        if self.changes.len() == CHANGES_MAX
+            && let Some(first) = self.changes.pop_front()
+        {
+            self.forgotten_through = self.forgotten_through.max(first.time);
         }
         self.changes.push_back(Change { mark, time, highest });
         self.count += 1;
-    }
-
-    /// For a change that is not worth listing, since no page is kept.
-    fn skip(&mut self, time: Timestamp) {
-        self.forgotten_through = self.forgotten_through.max(time);
     }
 
     /// How many changes came before the first one that is later than `time`, unless that may have been forgotten.

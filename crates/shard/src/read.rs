@@ -49,50 +49,70 @@ impl Shard {
             }
         };
         let key = PageKey::of(read);
-        if let Some(kept) = key.as_ref().and_then(|key| self.kept_pages.get(key, &collection, time)) {
-            self.admit(read, &kept.search, time, progress)?;
-            return Ok(self.kept_page(&kept, time));
+        if let Some((kept, changed_at)) = key.as_ref().and_then(|key| self.kept_pages.get(key, &collection, time)) {
+            let clear_through = self.admit(read, &kept.search, time, progress)?;
+            let mut page = self.kept_page(&kept, time);
+            self.prolong(&mut page, clear_through, changed_at);
+            return Ok(page);
         }
         let meter = PatternMeter::start();
         let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
         let compiled_bytes = meter.bytes();
-        self.admit(read, &search, time, progress)?;
+        let clear_through = self.admit(read, &search, time, progress)?;
         let begins_query = bookmark.is_none() && !matches!(read.yields, Yield::Stored);
         if begins_query {
             self.effort += search.race(self.overlay.view(store), time, read.limit.is_some())?;
         }
-        let (page, trail) = self.page(store, read, &search, bookmark, time)?;
+        let (mut page, trail) = self.page(store, read, &search, bookmark, time)?;
         if begins_query {
             self.note_use(&search);
         }
-        if let Some(key) = key.filter(|_| page.resume.is_none()) {
+        if page.resume.is_some() {
+            return Ok(page);
+        }
+        if clear_through > time {
+            self.prolong(&mut page, clear_through, self.kept_pages.first_change_after(time, &search, &trail));
+        }
+        if let Some(key) = key {
             self.kept_pages.offer(key, &page, (search, compiled_bytes), &trail, self.overlay.seen());
         }
         Ok(page)
     }
 
-    /// Returns once nothing that the search could find at `time` can change any more.
-    fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<()> {
+    /// Returns once nothing that the search could find at `time` can change any more. For the earliest fresh time, it
+    /// also gives a later one if no prepared write can change the search by then.
+    fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<Timestamp> {
         let sole = search.sole_document(&mut self.documents);
+        let overlapping = |shard: &Self, time| search.overlapping(sole.as_ref(), &shard.sealed, &shard.escrow, time);
+        let present = self.timeline.clock().max(self.now.wall).max(time);
+        let is_clear = matches!(read.time, ReadTime::EarliestFresh { .. }) && overlapping(self, present).is_none();
+        let wait_for_prepared = |shard: &Self, time| match is_clear {
+            true => Ok(()),
+            false => overlapping(shard, time).map_or(Ok(()), |lock| Err(Wait::ToRead(lock))),
+        };
         if read.time.is_fresh() && progress.read_time.is_none() {
             // A transaction prepared before this read arrived may have been acknowledged already, with a commit time
             // far above our clock. Its decision raises the clock, so the time is picked for good only after that.
-            let arrival_time = *progress.arrival_time.get_or_insert(time);
-            if let Some(lock) = search.overlapping(sole.as_ref(), &self.sealed, &self.escrow, arrival_time) {
-                return Err(Wait::ToRead(lock).into());
-            }
+            wait_for_prepared(self, *progress.arrival_time.get_or_insert(time))?;
             progress.read_time = Some(time);
         }
         self.read_at(&search.collection, time)?;
-        if progress.arrival_time != Some(time)
-            && let Some(lock) = search.overlapping(sole.as_ref(), &self.sealed, &self.escrow, time)
-        {
-            return Err(Wait::ToRead(lock).into());
+        if progress.arrival_time != Some(time) {
+            wait_for_prepared(self, time)?;
         }
         if let Some(participation) = read.transaction.filter(|participation| participation.sequence > 0) {
             self.held_for(&participation).map_err(aborted)?;
         }
-        Ok(())
+        Ok(if is_clear { present } else { time })
+    }
+
+    /// Makes a page good for later times too, in case another group has seen a later change.
+    fn prolong(&mut self, page: &mut Page, clear_through: Timestamp, changed_at: Timestamp) {
+        let until = clear_through.min(Timestamp(changed_at.0.saturating_sub(1)));
+        if until > page.time {
+            self.timeline.read_at(&mut self.overlay, self.now, until);
+            page.time = until;
+        }
     }
 
     fn note_use(&mut self, search: &Search) {

@@ -113,11 +113,15 @@ impl Cluster {
         self.worker(router).handle_link_down(self.now, node(id));
     }
 
+    /// With small turns, so that a few dozen documents take several pages.
     pub(crate) fn elect(&mut self, id: GroupId) {
+        self.elect_with_turns_of(id, 40);
+    }
+
+    pub(crate) fn elect_with_turns_of(&mut self, id: GroupId, rows_per_turn: u32) {
         let group = self.groups.get_mut(&id).unwrap();
         group.term.0 += 1;
-        // Small turns, so that a few dozen documents take several pages.
-        let config = ShardConfig { rows_per_turn: 40, session_timeout: SESSION_TIMEOUT, ..ShardConfig::default() };
+        let config = ShardConfig { rows_per_turn, session_timeout: SESSION_TIMEOUT, ..ShardConfig::default() };
         group.shard = Some(Shard::open(&group.store, config, id, group.term, group.local(self.now)).unwrap());
         for worker in self.workers.iter().flatten() {
             worker.handle_message(self.now, node(id), group.leadership());

@@ -109,10 +109,11 @@ fn a_query_takes_as_few_requests_at_300_groups_as_at_60() {
         create_index(&mut cluster, rawdoc! { "customer": 1, "day": 1 });
         let order = |id: i32| insert(rawdoc! { "_id": id, "customer": i32::from(id >= 3), "day": id });
         cluster.run(0, async move |client| client.write_all((0..2000).map(order).collect(), false).await).unwrap();
+        cluster.pass(100);
 
         let page = Find { limit: Some(20), ..first_two_orders() };
-        // Three keepers, and then a group for each entry at most. A page reads three more than it needs.
-        for (query, rows, requests_max) in [(page, 20, 3 + 23), (find(rawdoc! { "customer": 0 }), 3, 3 + 3)] {
+        // Three keepers, and then a group for each entry at most. A page reads two more than it needs.
+        for (query, rows, requests_max) in [(page, 20, 3 + 22), (find(rawdoc! { "customer": 0 }), 3, 3 + 3)] {
             cluster.requests.clear();
             assert_eq!(cluster.run(0, async |client| client.find(query).await).unwrap().len(), rows);
             let asked = cluster.requests.iter().filter(|(_, it)| matches!(it, Request::Read(_) | Request::LookUp(_)));

@@ -54,6 +54,7 @@ fn a_page_that_is_spread_evenly_takes_one_short_read_of_each_group() {
 fn only_a_group_that_may_hold_more_of_the_page_is_asked_again() {
     // All of the winners are in one group; then all tie, so that the first group's come first.
     for (mut cluster, site) in [(with_parcels(|id| if id % 3 == 1 { id } else { 999 }), 1), (with_parcels(|_| 0), 0)] {
+        [G0, G1, G2].into_iter().for_each(|group| cluster.elect_with_turns_of(group, 1000));
         let expected: Vec<_> = (5..30).map(|place| place * 3 + site).collect();
         assert_eq!(numbers(&run(&mut cluster, by_rank(5, 25)), "_id"), expected);
         let untrimmed = reads(&cluster).filter(|(_, read)| read.trimmed_limit.is_none() && read.resume.is_none());

@@ -82,6 +82,45 @@ fn a_kept_page_does_not_show_a_write_that_a_majority_lacks() {
     assert!(reads.iter().all(|&read| primary.answer(read).is_none()));
 }
 
+fn at_earliest(read: &Request, floor: Timestamp) -> Request {
+    let Request::Read(read) = read.clone() else { panic!("not a read") };
+    Request::Read(Read { time: ReadTime::EarliestFresh { floor }, ..read })
+}
+
+#[test]
+fn the_earliest_fresh_time_leaves_out_a_write_until_a_majority_has_it() {
+    let (mut primary, read) = with_kept_page();
+    let before = page(primary.call(read.clone())).time;
+    let write = primary.alone(set_rank(9, -1));
+    primary.send(write);
+    let (early, latest) = (primary.send(at_earliest(&read, before)), primary.send(read.clone()));
+    let (early, latest) = (primary.await_answer(early), primary.await_answer(latest));
+    assert_eq!((ids(early.clone()), ids(latest.clone())), (vec![0, 1], vec![9, 0]));
+    // The page is good until just before that write.
+    assert_eq!(page(early).time.0 + 1, page(latest).unchanged_since.0);
+    assert_eq!(ids(primary.call(at_earliest(&read, before))), [9, 0]);
+}
+
+#[test]
+fn the_earliest_fresh_time_waits_only_for_a_vote_that_has_been_given() {
+    let (mut primary, read) = with_kept_page();
+    let before = page(primary.call(read.clone())).time;
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, set_rank(9, -1));
+    let seal = primary.seal_request(&transaction, &[GROUP, GroupId(1)], Vec::new());
+    let (vote, early) = (primary.send(seal), primary.send(at_earliest(&read, before)));
+    let early = primary.await_answer(early);
+    let Ok(Reply::Vote(Vote::Prepared { ballot, time })) = primary.await_answer(vote) else { panic!("refused") };
+    assert!(ids(early.clone()) == [0, 1] && page(early).time < time);
+
+    let late = primary.send(at_earliest(&read, before));
+    primary.pass(50);
+    assert!(primary.answer(late).is_none());
+    let far_ahead = time.after(std::time::Duration::from_secs(60));
+    primary.send(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(far_ahead) });
+    assert_eq!(ids(primary.await_answer(late)), [9, 0]);
+}
+
 #[test]
 fn kept_pages_agree_with_searches_through_random_writes_and_at_past_times() {
     let mut served_in_all = 0;
