@@ -98,3 +98,9 @@ Retrying the insert would have hidden only the first of those. A transaction ove
 change to the catalog is a conditional write of one document. So a removal now claims its group, cancels any claim on a
 group that is to stay, and drains only if its own claim has survived. Nothing is ever undone. A router's test removes every
 group at once and kills a router at each step; it fails on the old code.
+
+## Clearing up by a clock that stood still
+
+In seed 200135160 a group was still logging ten seconds after the work had ended. It was removing the last traces of deleted
+documents, two at a time. It hurries once it is a whole history behind, but it measured that by the deletions' own times, and after a
+clock has jumped ahead, cluster time all but stands still. It now measures by monotonic time.

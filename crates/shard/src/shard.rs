@@ -102,6 +102,8 @@ pub struct Shard {
     pub(crate) effort: usize,
     pub(crate) history_due: Instant,
     pub(crate) upkeep_due: Instant,
+    /// Since when every turn at removing deleted documents has left some over.
+    pub(crate) deletions_behind_since: Option<Instant>,
     builds_due: Instant,
     /// When the lingering entry goes to the log regardless.
     linger_until: Option<Instant>,
@@ -203,6 +205,7 @@ impl Shard {
             effort: 0,
             history_due: now.instant,
             upkeep_due: now.instant,
+            deletions_behind_since: None,
             builds_due: now.instant,
             linger_until: None,
             contended_entry: EntryNumber::NONE,

@@ -165,9 +165,11 @@ impl Shard {
             self.marks.deletions_from = time;
             self.overlay.delete_record(key);
         }
+        // Not by the deletions' own times, which all but stand still once some clock has jumped ahead.
+        let behind_since = *self.deletions_behind_since.get_or_insert(self.now.instant);
         if !more {
-            self.marks.deletions_from = until;
-        } else if self.marks.deletions_from.after(self.config.history) < until {
+            (self.marks.deletions_from, self.deletions_behind_since) = (until, None);
+        } else if self.now.instant - behind_since >= self.config.history {
             self.hurry_upkeep();
         }
         self.overlay.log_record(keys::MARKS, &self.marks);

@@ -86,3 +86,19 @@ fn a_transaction_prepared_before_a_drop_is_whole_in_a_backup() {
         assert_eq!(page(primary.await_answer(read)).documents.len(), 2);
     }
 }
+
+#[test]
+fn clearing_up_deleted_documents_catches_up_though_the_clock_stands_still() {
+    let history = Duration::from_secs(1);
+    let mut primary = Primary::new(ShardConfig { history, rows_per_turn: 2, ..ShardConfig::default() });
+    let far_ahead = ReadTime::At(primary.now.wall.after(3600 * history));
+    primary.read(primary.read_request(query(rawdoc! {}), far_ahead, None));
+    for id in 0..400 {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id })));
+        primary.write(delete(rawdoc! { "_id": id }));
+    }
+    // At the usual pace, it would take twenty seconds.
+    primary.pass(6000);
+    let all = Scan { table: Table::Documents, start: &[], end: &[0xff], reverse: false, one_document: false };
+    assert!(!primary.store.scan(all).advance().unwrap());
+}
