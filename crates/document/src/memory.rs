@@ -32,6 +32,9 @@ pub struct Resources {
 /// Makes files that vanish when they are dropped, or when the process ends.
 pub trait Scratch: fmt::Debug + Send + Sync {
     fn create(&self) -> io::Result<Box<dyn ScratchFile>>;
+
+    /// The same disk, for one more client, who must leave some of it to the others.
+    fn new_share(&self) -> Arc<dyn Scratch>;
 }
 
 pub trait ScratchFile: Send {
@@ -71,7 +74,8 @@ impl Resources {
 
     /// The same budget, for one more client. Clones of the result use that client's share.
     pub fn new_share(&self) -> Self {
-        Self { share: Some(Arc::default()), ..self.clone() }
+        let scratch = self.scratch.as_ref().map(|scratch| scratch.new_share());
+        Self { share: Some(Arc::default()), scratch, ..self.clone() }
     }
 
     /// Whether any clone or reservation of this share exists.

@@ -97,6 +97,10 @@ impl Scratch for MemoryFiles {
     fn create(&self) -> io::Result<Box<dyn ScratchFile>> {
         Ok(Box::new(MemoryFile(Vec::new())))
     }
+
+    fn new_share(&self) -> Arc<dyn Scratch> {
+        Arc::new(Self)
+    }
 }
 
 impl ScratchFile for MemoryFile {
