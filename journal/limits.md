@@ -88,7 +88,8 @@ answers are delayed, for that address and name, by 2 s at most. The price is tha
 - A command sent with `moreToCome` outlived its connection, as an unacknowledged write must. A waiting `hello` could be sent
   that way with no login: 8,000 closed sockets held 158 MiB for good. Now only a user who may write has that right.
 - A user with no role left 700 permanent status records a second, and opened 2,000 transactions a second. Such users now
-  share 100 commands a second. A user with any role at all is not paced.
+  share 100 commands a second. A user who may only read is paced alike, but only in commands that leave a record. One who may write can fill a disk anyway.
 - A stranger could fill `connections_max`, and keep it full by pinging. Closing strangers to make room would hit drivers' monitors, which
   never log in. So the dynamic threshold applies here too: an address may hold as many such connections as there is room left. Behind a load
   balancer that hides addresses, a stranger can still keep newcomers out.
+- One user's idle cursors could fill `query_disk_mib`, after which nobody's sort could spill. The disk is now shared by the same rule.

@@ -12,6 +12,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from bson import Int64
 import raw
 from harness import TRANSIENT, WAYBILL, Cluster, eventually, fails, free_ports
 
@@ -109,6 +110,21 @@ def test_a_user_with_no_role_is_paced(strict, admin):
         began = time.monotonic()
         for _ in range(101):
             nobody.admin.command("killSessions", [])
+        assert time.monotonic() - began >= 0.99
+
+
+@pytest.mark.parametrize("command", ["transactionStatus", "commitTransaction"])
+def test_a_reader_leaves_records_slowly(strict, admin, command):
+    admin.db.command("createUser", command, pwd=PASSWORD, roles=["read"])
+    with strict.router(0, username=command, password=PASSWORD, authSource="db") as reader, reader.start_session() as session:
+        reader.admin.command("ping")
+        began = time.monotonic()
+        for number in map(Int64, range(1, 102)):
+            if command == "transactionStatus":
+                reader.admin.command(command, sessionId=session.session_id, transactionNumber=number)
+            else:
+                with fails(251, TRANSIENT):
+                    reader.admin.command(command, txnNumber=number, autocommit=False, session=session)
         assert time.monotonic() - began >= 0.99
 
 

@@ -72,6 +72,8 @@ pub(crate) struct Shared {
     pub(crate) connections_open: AtomicU64,
     pub(crate) logins: LoginThrottle,
     pub(crate) roleless: Ration,
+    /// For users who may not write.
+    pub(crate) inquiries: Ration,
 }
 
 /// What the connections of one thread share.

@@ -81,6 +81,13 @@ impl Worker {
         }
     }
 
+    /// If not, ending it means asking the groups, which leaves a record for good.
+    pub fn knows_transaction(&self, id: TransactionId, token: Option<&RecoveryToken>) -> bool {
+        let shard = self.process().sessions.0.shard(&id.session);
+        let attempt = shard.get(&id.session).filter(|it| it.number == id.number).and_then(|it| it.stage.attempt());
+        attempt.is_some_and(|attempt| token.is_none_or(|token| token.attempt == attempt))
+    }
+
     /// An error means that the outcome is unknown.
     async fn finish(&self, id: TransactionId, token: Option<RecoveryToken>, commit: bool) -> Result<Verdict, Cause> {
         let mut pause = IN_USE_PAUSE;

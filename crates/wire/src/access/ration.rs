@@ -1,5 +1,5 @@
-//! A pace for users who have no role. They need none to open a transaction, which takes memory, or to ask for a status,
-//! which leaves a record for good. They have no use for speed, so all of them share one slow queue.
+//! A slow queue, for commands that cost more than their users have any right to. No role is needed to open a transaction,
+//! which takes memory, or to ask for a status, which leaves a record for good.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,9 +21,10 @@ impl Ration {
         let take = |turn: u64| (turn <= now + WAIT_MAX_MS).then(|| turn.max(now) + SPACING_MS);
         match self.0.fetch_update(Relaxed, Relaxed, take) {
             Ok(turn) => Ok(Duration::from_millis(turn.saturating_sub(now))),
-            Err(_) => {
-                Err(Error::new(Code::IngressRequestRateLimitExceeded, "users with no role send too many commands"))
-            }
+            Err(_) => Err(Error::new(
+                Code::IngressRequestRateLimitExceeded,
+                "users who may not write send too many such commands",
+            )),
         }
     }
 }

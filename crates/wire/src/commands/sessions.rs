@@ -14,12 +14,14 @@ use crate::call::Call;
 pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let id = call.options.transaction(call.name)?;
+    pace_inquiry(call, Some(id)).await?;
     call.worker().commit_transaction(id, call.options.recovery_token(), call.options.time_limit).await
 }
 
 pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let id = call.options.transaction(call.name)?;
+    pace_inquiry(call, Some(id)).await?;
     call.worker().abort_transaction(id, call.options.recovery_token(), call.options.time_limit).await
 }
 
@@ -40,12 +42,24 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     };
     let id = TransactionId { session, number: call.arguments.required("transactionNumber")? };
     call.finish_arguments()?;
+    pace_inquiry(call, None).await?;
     let status = match call.worker().transaction_status(id, call.options.recovery_token()).await? {
         Status::Committed => "committed",
         Status::Aborted => "aborted",
         Status::Pending => "pending",
     };
     call.reply.string("status", status);
+    Ok(())
+}
+
+/// Settling a transaction leaves a record for good, so a user who cannot otherwise fill a disk must do it slowly. Ending
+/// one that this router has in hand leaves none.
+async fn pace_inquiry(call: &Call<'_>, ending: Option<TransactionId>) -> Result<()> {
+    let (connection, worker) = (call.connection, call.worker());
+    let is_in_hand = |id| worker.knows_transaction(id, call.options.recovery_token().as_ref());
+    if !connection.may_change_anything() && !ending.is_some_and(is_in_hand) {
+        worker.sleep(connection.host.shared.inquiries.take_turn(worker.now().instant)?).await;
+    }
     Ok(())
 }
 
