@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,15 +38,12 @@ var (
 	seconds    = flag.Int("seconds", 20, "length of the timed run")
 	docs       = flag.Int("docs", 50_000, "shipments, invoices and customs documents to load first")
 	clients    = flag.Int("clients", 0, "operations in flight (default 128 flat out, else two seconds' worth and at least 10000)")
-	pool       = flag.Int("connections", 0, "connections to open before the run, to each router in --uri (default 64 a generator)")
+	pool       = flag.Int("connections", 0, "connections to open before the run, over all routers (default a twentieth of --rate)")
 	pids       = flag.String("pids", "", "the server's processes on this machine, as PID,..., whose CPU time is counted")
 	database   = flag.String("database", "", "the database to create, which must not hold data yet (default a new name)")
 	keep       = flag.Bool("keep", false, "leave the database in place afterwards, as a wrong answer also does")
 	generator  = part{index: 0, count: 1}
 )
-
-// A wait for a connection is reported from this length on, since it is the client's delay and not the server's.
-const connectionWaitMin = 10 * time.Millisecond
 
 func main() {
 	flag.Var(&generator, "generator", "run part `K/N` of a job that N generators share; needs --database")
@@ -61,7 +59,8 @@ func main() {
 	debug.SetGCPercent(400)
 
 	ctx, record := context.Background(), &recorder{}
-	client, err := connect(record)
+	watch := &poolWatch{record: record}
+	client, err := connect(watch)
 	must("connect", err)
 	if *database == "" {
 		*database = fmt.Sprintf("larkspur_%d", time.Now().UnixMilli())
@@ -76,6 +75,7 @@ func main() {
 	team.must(ctx, "agree on the job", team.agree(ctx, describeJob()))
 	team.must(ctx, "load", company.load(ctx))
 	loadTime := time.Since(began)
+	watch.fill(ctx, client, connectionsAtStart())
 	_, err = team.meet(ctx, "ready", "")
 	must("wait for the other generators", err)
 
@@ -133,15 +133,14 @@ func clerksMax() int {
 	return int(min(uint64(generator.of(max(10_000, 4**rate))), files.Cur/10*9))
 }
 
-func connect(record *recorder) (*mongo.Client, error) {
-	monitor := &event.PoolMonitor{Event: func(e *event.PoolEvent) {
-		if e.Type == event.ConnectionCheckedOut && e.Duration >= connectionWaitMin {
-			record.noteConnectionWait()
-		}
-	}}
-	warm := max(64, generator.of(*pool))
-	return mongo.Connect(options.Client().ApplyURI(*uri).SetPoolMonitor(monitor).
-		SetMinPoolSize(uint64(warm)).SetMaxPoolSize(uint64(max(warm, clerksMax()))).SetMaxConnecting(256).
+// connectionsAtStart is this generator's share of --connections. The default carries 25 ms of writes and reads.
+func connectionsAtStart() int {
+	return min(generator.of(cmp.Or(*pool, *rate/20)), clerksMax())
+}
+
+func connect(watch *poolWatch) (*mongo.Client, error) {
+	return mongo.Connect(options.Client().ApplyURI(*uri).SetPoolMonitor(&event.PoolMonitor{Event: watch.note}).
+		SetMaxPoolSize(uint64(max(64, clerksMax()))).SetMaxConnecting(256).
 		SetReadConcern(readconcern.Majority()).SetWriteConcern(writeconcern.Majority()))
 }
 
