@@ -17,7 +17,7 @@ the index, and do something else for counts, `distinct` and partial pipelines. A
 So an entry is just an index key and a shard key, and the lookup only shortens the list of groups that the ordinary query goes to.
 Everything after that is the code that was already tested. A stale entry costs a request and cannot change an answer.
 
-A page needs one more idea. Its first 23 entries name some groups, and the first entry *not* read is a boundary: any document before it is in
+A page needs one more idea. Its first 22 entries name some groups, and the first entry *not* read is a boundary: any document before it is in
 one of those groups. The groups are told to stop there. If they find a full page it is the right one, and they have read
 no more documents than are returned. If not, a short page is tried once with more entries, and then every group is asked. A router remembers
 such a miss for a second, since the values that miss are the dominant ones, which are asked for most.

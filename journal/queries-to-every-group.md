@@ -84,8 +84,8 @@ being kept, so one over more than 64 documents in a group costs what it did.
 
 ## What is left
 
-- **Requests still grow with the groups.** A depot's page takes 60 and, here, 12 to 16 more, which we put down to groups that
-  [read too early](fresh-reads.md). That share must rise with the rate of writes. Only home routers with standing pages would make it level.
+- **Requests still grow with the groups.** A depot's page takes 60 and, here, 12 to 16 more, from groups that read too early; that share
+  has [since been cut](fresh-reads.md#reading-as-early-as-is-allowed). Only home routers with standing pages would make it level.
 - A pipeline that joins first asks every group of the joined collection for a time, even if it then reads in few.
 - A sorted cursor without a limit is not trimmed, since groups that ran dry would be asked one after another.
 
@@ -93,5 +93,5 @@ being kept, so one over more than 64 documents in a group costs what it did.
 
 The simulator's clients share a few favourite pages, with ties and skips, and its margin is zero so that trimming often goes too far.
 Between a page's first and last rows, every match must be there. Five rules have switches, and switching off any one is caught:
-`RefillTrimmedPages`, `SplitOnlyCurrentLists`, `KeepOnlyCurrentPages`, `KeptPagesHeedVersions` and `KeptPagesHeedEntries`.
+`RefillTrimmedPages`, `SplitOnlyCurrentLists`, `KeptPagesHeedStaged`, `KeptPagesHeedVersions` and `KeptPagesHeedEntries`.
 With all on, 14,300 seeds passed, range moves and replaced members among them; they served 34,535 kept pages.
