@@ -34,7 +34,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(50);
 const SLOW_SYNC_COUNTS_MAX: Duration = Duration::from_millis(800);
 const SLOW_FOR: Duration = Duration::from_secs(1);
 /// Well after `SLOW_FOR`, so that members which share a slow disk hear it of each other first.
-const TOO_SLOW_FOR: Duration = Duration::from_millis(2500);
+const TOO_SLOW_FOR: Duration = Duration::from_secs(2);
 /// A disk that has mended is trusted again within sixteen seconds.
 const SLOW_FOR_MAX: Duration = Duration::from_secs(4);
 /// `slow_for` drains this many times slower than time passes, after a quick sync and after a slow one.
