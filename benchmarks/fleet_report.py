@@ -1,6 +1,6 @@
 """Sums up runs on many machines, and draws them.
 
-    python -m benchmarks.fleet_report add runs.jsonl --name peak report.json */usage.jsonl [--fault UNIX_S:WHAT]...
+    python -m benchmarks.fleet_report add runs.jsonl --name peak report.json */usage.jsonl [--fault UNIX_S+LENGTH_S:WHAT]...
     python -m benchmarks.fleet_report plot runs.jsonl DIRECTORY
     python -m benchmarks.fleet_report phases report.json grow.log drain.log
 
@@ -16,6 +16,8 @@ import json
 from pathlib import Path
 
 GATE_S = 30
+# A cluster has recovered once so many seconds in a row have a move p99 below this.
+RECOVERED_S, RECOVERED_P99_MS = 5, 100
 WARM_UP_S = 10
 KEPT = """rate docs generators clients seconds load_s writes_per_s reads_per_s txn_p50_ms txn_p99_ms txn_p999_ms txn_retries
 write_p50_ms write_p99_ms read_p50_ms read_p99_ms failures wrong_answers longest_gap_ms wide job backlog_max
@@ -38,9 +40,15 @@ def usage(files: list[Path], start: float, end: float) -> dict:
     return {"cores": {role: round(count, 1) for role, count in cores.items()}, "most_mib": mib}
 
 
+def recovery_s(timeline: list[dict]) -> int | None:
+    is_well = [(second["txn_p99_ms"] or RECOVERED_P99_MS) < RECOVERED_P99_MS for second in timeline]
+    return next((at for at in range(len(is_well)) if is_well[at : at + RECOVERED_S] == [True] * RECOVERED_S), None)
+
+
 def fault(report: dict, text: str) -> dict:
-    unix_s, what = text.split(":", 1)
-    at = float(unix_s) - report["started_unix_ms"] / 1000
+    when, what = text.split(":", 1)
+    unix_s, length_s = map(float, when.split("+"))
+    at = unix_s - report["started_unix_ms"] / 1000
     began = lambda outage: (outage["began_unix_ms"] - report["started_unix_ms"]) / 1000
     outages = [outage for outage in report["outages"] if at - 2 <= began(outage) <= at + GATE_S]
     worst = max(outages, key=lambda outage: outage["longest_gap_ms"], default={})
@@ -49,6 +57,8 @@ def fault(report: dict, text: str) -> dict:
     return {
         "what": what,
         "at_s": round(at, 1),
+        "length_s": length_s,
+        "recovered_after_s": recovery_s(report["timeline"][int(at + length_s) :]),
         "groups_silent": len(worst.get("groups", [])),
         "longest_gap_ms": worst.get("longest_gap_ms"),
         "txn_avoiding_p99_ms": worst.get("txn_avoiding_p99_ms"),
@@ -116,7 +126,7 @@ def main() -> None:
         step_parser.set_defaults(step=step)
         step_parser.add_argument("runs", type=Path)
     adding.add_argument("--name", required=True, help="of its plot; runs named `growth` are plotted against groups")
-    adding.add_argument("--fault", action="append", default=[], metavar="UNIX_S:WHAT")
+    adding.add_argument("--fault", action="append", default=[], metavar="UNIX_S+LENGTH_S:WHAT")
     adding.add_argument("report", type=Path)
     adding.add_argument("usage", type=Path, nargs="+")
     plotting.add_argument("directory", type=Path)
