@@ -12,6 +12,7 @@ use crate::{FileNumber, LogFiles, Mark, MarkFile};
 pub struct LogDirectory {
     path: PathBuf,
     current: Option<OpenFile>,
+    last_piece: Vec<u8>,
 }
 
 #[derive(Debug)]
@@ -19,11 +20,14 @@ struct OpenFile {
     number: FileNumber,
     file: File,
     name_synced: bool,
+    /// Its size when it was opened.
+    old_bytes: u64,
 }
 
 const EXTENSION: &str = ".log";
 /// Linux caches a large write in pieces just as large, and each later write and sync there walks the whole piece.
 const WRITE_BYTES_MAX: usize = 32 << 10;
+const PAGE_BYTES: u64 = 4 << 10;
 
 impl LogDirectory {
     /// Creates the directory if need be.
@@ -34,7 +38,7 @@ impl LogDirectory {
         for parent in path.ancestors().skip(1).take(missing) {
             File::open(parent)?.sync_all()?;
         }
-        Ok(Self { path, current: None })
+        Ok(Self { path, current: None, last_piece: Vec::new() })
     }
 
     fn path_of(&self, file: FileNumber) -> PathBuf {
@@ -44,7 +48,10 @@ impl LogDirectory {
     fn switch_to(&mut self, number: FileNumber) -> io::Result<&mut OpenFile> {
         let open = match self.current.take() {
             Some(open) if open.number == number => open,
-            _ => OpenFile { number, file: open_for_writing(&self.path_of(number))?, name_synced: false },
+            _ => {
+                let file = open_for_writing(&self.path_of(number))?;
+                OpenFile { number, old_bytes: file.metadata()?.len(), file, name_synced: false }
+            }
         };
         Ok(self.current.insert(open))
     }
@@ -70,10 +77,21 @@ impl LogFiles for LogDirectory {
         Ok(bytes)
     }
 
-    fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let file = &self.switch_to(file)?.file;
-        let offsets = (offset..).step_by(WRITE_BYTES_MAX);
-        bytes.chunks(WRITE_BYTES_MAX).zip(offsets).try_for_each(|(piece, offset)| file.write_all_at(piece, offset))
+    /// A reused file may have left the kernel's cache, and writing part of a page would then wait for the disk to read
+    /// the rest. So every piece ends where a page does, and the last is filled up with zeros.
+    fn write(&mut self, file: FileNumber, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
+        let mut last_piece = std::mem::take(&mut self.last_piece);
+        let OpenFile { file, old_bytes, .. } = self.switch_to(file)?;
+        while let Some((piece, rest)) = bytes.split_at_checked(WRITE_BYTES_MAX - (offset % PAGE_BYTES) as usize) {
+            file.write_all_at(piece, offset)?;
+            (offset, bytes) = (offset + piece.len() as u64, rest);
+        }
+        let end = offset + bytes.len() as u64;
+        bytes.clone_into(&mut last_piece);
+        last_piece.resize((end.next_multiple_of(PAGE_BYTES).min(*old_bytes).max(end) - offset) as usize, 0);
+        file.write_all_at(&last_piece, offset)?;
+        self.last_piece = last_piece;
+        Ok(())
     }
 
     fn sync(&mut self, file: FileNumber) -> io::Result<()> {

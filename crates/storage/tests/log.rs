@@ -200,3 +200,21 @@ fn real_files_hold_a_log_and_a_mark() {
         assert_eq!(mark().load(), value);
     }
 }
+
+#[test]
+fn writes_to_a_reused_file_end_on_whole_pages_and_never_lengthen_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let (files, file) = (|| LogDirectory::open(directory.path()).unwrap(), FileNumber(1));
+    let mut expected = vec![0xff; 100_000];
+    files().write(file, 0, &expected).unwrap();
+
+    let (mut writer, mut offset) = (files(), 0usize);
+    for (byte, length) in (1..).zip([100, 3996, 5000, 70_000, 20_000]) {
+        writer.write(file, offset as u64, &vec![byte; length]).unwrap();
+        expected[offset..][..length].fill(byte);
+        offset += length;
+        expected[offset..offset.next_multiple_of(4096).min(100_000)].fill(0);
+        assert_eq!(writer.list().unwrap(), [(file, 100_000)]);
+        assert!(writer.read(file, 0, 100_000).unwrap() == expected, "after {offset} bytes");
+    }
+}

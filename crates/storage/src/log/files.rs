@@ -15,7 +15,8 @@ pub trait LogFiles {
     fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
     /// Creates the file if need be. `offset` is never past its end. A power loss before `sync` may keep any part of
-    /// the write, or none. A full disk is `io::ErrorKind::StorageFull`.
+    /// the write, or none. A full disk is `io::ErrorKind::StorageFull`. The log has no more use for what lay after the
+    /// write in that file, so some of that may become zeros.
     fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Makes the file's contents, size and existence durable.
