@@ -111,6 +111,8 @@ extern "C" void waybill_use_own_files(rocksdb_options_t* options) {
 
 extern "C" void waybill_forbid_waiting() { may_wait = has_missed = false; }
 
+extern "C" bool waybill_is_after_miss() { return !may_wait && has_missed; }
+
 // Returns whether a read has missed since waiting was forbidden.
 extern "C" bool waybill_allow_waiting() {
   may_wait = true;

@@ -21,6 +21,11 @@ impl Reach {
     }
 }
 
+/// Whether this thread is within a read that has missed. What RocksDB then logs as a failure is none.
+pub(crate) fn is_after_miss() -> bool {
+    waybill_is_after_miss()
+}
+
 /// Without this, `Reach::Memory` waits like any read.
 pub(crate) fn use_own_files(options: &mut Options) {
     // SAFETY: the options are alive and borrowed exclusively, and the environment that they are given is never freed.
@@ -30,5 +35,6 @@ pub(crate) fn use_own_files(options: &mut Options) {
 unsafe extern "C" {
     fn waybill_use_own_files(options: *mut rocksdb_options_t);
     safe fn waybill_forbid_waiting();
+    safe fn waybill_is_after_miss() -> bool;
     safe fn waybill_allow_waiting() -> bool;
 }

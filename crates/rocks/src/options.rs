@@ -10,7 +10,7 @@ use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
 use crate::background::{Background, Listener, SweeperFactory};
 use crate::by_key::set_filter_by_key;
-use crate::no_wait::use_own_files;
+use crate::no_wait::{is_after_miss, use_own_files};
 
 const MIB: usize = 1 << 20;
 /// A version this large is kept in a blob file. Most deltas are far smaller, and most documents far larger.
@@ -65,7 +65,7 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     options.set_stats_persist_period_sec(0);
     options.set_callback_logger(LogLevel::Warn, |level, line| {
         // It lists all its options at every start, whatever the level.
-        if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal) {
+        if matches!(level, LogLevel::Warn | LogLevel::Error | LogLevel::Fatal) && !is_after_miss() {
             tracing::warn!(target: "rocksdb", "{}", line.trim_end());
         }
     });
