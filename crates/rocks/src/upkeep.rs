@@ -1,4 +1,5 @@
-//! A thread for the slow calls that the node's own must not wait for. Between them it scrubs.
+//! A thread for the slow calls that the node's own must not wait for. Between them it scrubs, and watches
+//! the garbage in blob files.
 //!
 //! A backup never reads its store, so damage could sit there unseen until it was the last copy. Scrubbing reads every
 //! row at a modest pace, after each start and then daily.
@@ -13,12 +14,14 @@ use rust_rocksdb::ReadOptions;
 use rust_rocksdb::checkpoint::Checkpoint;
 use waybill_storage::{CheckpointFile, StoreError, Table};
 
+use crate::blob_garbage::BlobGarbage;
 use crate::database::Database;
 use crate::{directories, io_error, store_error};
 
 const SCRUB_SLICE_BYTES: usize = 1 << 20;
 const SCRUB_SLICE_PAUSE: Duration = Duration::from_millis(20);
 const SCRUB_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
+const REVIEW_GARBAGE_EVERY: Duration = Duration::from_secs(2);
 
 /// Dropping it waits for the thread, which then no longer holds the database open.
 pub(crate) struct Upkeep {
@@ -54,8 +57,9 @@ impl Drop for Upkeep {
 fn run(database: &Database, inbox: &Receiver<Chore>) {
     let mut scrub = Scrub::default();
     let mut scrub_at = Instant::now();
+    let (mut garbage, mut review_at) = (BlobGarbage::default(), Instant::now());
     loop {
-        match inbox.recv_timeout(scrub_at.saturating_duration_since(Instant::now())) {
+        match inbox.recv_timeout(scrub_at.min(review_at).saturating_duration_since(Instant::now())) {
             Ok(Chore::Checkpoint(path, reply)) => {
                 let made = Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(&path));
                 // The node may have lost interest.
@@ -66,6 +70,13 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
                     tracing::warn!(%error, "cannot remove {}; the next start will", path.display());
                 }
             }
+            Err(RecvTimeoutError::Timeout) if review_at <= Instant::now() => {
+                review_at = Instant::now() + REVIEW_GARBAGE_EVERY;
+                if let Err(error) = garbage.review(database) {
+                    tracing::warn!(%error, "cannot begin or end the collection of blob garbage; trying again");
+                }
+            }
+            Err(RecvTimeoutError::Timeout) if Instant::now() < scrub_at => {}
             Err(RecvTimeoutError::Timeout) => match scrub.read_slice(database) {
                 Ok(true) => std::thread::sleep(SCRUB_SLICE_PAUSE),
                 outcome => {

@@ -1,5 +1,6 @@
 //! The store on real files, held against the one in memory.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -209,6 +210,39 @@ fn large_versions_are_kept_apart_swept_and_copied() {
     let files = copy_checkpoint(&mut store, &mut copy);
     copy.install(&files).unwrap();
     assert_same(&copy, &model);
+}
+
+#[test]
+fn live_blobs_are_moved_only_while_that_frees_much() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut write = |store: &mut RocksStore, round: u64, numbers: std::ops::Range<u32>| {
+        let mut batch = Batch::default();
+        for key in numbers.map(|number| version_key(&document(number), Timestamp(round), VersionKind::Whole)) {
+            let value: Vec<u8> = (0..4000).map(|_| random.random()).collect();
+            batch.push(Mutation::Put { table: Table::Documents, key: &key, value: &value });
+        }
+        batch.push(Mutation::Put { table: Table::Records, key: HORIZON_KEY, value: &round.to_be_bytes() });
+        apply(store, batch.into_entry(), position(round)).unwrap();
+        persist(store);
+    };
+    let blob_files = || {
+        let paths = std::fs::read_dir(directory.path().join("live")).unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension() == Some("blob".as_ref())).collect::<BTreeSet<_>>()
+    };
+
+    (0..20).for_each(|round| write(&mut store, u64::from(round) + 1, 10 * round..10 * round + 10));
+    let flushed = blob_files();
+    store.compact().unwrap();
+    assert!(flushed.len() == 20 && blob_files() == flushed);
+
+    // Each of those files keeps one document.
+    (0..20).for_each(|round| write(&mut store, u64::from(round) + 21, 10 * round..10 * round + 9));
+    eventually(|| {
+        store.compact().unwrap();
+        (store.property("rocksdb.live-blob-file-size") < 1_000_000).then_some(())
+    });
 }
 
 #[test]
