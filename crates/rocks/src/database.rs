@@ -46,7 +46,7 @@ impl Database {
     }
 
     pub(crate) fn reader(&self) -> Reader<'_> {
-        Reader { database: self, reach: Reach::Disk }
+        Reader { database: self, reach: Reach::Disk, versions: None }
     }
 
     pub(crate) fn family(&self, table: Table) -> &ColumnFamily {

@@ -18,6 +18,7 @@ mod rows;
 mod store;
 mod translate;
 mod upkeep;
+mod versions;
 mod writer;
 
 use std::io;

@@ -7,11 +7,14 @@ use crate::database::Database;
 use crate::no_wait::Reach;
 use crate::rows::{self, RocksRows};
 use crate::store_error;
+use crate::versions::Versions;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a> {
     pub database: &'a Database,
     pub reach: Reach,
+    /// Only on the node's own thread.
+    pub versions: Option<&'a Versions>,
 }
 
 impl Store for Reader<'_> {
@@ -20,7 +23,10 @@ impl Store for Reader<'_> {
     }
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
-        Box::new(RocksRows::open(*self, scan))
+        match self.versions.filter(|_| scan.one_document && !scan.reverse) {
+            Some(versions) => Box::new(versions.scan(self.reach, scan)),
+            None => Box::new(RocksRows::open(*self, scan)),
+        }
     }
 
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {

@@ -58,7 +58,7 @@ impl<'a> RocksRows<'a> {
         Self::open_with(reader, scan, ReadOptions::default())
     }
 
-    fn open_with(Reader { database, reach }: Reader<'a>, scan: Scan<'_>, mut options: ReadOptions) -> Self {
+    fn open_with(Reader { database, reach, .. }: Reader<'a>, scan: Scan<'_>, mut options: ReadOptions) -> Self {
         options.set_iterate_upper_bound(scan.end);
         if scan.reverse {
             options.set_iterate_lower_bound(scan.start);

@@ -16,6 +16,7 @@ use crate::prefetcher::Prefetcher;
 use crate::reader::Reader;
 use crate::rows::RocksRows;
 use crate::upkeep::{Chore, Upkeep};
+use crate::versions::Versions;
 use crate::writer::Writer;
 use crate::{Budget, given_up, io_error};
 
@@ -31,6 +32,7 @@ struct Open {
     writer: Writer,
     upkeep: Upkeep,
     prefetcher: Prefetcher,
+    versions: Versions,
     database: Arc<Database>,
     checkpoint: Option<Checkpoint>,
 }
@@ -108,7 +110,8 @@ impl Open {
     fn at(path: &Path, budget: Budget) -> Result<Self, StoreError> {
         let database = Arc::new(Database::open(path, budget)?);
         let (writer, upkeep) = (Writer::start(database.clone())?, Upkeep::start(database.clone())?);
-        Ok(Self { writer, upkeep, prefetcher: Prefetcher::new(database.clone()), database, checkpoint: None })
+        let (prefetcher, versions) = (Prefetcher::new(database.clone()), Versions::new(database.clone()));
+        Ok(Self { writer, upkeep, prefetcher, versions, database, checkpoint: None })
     }
 }
 
@@ -125,7 +128,8 @@ impl Store for RocksStore {
     }
 
     fn cached(&self) -> Option<Box<dyn Store + '_>> {
-        Some(Box::new(Reader { database: self.database().ok()?, reach: Reach::Memory }))
+        let Open { database, versions, .. } = self.open.as_ref().ok()?;
+        Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some(versions) }))
     }
 
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
@@ -154,6 +158,8 @@ impl ReplicaStore for RocksStore {
     }
 
     fn persisted(&self) -> Result<LogIndex, StoreError> {
+        // Even an idle member asks this at every tick.
+        self.open.iter().for_each(|open| open.versions.release());
         Ok(self.database()?.applied(ReadTier::Persisted)?.index)
     }
 

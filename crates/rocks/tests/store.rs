@@ -78,7 +78,7 @@ fn model(through: u64) -> MemoryStore {
 
 type Row = (Vec<u8>, Vec<u8>);
 
-fn rows(store: &impl Store, scan: Scan<'_>) -> Result<Vec<Row>, StoreError> {
+fn rows(store: &(impl Store + ?Sized), scan: Scan<'_>) -> Result<Vec<Row>, StoreError> {
     let (mut rows, mut found) = (store.scan(scan), Vec::new());
     while rows.advance()? {
         found.push((rows.key().to_vec(), rows.value().to_vec()));
@@ -243,6 +243,38 @@ fn live_blobs_are_moved_only_while_that_frees_much() {
         store.compact().unwrap();
         (store.property("rocksdb.live-blob-file-size") < 1_000_000).then_some(())
     });
+}
+
+#[test]
+fn scans_of_one_document_from_memory_see_every_write_and_survive_misses() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (open(directory.path()), MemoryStore::default());
+    for index in 1..=600 {
+        fill(&mut store, index);
+        model.apply_entry(&entry(index)).unwrap();
+        if index.is_multiple_of(150) {
+            persist(&mut store);
+            evict(directory.path());
+        }
+        let cached = store.cached().unwrap();
+        let written = Batch::mutations(&entry(index))
+            .filter_map(|mutation| match mutation.unwrap() {
+                Mutation::Put { table: Table::Indexes, key, .. } => Some(key.to_vec()),
+                _ => None,
+            })
+            .collect::<Vec<_>>();
+        for key in written.into_iter().chain((2000..3010).step_by(25).map(document)) {
+            for (newest, oldest) in [(u64::MAX, 0), (index - 1, index / 2)] {
+                let [start, end] = [newest, oldest].map(|time| version_key(&key, Timestamp(time), VersionKind::Whole));
+                let scan = Scan { start: &start, end: &end, one_document: true, ..whole(Table::Documents) };
+                // One that is still open must not disturb another.
+                let _open = index.is_multiple_of(7).then(|| cached.scan(scan));
+                let found = rows(&*cached, scan);
+                let found = if matches!(found, Err(StoreError::Miss)) { rows(&store, scan) } else { found };
+                assert!(found.unwrap() == rows(&model, scan).unwrap(), "{scan:?} after {index}");
+            }
+        }
+    }
 }
 
 #[test]
