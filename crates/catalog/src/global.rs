@@ -8,15 +8,18 @@
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{IndexSpec, KeyPattern, Result, trusted};
-use waybill_protocol::{GlobalIndex, GroupId, IndexId, Timestamp};
+use waybill_protocol::{Document, GlobalIndex, GroupId, IndexId, Timestamp};
 
-use crate::fields::{group_id, list, number};
+use crate::fields::{group_id, list, number, shared};
+use crate::layout::fits_in_entry;
 use crate::{CollectionEntry, IndexEntry};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Generation {
     pub definition: GlobalIndex,
     pub phase: Phase,
+    /// While it is filling: `{_id}`, if the documents with lower ones have all been posted.
+    pub filled_to: Option<Document>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,18 +78,27 @@ impl CollectionEntry {
                     ready.and_then(|it| Some((it.definition.stored_as, with_heirs(&it.definition.keepers, &keepers)?)));
                 let (stored_as, keepers) = inherited.unwrap_or_else(|| (next.last_index, keepers.clone()));
                 let definition = GlobalIndex { generation: next.last_index, stored_as, index: index.id, keepers };
-                next.generations.push(Generation { definition, phase: Phase::Filling });
+                next.generations.push(Generation { definition, phase: Phase::Filling, filled_to: None });
             }
         }
         Ok((next.generations != self.generations).then_some(next))
     }
 
-    /// `time` is that of the snapshot which it was filled from. `None` unless it is still filling.
+    /// `None` unless it is still filling, and the `_id` is small enough to record.
+    pub fn with_fill_progress(&self, filling: &GlobalIndex, filled_to: Document) -> Option<Self> {
+        let mut next = self.revised();
+        let generation = next.generations.iter_mut().find(|it| it.definition == *filling && it.phase == Phase::Filling);
+        let generation = generation.filter(|_| fits_in_entry(trusted(&filled_to)))?;
+        generation.filled_to = Some(filled_to);
+        Some(next)
+    }
+
+    /// `time` is that of the last snapshot which it was filled from. `None` unless it is still filling.
     pub fn publish_generation(&self, filled: &GlobalIndex, time: Timestamp) -> Option<Self> {
         let place = self.generations.iter().position(|it| it.definition == *filled && it.phase == Phase::Filling)?;
         let mut next = self.redefined();
         next.retire(|other| other.definition.index == filled.index);
-        next.generations[place].phase = Phase::Ready(time);
+        next.generations[place] = Generation { definition: filled.clone(), phase: Phase::Ready(time), filled_to: None };
         Some(next)
     }
 
@@ -187,6 +199,9 @@ impl Generation {
         if let Phase::Ready(time) = self.phase {
             document.append(cstr!("from"), bson::Timestamp { time: time.seconds(), increment: time.increment() });
         }
+        if let Some(filled_to) = &self.filled_to {
+            document.append(cstr!("filledTo"), trusted(filled_to));
+        }
         document
     }
 
@@ -204,7 +219,7 @@ impl Generation {
             index: IndexId(number(document, "index").ok()?),
             keepers: list(document, "keepers", group_id).ok().filter(|keepers| keepers.len() >= 2)?,
         };
-        Some(Self { definition, phase })
+        Some(Self { definition, phase, filled_to: document.get_document("filledTo").ok().map(shared) })
     }
 }
 

@@ -229,7 +229,7 @@ impl Layout {
     }
 }
 
-fn fits_in_entry(bound: &RawDocument) -> bool {
+pub(crate) fn fits_in_entry(bound: &RawDocument) -> bool {
     bound.as_bytes().len() <= BOUND_BYTES_MAX && !is_deeper_than(bound, BOUND_DEPTH_MAX)
 }
 

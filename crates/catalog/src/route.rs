@@ -48,7 +48,7 @@ impl Route {
         let shard_key = entry.layout.pattern()?;
         let starts = shard_key.as_ref().map(|key| entry.layout.starts(key)).transpose()?.unwrap_or_default();
         let lookup_fields = shard_key.as_ref().map(|key| LookupFields::new(&entry, key)).unwrap_or_default();
-        let parsed = |Generation { definition, phase }: &Generation| {
+        let parsed = |Generation { definition, phase, .. }: &Generation| {
             let spec = entry.spec_of(definition.index).ok_or_else(|| malformed("generations"))?;
             Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::parse(trusted(&spec))? })
         };

@@ -45,6 +45,8 @@ pub struct Config {
     pub sightings_from_groups: usize,
     /// A collection that is spread over this many groups has global indexes without asking for them.
     pub global_indexes_from_groups: usize,
+    /// The fill of a global index records its progress each time that it has read this many.
+    pub documents_per_fill_step: usize,
     /// A global index is worn, and is rebuilt, when it has twice as many entries as there are documents and this many more.
     pub stale_entries_min: u64,
     /// That is looked for once in this many of the balancer's periods.
@@ -139,6 +141,7 @@ impl Config {
             cursor_idle_limit: Duration::from_secs(10 * 60),
             sightings_from_groups: 8,
             global_indexes_from_groups: 16,
+            documents_per_fill_step: 200_000,
             stale_entries_min: 10_000,
             rounds_per_wear_check: 60,
             trim_margin: 3.5,

@@ -5,12 +5,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bson::RawDocumentBuf;
 use bson::raw::CStr;
+use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{Circumstances, CollectionEntry, GlobalRoute, Phase, Route};
-use waybill_document::{Code, KeyPattern, KeyRange, trusted};
+use waybill_document::{Code, KeyPattern, KeyRange, field, trusted};
 use waybill_protocol::{
-    GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp, Yield,
+    Document, GlobalIndex, GroupId, IndexId, Lookup, Query, ReadTime, Reply, Request, Rule, Timestamp, Yield,
 };
 
 use crate::Worker;
@@ -104,29 +104,43 @@ impl Builder<'_> {
 
     /// Returns the time that it read at. Every group demands postings by now, and a fresh read waits for what was
     /// prepared before, so any key gained later than that time has been posted by its writer.
+    ///
+    /// That held for any earlier fill too, so this one goes on from the `_id` that it reached.
     async fn post_all(&self, route: &Arc<Route>, global: &GlobalRoute) -> Result<Timestamp, Fault> {
         let shard_key = route.shard_key().ok_or(Fault::Moved)?;
-        let everything = Query { filter: shared(RawDocumentBuf::new()), sort: None, hint: None };
+        let generation = route.entry().generations.iter().find(|it| it.definition == global.definition);
+        let filled_to = generation.and_then(|it| it.filled_to.as_ref());
+        let rest = Query {
+            filter: shared(RawDocumentBuf::new()),
+            sort: Some(shared(rawdoc! { "_id": 1 })),
+            hint: filled_to.map(|id| shared(rawdoc! { "hint": { "_id": 1 }, "min": trusted(id).to_owned() })),
+        };
         let mut operation = self.worker.operation(Scope::Plain);
-        let plan = ScanPlan::whole(everything, needed_fields(global, shard_key)?);
+        let plan = ScanPlan::whole(rest, needed_fields(global, shard_key)?);
         let mut scan = Scan::open(&mut operation, route.clone(), plan).await?;
-        let mut pacer = self.worker.pacer();
-        loop {
-            let mut postings = Vec::new();
-            while postings.len() < POSTINGS_AT_ONCE
-                && let Some((_, document)) = scan.next(&operation).await?
-            {
-                postings.extend(global.definition.postings(&global.spec, shard_key, trusted(&document))?);
-                if pacer.is_due() {
-                    pacer.pause().await;
+        let (mut pacer, step) = (self.worker.pacer(), self.worker.process().config.documents_per_fill_step);
+        let (mut postings, mut read) = (Vec::new(), 0);
+        while Rule::FillBeforeReady.holds()
+            && let Some((_, document)) = scan.next(&operation).await?
+        {
+            postings.extend(global.definition.postings(&global.spec, shard_key, trusted(&document))?);
+            read += 1;
+            if postings.len() >= POSTINGS_AT_ONCE || read % step == 0 {
+                operation.poster.post(&operation, route, std::mem::take(&mut postings)).await?;
+                let latest = self.route_while_filling(route, &global.definition).await?;
+                // If another change to the entry comes first, the next step will record more.
+                if read % step == 0
+                    && let Some(next) = latest.entry().with_fill_progress(&global.definition, id_of(&document))
+                {
+                    self.worker.store_entry(&next).await?;
                 }
             }
-            if postings.is_empty() || !Rule::FillBeforeReady.holds() {
-                return Ok(operation.read_time);
+            if pacer.is_due() {
+                pacer.pause().await;
             }
-            operation.poster.post(&operation, route, postings).await?;
-            self.route_while_filling(route, &global.definition).await?;
         }
+        operation.poster.post(&operation, route, postings).await?;
+        Ok(operation.read_time)
     }
 
     /// A generation that only changes the keepers need not read the documents: whatever was written without posting to it
@@ -201,6 +215,10 @@ impl Builder<'_> {
 
 fn find<'r>(route: &'r Route, generation: &GlobalIndex) -> Option<&'r GlobalRoute> {
     route.global_indexes().iter().find(|it| it.definition == *generation)
+}
+
+fn id_of(document: &Document) -> Document {
+    shared(field(trusted(document), "_id").map(|id| (cstr!("_id"), id)).into_iter().collect())
 }
 
 fn needed_fields(global: &GlobalRoute, shard_key: &KeyPattern) -> Result<Yield, Cause> {

@@ -81,6 +81,7 @@ impl Cluster {
                 sightings_from_groups: 3,
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
                 sessions_ample: 100,
+                documents_per_fill_step: 100,
                 balancer_period,
                 retry_window: SESSION_TIMEOUT,
                 ..Config::new(vec!["catalog".into()])

@@ -165,3 +165,33 @@ fn nor_does_filling_a_costly_index() {
     create_costly_index(&mut cluster);
     assert_posted_without_freezing(&cluster);
 }
+
+#[test]
+fn a_fill_whose_router_died_goes_on_from_where_it_was() {
+    const ORDERS: usize = 1000;
+    let mut cluster = Cluster::with_balancer(4, Some(std::time::Duration::from_millis(200)));
+    let key = bytes(rawdoc! { "_id": "hashed" });
+    cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    // The fill stops among the numbers, and must go on to the strings.
+    let id = |n: i32| if n < 800 { bson::RawBson::from(n) } else { n.to_string().into() };
+    let orders = (0..ORDERS as i32).map(|n| insert(rawdoc! { "_id": id(n), "customer": n })).collect();
+    cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();
+    let posted = |cluster: &Cluster| -> Vec<_> {
+        let postings = cluster.requests.iter().flat_map(|(_, request)| match request {
+            Request::Post(post) => &post.postings[..],
+            _ => &[],
+        });
+        postings.cloned().collect()
+    };
+
+    let spec = bytes(rawdoc! { "key": { "customer": 1 }, "name": "by_customer", "global": true });
+    cluster.start(1, async |client| client.begin().await?.create_indexes(STOCK, vec![spec]).await);
+    cluster.pass_until(|cluster| posted(cluster).len() >= 600);
+    cluster.kill_router(1);
+    cluster.pass(5000);
+    let postings = posted(&cluster);
+    assert!(postings.len() < ORDERS + 250, "{}", postings.len());
+    assert_eq!(std::collections::BTreeSet::from_iter(postings).len(), ORDERS);
+    let found = cluster.run(2, async |client| client.find(find(rawdoc! { "customer": 999 })).await).unwrap();
+    assert_eq!((found.len(), cluster.worker(2).router().stats().reads_narrowed), (1, 1));
+}

@@ -43,6 +43,7 @@ impl GlobalIndexes {
         let router = &mut shape.router;
         router.balancer_period = Some(millis(dice.pick(&[200, 500])));
         router.global_indexes_from_groups = dice.pick(&[2, 2, 2, 3]);
+        router.documents_per_fill_step = dice.pick(&[1, 3, 1000]);
         (router.stale_entries_min, router.rounds_per_wear_check) = dice.pick(&[(0, 2), (0, 10), (10_000, 60)]);
     }
 
