@@ -101,5 +101,6 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [An independent review](independent-review.md)
 - [A second hunt for requests that stop a group](second-hunt.md)
 - [A third hunt](third-hunt.md)
+- [Failures that were seen once](unexplained-failures.md)
 - [The last checks](final-checks.md)
 - [An independent check of the promises](independent-check.md)
