@@ -19,8 +19,6 @@ use crate::world::{Shape, World};
 
 const GROUPS: u32 = 5;
 const WAREHOUSES: i32 = 5;
-/// A backlog waits for one of these.
-const CLIENTS: i32 = 200;
 /// As in `waybill bench`, which counts the stock of busy items more often.
 const COUNTS_PER_MOVE: f64 = 0.43;
 const COUNT_PAUSE: Duration = Duration::from_millis(200);
@@ -38,14 +36,15 @@ pub struct BusyItem {
 }
 
 impl BusyItem {
-    /// Moves arrive at random, at this rate. Each client has a router beside it, and all else is `round_trip` apart.
-    pub fn measure(moves_per_second: f64, round_trip: Duration) -> Result<Self, Violation> {
+    /// Moves arrive at random, at this rate, and wait for one of the clients. Each client has a router beside it, and all
+    /// else is `round_trip` apart.
+    pub fn measure(moves_per_second: f64, round_trip: Duration, clients: i32) -> Result<Self, Violation> {
         let mut dice = Dice::new(0);
         let shape =
             Shape { latency_max: round_trip, client_latency: Some(micros(100)), workers: 4, ..Shape::new(GROUPS, 2) };
         let mut world = World::new(shape, dice.fork(), false)?;
         world.register_groups(GROUPS)?;
-        let installer = world.spawn(world.patient_habits(), set_up);
+        let installer = world.spawn(world.patient_habits(), |driver| set_up(driver, clients));
         world.finish(&[installer], seconds(60), "creating the collections")?;
 
         // By then routers have learned which reads to lock, and have spread the primaries.
@@ -56,7 +55,7 @@ impl BusyItem {
         due.sort_by(|a, b| b.cmp(a));
         let record = Rc::new(RefCell::new(Self { due, span: (start, start), ..Self::default() }));
         let spawn = |client| world.spawn(world.patient_habits(), |driver| work(driver, client, record.clone()));
-        let clients: Vec<_> = (0..CLIENTS).map(spawn).collect();
+        let clients: Vec<_> = (0..clients).map(spawn).collect();
         for _ in 0..(moves_per_second * COUNTS_PER_MOVE * COUNT_PAUSE.as_secs_f64()) as usize {
             world.spawn(world.patient_habits(), |driver| count_stock(driver, start + DURATION));
         }
@@ -84,7 +83,7 @@ impl fmt::Display for BusyItem {
     }
 }
 
-async fn set_up(mut driver: Driver) -> Result<(), Violation> {
+async fn set_up(mut driver: Driver, clients: i32) -> Result<(), Violation> {
     let mut commands = Vec::new();
     for (collection, key) in [("stock", doc! {"site": 1}), ("papers", doc! {"_id": "hashed"})] {
         commands.push((ADMIN, doc! {"shardCollection": format!("{DATABASE}.{collection}"), "key": key}));
@@ -94,7 +93,7 @@ async fn set_up(mut driver: Driver) -> Result<(), Violation> {
     commands.push((DATABASE, doc! {"createIndexes": "stock", "indexes": [index]}));
     let stock: Vec<_> =
         (0..WAREHOUSES).map(|site| doc! {"_id": site, "site": site, "item": 0, "units": 1_000_000}).collect();
-    let papers: Vec<_> = (0..3 * CLIENTS).map(|id| doc! {"_id": id, "revision": 0}).collect();
+    let papers: Vec<_> = (0..3 * clients).map(|id| doc! {"_id": id, "revision": 0}).collect();
     commands.push((DATABASE, doc! {"insert": "stock", "documents": stock}));
     commands.push((DATABASE, doc! {"insert": "papers", "documents": papers}));
     for (database, command) in commands {

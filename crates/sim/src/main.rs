@@ -28,6 +28,9 @@ struct Arguments {
     /// The mean round trip for that.
     #[arg(long, default_value_t = 1000)]
     round_trip_us: u64,
+    /// The most moves that may be under way at once in that.
+    #[arg(long, default_value_t = 200)]
+    clients: i32,
 }
 
 fn main() -> ExitCode {
@@ -35,7 +38,7 @@ fn main() -> ExitCode {
     let passed = match arguments.seed {
         Some(seed) => replay(seed, arguments.trace),
         None if !arguments.busy_item.is_empty() => arguments.busy_item.iter().all(|&rate| {
-            let measured = BusyItem::measure(rate, Duration::from_micros(arguments.round_trip_us));
+            let measured = BusyItem::measure(rate, Duration::from_micros(arguments.round_trip_us), arguments.clients);
             measured.map(|item| println!("offered {rate}: {item}")).map_err(|violation| println!("{violation}")).is_ok()
         }),
         None => search(arguments.seeds, arguments.threads),
