@@ -163,9 +163,15 @@ fn draw_move(dice: &mut Dice, client: i32) -> Vec<Document> {
             commands.push(doc! {"find": "stock", "filter": {"site": from, "item": 0}, "limit": 1});
         }
     }
-    let batches = if statements == 3 { vec![vec![take, put]] } else { vec![vec![take], vec![put]] };
-    commands.extend(batches.into_iter().map(|updates| doc! {"update": "stock", "updates": updates}));
+    let is_batched = statements == 3 || statements < 7 && dice.chance(1.0 / 3.0);
+    if is_batched {
+        commands.push(doc! {"update": "stock", "updates": [take, put]});
+    } else {
+        let returning = doc! {"findAndModify": "stock", "query": take.get("q"), "update": take.get("u"), "new": true};
+        commands.push(if dice.chance(1.0 / 3.0) { returning } else { doc! {"update": "stock", "updates": [take]} });
+        commands.push(doc! {"update": "stock", "updates": [put]});
+    }
     commands.push(revise(3 * client + 1));
-    commands.extend((statements == 7).then(|| revise(3 * client + 2)));
+    commands.extend((statements == 7 || is_batched && statements > 3).then(|| revise(3 * client + 2)));
     commands
 }
