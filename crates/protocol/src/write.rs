@@ -44,6 +44,8 @@ pub enum WriteScope {
         pins: Vec<Pin>,
         /// It holds a busy document elsewhere, or may by now. It goes ahead in queues, to let go of that the sooner.
         contended: bool,
+        /// Whether the only statement may be answered with `StatementResult::Next`. Only with `may_advance`.
+        wants_notice: bool,
         /// These take effect first.
         deferred: Vec<DeferredWrite>,
     },
@@ -197,6 +199,9 @@ pub enum StatementResult {
         result: Box<StatementResult>,
     },
     Locked(Box<Locked>),
+    /// The statement has not run. It is first in line for its document, whose holders have just been prepared, so it will
+    /// need a later snapshot. The router sends it again with one, and checks that move while the holders commit.
+    Next,
 }
 
 /// The whole answer to a read, with every document in it locked.

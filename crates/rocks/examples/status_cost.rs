@@ -84,6 +84,7 @@ impl Primary {
             may_share,
             pins,
             contended,
+            wants_notice: false,
             deferred: Vec::new(),
         };
         let statements = vec![Statement { number: 0, change }];

@@ -70,6 +70,8 @@ struct Lock {
     /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
     /// Each comes with the age of the youngest transaction that may join the holders ahead of it.
     writers: BTreeMap<(Timestamp, Ticket), Timestamp>,
+    /// The age of a writer that has left the head of the queue to fetch a later snapshot. Nobody younger joins the holders.
+    kept_for: Option<Timestamp>,
 }
 
 /// A write outside a transaction holds nothing while it waits, and those that queue behind it do. So on a busy
@@ -113,13 +115,34 @@ impl Locks {
             let compatible =
                 lock.holders.is_empty() || may_follow || (lock.mode == mode && !lock.holders.contains(&attempt));
             let mut older = lock.writers.iter().take_while(|&(&(waiter, _), _)| waiter < age);
-            compatible && older.all(|(_, &yields_to)| age <= yields_to)
+            compatible && older.all(|(_, &yields_to)| age <= yields_to) && lock.kept_for.is_none_or(|kept| age <= kept)
         })
     }
 
     /// Whether `acquire` may be called, whoever is waiting.
     pub(crate) fn admits(&self, key: &LockKey, mode: Mode, holder: Attempt) -> bool {
         self.by_key.get(key).is_none_or(|lock| lock.holders.contains(&holder) || lock.is_compatible(mode))
+    }
+
+    /// Keeps a writer's place until the holders have gone, if it is first in line and the last of them has just been
+    /// prepared. `is_just_prepared` gives nothing for one that is still open.
+    pub(crate) fn keep_first_place(
+        &mut self,
+        key: &LockKey,
+        age: Timestamp,
+        is_just_prepared: impl Fn(Attempt) -> Option<bool>,
+    ) -> bool {
+        let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode != Mode::Pin) else { return false };
+        let is_first = lock.kept_for.is_none()
+            && lock.followers.is_empty()
+            && lock.writers.keys().next().is_none_or(|&(waiter, _)| age <= waiter);
+        let is_kept = is_first
+            && lock.holders.iter().rev().try_fold(false, |any, &holder| Some(any | is_just_prepared(holder)?))
+                == Some(true);
+        if is_kept {
+            lock.kept_for = Some(age);
+        }
+        is_kept
     }
 
     /// Returns whether the lock is new to this holder.
@@ -142,6 +165,7 @@ impl Locks {
             let Some(lock) = self.by_key.get_mut(&key) else { continue };
             lock.holders.retain(|other| *other != holder);
             lock.followers.retain(|other| *other != holder);
+            lock.kept_for.take_if(|_| lock.holders.is_empty());
             if lock.holders.is_empty() && std::mem::take(&mut lock.is_prepared) {
                 (lock.holders, lock.mode) = (lock.followers.drain(..).collect(), Mode::Increment);
             }
@@ -154,10 +178,10 @@ impl Locks {
         }
     }
 
-    /// From now on, increments may follow the holder of an exclusive lock.
+    /// From now on, increments may follow the holder of an exclusive lock. Any other first writer may be given notice.
     pub(crate) fn note_prepared(&mut self, key: &LockKey) {
-        if let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode == Mode::Exclusive) {
-            lock.is_prepared = true;
+        if let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode != Mode::Pin) {
+            lock.is_prepared = lock.mode == Mode::Exclusive;
             self.released.extend((!lock.writers.is_empty()).then(|| key.clone()));
         }
     }

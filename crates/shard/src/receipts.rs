@@ -34,7 +34,10 @@ impl ReceiptBytes {
                 }
                 StatementResult::Failed(error) => self.errors += error_bytes(error),
                 // These leave no receipt.
-                StatementResult::SearchTooLong | StatementResult::Departed { .. } | StatementResult::Locked(_) => {}
+                StatementResult::SearchTooLong
+                | StatementResult::Departed { .. }
+                | StatementResult::Locked(_)
+                | StatementResult::Next => {}
             }
         }
         self

@@ -423,11 +423,12 @@ impl Shard {
                     age,
                     may_advance,
                     may_share,
+                    wants_notice,
                     ref pins,
                     ref deferred,
                     ..
                 } => {
-                    let liberties = Liberties { may_advance, may_share, pins, deferred, rank: task.age };
+                    let liberties = Liberties { may_advance, may_share, wants_notice, pins, deferred, rank: task.age };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(cached, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));

@@ -32,6 +32,7 @@ const PARSED_BYTES_PER_ROW: usize = 256;
 pub(crate) struct Liberties<'a> {
     pub(crate) may_advance: bool,
     pub(crate) may_share: bool,
+    pub(crate) wants_notice: bool,
     pub(crate) pins: &'a [Pin],
     pub(crate) deferred: &'a [DeferredWrite],
     /// Its place in queues.
@@ -157,9 +158,10 @@ impl Shard {
             let (logged, stops) = match &result {
                 StatementResult::Done { .. } => (true, false),
                 StatementResult::Failed(error) => (error.code != Code::OutOfDiskSpace, write.ordered),
-                StatementResult::SearchTooLong | StatementResult::Departed { .. } | StatementResult::Locked(_) => {
-                    (false, true)
-                }
+                StatementResult::SearchTooLong
+                | StatementResult::Departed { .. }
+                | StatementResult::Locked(_)
+                | StatementResult::Next => (false, true),
             };
             if logged {
                 receipts.push((statement.number, result.clone()));
@@ -232,7 +234,19 @@ impl Shard {
             reads: (liberties.pins, snapshot),
             passes_shares: None,
         };
-        let ran = self.run_in_transaction(context, attempt, write, liberties);
+        let mut ran = self.run_in_transaction(context, attempt, write, liberties);
+        let is_next = match &ran {
+            Err(Halt::Wait(Wait::ToWrite(lock))) if liberties.wants_notice && write.statements.len() == 1 => {
+                // Any later, and the lock might be free before the statement had come back.
+                let is_just_prepared = |holder| self.sealed.get(holder).map(|it| it.held_since == self.now.instant);
+                self.locks.keep_first_place(lock, liberties.rank, is_just_prepared)
+            }
+            _ => false,
+        };
+        if is_next {
+            self.open.get_mut(attempt).into_iter().for_each(|open| open.partial.push(StatementResult::Next));
+            ran = Ok(());
+        }
         let read_at = self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(snapshot);
         let locked_until = if ran.is_ok() { self.grant_lease(attempt, read_at) } else { Timestamp::ZERO };
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
@@ -247,7 +261,7 @@ impl Shard {
                 let written = Written { results, term: self.term, advanced_to, shared, locked_until, unposted };
                 open.sequence += 1;
                 open.last_reply = Some(written.clone());
-                let stall = std::mem::take(&mut open.stall_elsewhere);
+                let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };
                 self.note_stall(attempt, stall);
                 if let Some(StatementResult::Failed(_)) = written.results.last() {
                     self.abort_open(attempt, "one of its statements failed");

@@ -168,7 +168,11 @@ fn draw_move(dice: &mut Dice, client: i32) -> Vec<Document> {
         commands.push(doc! {"update": "stock", "updates": [take, put]});
     } else {
         let returning = doc! {"findAndModify": "stock", "query": take.get("q"), "update": take.get("u"), "new": true};
-        commands.push(if dice.chance(1.0 / 3.0) { returning } else { doc! {"update": "stock", "updates": [take]} });
+        commands.push(if dice.chance(1.0 / 3.0) {
+            returning
+        } else {
+            doc! {"update": "stock", "updates": [take]}
+        });
         commands.push(doc! {"update": "stock", "updates": [put]});
     }
     commands.push(revise(3 * client + 1));

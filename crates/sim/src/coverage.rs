@@ -97,6 +97,7 @@ paths! {
     PinRefused,
     LockedWhenRead,
     ReadLockLapsed,
+    NoticeGiven,
     VoteBehindWrite,
     WriteBetweenShares,
     DeferredWrite,

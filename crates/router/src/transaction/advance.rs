@@ -4,7 +4,8 @@
 //! raises clocks and waits for prepared writes, and must have been the same ever since the old one.
 //! What its writes showed is protected by their locks, so those must still be held: a transaction that has lost them
 //! cannot commit, but could be shown half of the one that took them.
-//! Often no group need be asked, because each has leased those locks up to the new time.
+//! Often no group need be asked, because each has leased those locks up to the new time. A transaction that is next
+//! in line for a busy document is given *notice*, and has the check made while the one before it commits.
 
 use futures::FutureExt;
 use futures::future::{try_join, try_join_all};
@@ -20,21 +21,17 @@ use crate::runtime::Answer;
 const PAGES_MAX: usize = 8;
 
 impl Operation {
-    pub(crate) async fn advance(&mut self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
-        self.check_advance(to, advanced_by).await?;
-        self.move_snapshot(to);
-        Ok(())
-    }
-
-    /// Nothing read at `to` may be shown before this has succeeded.
-    pub(crate) async fn check_advance(&self, to: Timestamp, advanced_by: GroupId) -> Result<(), Cause> {
+    /// Nothing read at `to` may be shown before this has succeeded, and the groups `vouching` have each answered a write at
+    /// that time, which shows that they still held the transaction's locks.
+    pub(crate) async fn check_advance(&self, to: Timestamp, vouching: &[GroupId]) -> Result<(), Cause> {
         let Some(transaction) = self.transaction().filter(|_| Rule::ValidateAdvance.holds()) else { return Ok(()) };
         let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
         // An abort gives up the leases at the router's time. One that comes later than this does so at or above `to`.
         let trusts_leases = self.worker.is_still_running(transaction);
         let is_leased = |group| trusts_leases && transaction.has_lease(group, to);
-        let has_locks =
-            |&group: &GroupId| group != advanced_by && transaction.writes_at(group).is_some() && !is_leased(group);
+        let has_locks = |&group: &GroupId| {
+            !vouching.contains(&group) && transaction.writes_at(group).is_some() && !is_leased(group)
+        };
         let locks = transaction.groups().into_iter().filter(has_locks).map(|group| {
             let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
             self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
@@ -48,7 +45,7 @@ impl Operation {
 
     pub(crate) fn move_snapshot(&mut self, to: Timestamp) {
         self.worker.process().advanced.increment();
-        self.transaction_mut().into_iter().for_each(|transaction| transaction.snapshot = to);
+        self.transaction_mut().into_iter().for_each(|it| (it.snapshot, it.has_queued) = (to, true));
     }
 
     async fn check(

@@ -22,6 +22,7 @@ pub use hold::HoldPoint;
 pub(crate) use hold::Holds;
 pub use session::OpenTransaction;
 pub(crate) use session::Sessions;
+pub(crate) use state::Company;
 pub(crate) use state::{Limit, Transaction};
 pub use status::Status;
 pub use token::RecoveryToken;

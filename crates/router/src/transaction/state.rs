@@ -44,8 +44,8 @@ pub(crate) struct Transaction {
     pub(super) may_share: bool,
     /// Some group has let it increment a document along with other transactions.
     pub(super) shared: bool,
-    /// It queued for a contended document before reading it.
-    pub(crate) locked_to_read: bool,
+    /// It has taken a contended document for itself.
+    pub(crate) has_queued: bool,
     pub(crate) copies: Copies,
     /// False in a rerun, so that an update which its group would fail cannot be refused at the commit for ever.
     pub(crate) may_defer: bool,
@@ -74,6 +74,18 @@ pub(super) struct Reading {
     pub(super) is_locked: bool,
 }
 
+/// What a write request's scope depends on, of the round that it is sent in.
+#[derive(Clone, Copy)]
+pub(crate) struct Company {
+    /// The results of the statements in flight could be carried to a later snapshot.
+    pub(crate) is_movable: bool,
+    /// The round may be sent again.
+    pub(crate) is_repeatable: bool,
+    pub(crate) writes_elsewhere: bool,
+    /// A later snapshot, to which the transaction has not moved yet.
+    pub(crate) ahead_at: Option<Timestamp>,
+}
+
 /// Which documents come within a limit depends on the index that they were read by.
 #[derive(Clone, Copy)]
 pub(crate) struct Limit {
@@ -97,7 +109,7 @@ impl Transaction {
             has_written: false,
             may_share: false,
             shared: false,
-            locked_to_read: false,
+            has_queued: false,
             copies: Copies::default(),
             may_defer: false,
             watched_reads: WatchedReads::default(),
@@ -143,15 +155,15 @@ impl Transaction {
         }
     }
 
-    /// `movable` says that the results of the statements in flight could be carried to a later snapshot.
-    pub(crate) fn write_scope(&self, group: GroupId, movable: bool, one_of_several: bool) -> WriteScope {
-        let may_advance = movable && self.may_advance();
+    pub(crate) fn write_scope(&self, group: GroupId, company: Company) -> WriteScope {
+        let may_advance = company.is_movable && self.may_advance();
         WriteScope::Transaction {
             participation: self.participation(group),
-            snapshot: self.snapshot,
+            snapshot: company.ahead_at.unwrap_or(self.snapshot),
             age: self.age,
             may_advance,
-            contended: self.is_contended() || one_of_several,
+            contended: self.is_contended() || company.writes_elsewhere,
+            wants_notice: may_advance && company.is_repeatable && company.ahead_at.is_none(),
             may_share: may_advance && self.may_share && self.is_all_pinned(),
             pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),
             deferred: self.copies.deferred(group),
@@ -164,7 +176,7 @@ impl Transaction {
     }
 
     pub(super) fn is_contended(&self) -> bool {
-        self.shared || self.locked_to_read
+        self.shared || self.has_queued
     }
 
     pub(crate) fn may_advance(&self) -> bool {

@@ -18,3 +18,4 @@ mod send;
 pub use op::{Applied, WriteOp, WriteOutcome};
 pub(crate) use output::is_temporary;
 pub(crate) use rivals::Rivals;
+pub(crate) use send::{Ahead, LockAnswer};

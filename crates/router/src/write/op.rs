@@ -186,9 +186,10 @@ impl Applied {
                 Ok(Self { matched: matched.into(), modified: modified.into(), upserted_id, image })
             }
             StatementResult::Failed(cause) => Err(cause),
-            StatementResult::SearchTooLong | StatementResult::Departed { .. } | StatementResult::Locked(_) => {
-                Err(unexpected_reply())
-            }
+            StatementResult::SearchTooLong
+            | StatementResult::Departed { .. }
+            | StatementResult::Locked(_)
+            | StatementResult::Next => Err(unexpected_reply()),
         }
     }
 }

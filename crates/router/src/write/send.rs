@@ -1,19 +1,21 @@
 //! One round of write requests, at most one to each group, inside a transaction or outside.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use smallvec::{SmallVec, smallvec};
-use waybill_catalog::Route;
+use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, WorkMeter};
 use waybill_protocol::{
-    Change, GroupId, Locked, Posting, Query, Rule, SessionId, Statement, StatementResult, Target, Timestamp,
-    TransactionId, Write, WriteScope, Written,
+    Change, GroupId, Posting, Query, Rule, SessionId, Statement, StatementResult, Target, Timestamp, TransactionId,
+    Write, WriteScope, Written,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::global::inserted;
 use crate::operation::Scope;
+use crate::transaction::Company;
 use crate::{Operation, Worker};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
@@ -26,6 +28,23 @@ pub(super) struct Round {
     runs: SmallVec<[(GroupId, Vec<Statement>); 1]>,
     statements: usize,
     bytes: usize,
+    ahead: Option<Ahead>,
+}
+
+/// A later snapshot for a transaction's round to run at. The move to it is checked in the same round trip.
+pub(crate) struct Ahead {
+    pub(crate) time: Timestamp,
+    /// Groups that have already answered at that time.
+    pub(crate) answered: Groups,
+}
+
+/// One group's answer to a read's request for locks.
+pub(crate) struct LockAnswer {
+    pub(crate) result: Option<StatementResult>,
+    /// When it holds, if that is later than was asked.
+    pub(crate) advanced_to: Option<Timestamp>,
+    /// As in `RunResult`.
+    pub(crate) is_checked: bool,
 }
 
 /// What one group made of its statements.
@@ -36,6 +55,19 @@ pub(super) struct RunResult {
     pub(super) results: Option<Vec<StatementResult>>,
     /// As in `Written`. Only after a round of locks is the caller left to move the snapshot.
     advanced_to: Option<Timestamp>,
+    /// The round was sent `Ahead`, and the snapshot may move there.
+    is_checked: bool,
+}
+
+struct RunReply {
+    group: GroupId,
+    numbers: SmallVec<[u32; 4]>,
+    /// One that has already been acted on.
+    notice: Option<Written>,
+    /// Absent if the route was out of date.
+    written: Option<Written>,
+    /// The statement, if `written` is a notice.
+    unrun: Vec<Statement>,
 }
 
 /// The next number of one of the router's own sessions, which nothing else uses until this is dropped: a group takes
@@ -83,6 +115,7 @@ impl RunResult {
             numbers: statements.iter().map(|statement| statement.number).collect(),
             results: None,
             advanced_to: None,
+            is_checked: false,
         }
     }
 }
@@ -130,39 +163,66 @@ impl Operation {
                 return Ok(round.runs.into_iter().map(|(group, run)| RunResult::unsent(group, &run)).collect());
             }
         }
-        // A lock protects the document that a statement found, but not its coming first.
-        let (this, movable) = (&*self, round.statements == 1 || !changes().any(is_sorted));
-        // A read's locks give way while it waits for the rest, so they earn it no place in queues.
-        let several = round.runs.len() > 1 && !only_locks;
+        let company = Company {
+            // A lock protects the document that a statement found, but not its coming first.
+            is_movable: round.statements == 1 || !changes().any(is_sorted),
+            is_repeatable: (round.statements == 1 || only_locks) && postings.is_empty(),
+            // A read's locks give way while it waits for the rest, so they earn it no place in queues.
+            writes_elsewhere: round.runs.len() > 1 && !only_locks,
+            ahead_at: round.ahead.as_ref().map(|ahead| ahead.time),
+        };
+        let ahead = round.ahead.map(|mut ahead| {
+            ahead.answered.extend(round.runs.iter().map(|(group, _)| *group));
+            ahead
+        });
+        let (this, unanswered) = (&*self, &Cell::new(round.runs.len()));
         let mut requests = round.runs.into_iter().zip(needed).map(|((group, statements), needed)| async move {
             let scope = match (this.transaction(), id) {
-                (Some(transaction), _) => transaction.write_scope(group, movable, several),
+                (Some(transaction), _) => transaction.write_scope(group, company),
                 (None, id) => WriteScope::Alone { id: id.ok_or_else(unexpected_reply)?, floor: this.worker.floor() },
             };
             let numbers = statements.iter().map(|statement| statement.number).collect();
             let (collection, unvalidated) = (route.reference(group), this.unvalidated);
             let mut write = Write { collection, scope, statements, ordered, unvalidated, posted: Vec::new() };
             note_posted(&mut write, &needed);
+            let mut reply = RunReply { group, numbers, notice: None, written: None, unrun: Vec::new() };
             let written = match this.ask_write(route, group, write).await {
                 Ok((write, written)) if this.transaction().is_none() && !written.unposted.is_empty() => {
                     Box::pin(this.post_and_go_on(route, group, write, written)).await
                 }
-                answer => answer.map(|(_, written)| written),
+                Ok((write, written)) if !is_notice(&written) || unanswered.get() == 1 => {
+                    reply.unrun = if is_notice(&written) { write.statements } else { Vec::new() };
+                    Ok(written)
+                }
+                // Its place would be gone by the time that the other groups had answered.
+                Ok((mut write, notice)) => {
+                    number_after(&mut write, reply.notice.insert(notice));
+                    Box::pin(this.ask_write(route, group, write)).await.map(|(_, written)| written)
+                }
+                Err(fault) => Err(fault),
             };
-            Ok::<_, Cause>((group, numbers, Fault::unless_moved(written)?))
+            unanswered.set(unanswered.get() - 1);
+            Ok::<_, Cause>(RunReply { written: Fault::unless_moved(written)?, ..reply })
         });
-        let mut has_posted = !postings.is_empty();
-        let mut answers: SmallVec<[_; 1]> = match requests.len() {
+        let (mut has_posted, mut is_checked) = (!postings.is_empty(), false);
+        let mut answers: SmallVec<[_; 1]> = match (requests.len(), &ahead) {
             // Nothing can see a transaction's documents yet, so they need not wait for their entries.
             _ if has_posted => {
                 let posting = this.post_in_transaction(route, postings);
                 Box::pin(try_join(try_join_all(&mut requests), posting)).await?.0.into()
             }
-            1 => smallvec![requests.next().expect("there is one").await?],
+            (_, Some(Ahead { time, answered })) => {
+                // If it fails, so will the check that is then made as usual.
+                let check = async { Ok(this.check_advance(*time, answered).await.is_ok()) };
+                let answers;
+                (answers, is_checked) = Box::pin(async { try_join(try_join_all(&mut requests), check).await }).await?;
+                answers.into()
+            }
+            (1, None) => smallvec![requests.next().expect("there is one").await?],
             _ => try_join_all(&mut requests).await?.into(),
         };
         drop(requests);
-        let unposted = answers.iter_mut().filter_map(|(_, _, written)| written.as_mut());
+        let unposted = answers.iter_mut().filter_map(|answer| answer.written.as_mut());
         let unposted: Vec<_> = unposted.flat_map(|written| std::mem::take(&mut written.unposted)).collect();
         if !unposted.is_empty() {
             has_posted = true;
@@ -172,27 +232,43 @@ impl Operation {
             transaction.posted_at = self.worker.floor();
         }
 
-        let written = || answers.iter().filter_map(|(group, _, written)| Some((*group, written.as_ref()?)));
         if let Some(transaction) = self.transaction_mut() {
             transaction.has_written |= !only_locks;
             let changed = (!only_locks).then_some(route.entry().id);
-            written().for_each(|(group, written)| transaction.note_written(group, changed, written));
-        }
-        let advanced = written().filter_map(|(group, written)| Some((written.advanced_to?, group))).max();
-        if let Some((time, group)) = advanced.filter(|_| !only_locks) {
-            let locked = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
-            if !written().all(|(_, written)| written.advanced_to == Some(time) || written.results.iter().all(locked)) {
-                return Err(Cause::new(
-                    Code::WriteConflict,
-                    "another transaction changed a document that this one writes",
-                ));
+            for RunReply { group, notice, written, .. } in &answers {
+                notice.iter().chain(written).for_each(|written| transaction.note_written(*group, changed, written));
             }
-            Box::pin(self.advance(time, group)).await?;
         }
-        let run = |(group, numbers, written): (_, _, Option<Written>)| RunResult {
+        if let ([RunReply { group, unrun, .. }], false) = (&mut answers[..], only_locks)
+            && let Some(statement) = unrun.pop()
+        {
+            let time = self.worker.tick().max(self.transaction().ok_or_else(unexpected_reply)?.snapshot);
+            let mut round = Round { ahead: Some(Ahead { time, answered: Groups::new() }), ..Round::default() };
+            round.push(*group, statement, 0);
+            return Box::pin(self.send_round(route, round, id, ordered)).await;
+        }
+        if !only_locks {
+            let written = || answers.iter().filter_map(|answer| Some((answer.group, answer.written.as_ref()?)));
+            let time_of = |written: &Written| written.advanced_to.or(company.ahead_at);
+            if let Some((time, group)) = written().filter_map(|(group, it)| Some((time_of(it)?, group))).max() {
+                let locked = |result: &StatementResult| matches!(result, StatementResult::Done { matched: true, .. });
+                if !written().all(|(_, written)| time_of(written) == Some(time) || written.results.iter().all(locked)) {
+                    return Err(Cause::new(
+                        Code::WriteConflict,
+                        "another transaction changed a document that this one writes",
+                    ));
+                }
+                if !(is_checked && company.ahead_at == Some(time)) {
+                    Box::pin(self.check_advance(time, &[group])).await?;
+                }
+                self.move_snapshot(time);
+            }
+        }
+        let run = |RunReply { group, numbers, written, .. }| RunResult {
             group,
             numbers,
             advanced_to: written.as_ref().and_then(|written| written.advanced_to),
+            is_checked,
             results: written.map(|written| written.results),
         };
         let mut runs: SmallVec<[_; 1]> = answers.into_iter().map(run).collect();
@@ -243,36 +319,33 @@ impl Operation {
     }
 
     /// Queues for documents that the transaction will probably write, before the client has seen any version of them.
-    /// Gives each group's answer, and when it holds if that is after `time`. The caller must move the snapshot there.
+    /// The caller must move the snapshot to where the answers hold.
     pub(crate) async fn lock_before_reading(
         &mut self,
         route: &Arc<Route>,
         groups: &[GroupId],
-        query: &Query,
-        limit: u64,
-        time: Timestamp,
-    ) -> Result<Vec<(Option<Box<Locked>>, Option<Timestamp>)>, Fault> {
-        let (target, mut round) =
-            (Target { query: Query { sort: None, ..query.clone() }, only: None }, Round::default());
+        (query, limit): (&Query, u64),
+        ahead: Option<Ahead>,
+    ) -> Result<Vec<LockAnswer>, Fault> {
+        let (target, is_ahead) = (Target { query: Query { sort: None, ..query.clone() }, only: None }, ahead.is_some());
+        let mut round = Round { ahead, ..Round::default() };
         for &group in groups {
             round.push(group, Statement { number: 0, change: Change::Lock { target: target.clone(), limit } }, 0);
         }
-        let snapshot = std::mem::replace(&mut self.transaction_mut().ok_or_else(unexpected_reply)?.snapshot, time);
-        let runs = self.send_round(route, round, None, true).await;
-        let (runs, transaction) = (runs?, self.transaction_mut().ok_or_else(unexpected_reply)?);
-        transaction.snapshot = snapshot;
+        let runs = self.send_round(route, round, None, true).await?;
         if runs.iter().any(|run| run.results.is_none()) {
             // It may now hold a lock on a document that has changed since its snapshot, which no pin would notice.
-            if time > snapshot || runs.iter().any(|run| run.advanced_to.is_some()) {
-                transaction.note_uncheckable_read();
+            if is_ahead || runs.iter().any(|run| run.advanced_to.is_some()) {
+                self.transaction_mut().ok_or_else(unexpected_reply)?.note_uncheckable_read();
             }
             return Err(Fault::Moved);
         }
-        let grant = |run: RunResult| match run.results.into_iter().flatten().next() {
-            Some(StatementResult::Locked(locked)) => (Some(locked), run.advanced_to),
-            _ => (None, run.advanced_to),
+        let answer = |RunResult { results, advanced_to, is_checked, .. }| LockAnswer {
+            result: results.into_iter().flatten().next(),
+            advanced_to,
+            is_checked,
         };
-        Ok(runs.into_iter().map(grant).collect())
+        Ok(runs.into_iter().map(answer).collect())
     }
 
     /// Before a read of these groups, sends them the deferred writes that it must see.
@@ -295,6 +368,19 @@ impl Operation {
         round.push(group, statement, 0);
         let run = self.send_round(route, round, None, true).await?.pop();
         Ok(run.and_then(|run| run.results).ok_or(Fault::Moved)?.pop().ok_or_else(unexpected_reply)?)
+    }
+}
+
+fn is_notice(written: &Written) -> bool {
+    matches!(written.results[..], [StatementResult::Next])
+}
+
+/// Makes a request that has been given notice into its transaction's next one in that group.
+fn number_after(write: &mut Write, notice: &Written) {
+    if let WriteScope::Transaction { participation, wants_notice, .. } = &mut write.scope {
+        participation.sequence += 1;
+        participation.term.get_or_insert(notice.term);
+        *wants_notice = false;
     }
 }
 

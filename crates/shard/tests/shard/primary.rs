@@ -33,6 +33,7 @@ pub(crate) struct Transaction {
     pub(crate) participation: Participation,
     pub(crate) snapshot: Timestamp,
     pub(crate) may_share: bool,
+    pub(crate) wants_notice: bool,
     pub(crate) contended: bool,
 }
 
@@ -204,6 +205,7 @@ impl Primary {
             participation: Participation { id, attempt, sequence: 0, term: None },
             snapshot: self.now.wall.max(self.clock),
             may_share: false,
+            wants_notice: false,
             contended: false,
         }
     }
@@ -220,6 +222,7 @@ impl Primary {
                 may_advance,
                 may_share: transaction.may_share,
                 contended: transaction.contended,
+                wants_notice: transaction.wants_notice,
                 pins: Vec::new(),
                 deferred: Vec::new(),
             },

@@ -37,6 +37,7 @@ fn send_having_read(primary: &mut Primary, transaction: &Transaction, change: Ch
         may_share: false,
         pins,
         contended: false,
+        wants_notice: false,
         deferred: Vec::new(),
     };
     result(primary.call(primary.write_request(scope, change)))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bson::RawDocument;
-use waybill_protocol::{Change, NodeMessage, Reply, Request, RouterMessage, Timestamp, Vote};
+use waybill_protocol::{Change, NodeMessage, Reply, Request, RouterMessage, StatementResult, Timestamp, Vote};
 use waybill_storage::{Batch, Mutation, Table, split_version};
 
 use crate::coverage::Path;
@@ -38,6 +38,7 @@ pub(crate) fn path_of_reply(message: &NodeMessage) -> Option<Path> {
     match reply {
         Reply::Vote(Vote::Refused { reason }) if reason.contains("shared a counter") => Some(Path::PinRefused),
         Reply::Vote(Vote::Refused { reason }) if reason.contains("before the update") => Some(Path::DeferredTooLate),
+        Reply::Written(written) if written.results == [StatementResult::Next] => Some(Path::NoticeGiven),
         Reply::Written(written) if written.shared && written.results.len() > 1 => Some(Path::SharedInBatch),
         _ => None,
     }

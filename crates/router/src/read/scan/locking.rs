@@ -6,13 +6,14 @@
 use futures::future::{join, try_join_all};
 use waybill_catalog::Groups;
 use waybill_document::{Code, Filter, Projection, trusted};
-use waybill_protocol::{Document, Locked, Page, ReadTime, Timestamp, Yield};
+use waybill_protocol::{Document, Locked, Page, ReadTime, StatementResult, Timestamp, Yield};
 
 use super::{Fetched, Pages, Scan, first_time};
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::memory::Loan;
 use crate::transaction::{ReadShape, Transaction, Unwritten};
+use crate::write::{Ahead, LockAnswer};
 
 /// Each group that is asked for locks must later vote.
 const GROUPS_MAX: usize = 4;
@@ -55,6 +56,10 @@ impl Scan {
         self.streams.iter().map(|stream| stream.group).collect()
     }
 
+    fn groups_at(&self, grants: &[Grant], time: Timestamp) -> Groups {
+        self.streams.iter().zip(grants).filter(|(_, grant)| grant.time == time).map(|(it, _)| it.group).collect()
+    }
+
     fn watch(&self, operation: &mut Operation, shape: Option<ReadShape>, unwritten: Unwritten) {
         if let (Some(transaction), Some(shape)) = (operation.transaction_mut(), shape) {
             transaction.watched_reads.note_read(shape, self.route.entry().id, unwritten);
@@ -64,13 +69,14 @@ impl Scan {
     async fn lock_and_read(&mut self, operation: &mut Operation, shape: Option<ReadShape>) -> Result<Pages, Fault> {
         let (groups, snapshot) = (self.groups(), operation.transaction().ok_or_else(unexpected_reply)?.snapshot);
         self.streams.iter_mut().for_each(|stream| stream.trimmed_limit = None);
-        let grants = self.lock(operation, snapshot, shape.is_some()).await?;
+        let (grants, checked_to) = self.lock(operation, snapshot, shape.is_some()).await?;
 
         // Others queue from the moment that a document is locked, so any further reads share a round trip with the check.
-        let latest = grants.iter().map(|grant| grant.time).zip(groups.iter().copied()).max();
         let mut advanced = None;
-        if let Some((to, group)) = latest.filter(|&(to, _)| to > snapshot) {
-            match join(operation.check_advance(to, group), self.pages_at(operation, &grants, to)).await {
+        if let Some(to) = grants.iter().map(|grant| grant.time).max().filter(|&to| to > snapshot) {
+            let vouching = self.groups_at(&grants, to);
+            let check = async { if checked_to == to { Ok(()) } else { operation.check_advance(to, &vouching).await } };
+            match join(check, self.pages_at(operation, &grants, to)).await {
                 (Ok(()), pages) => {
                     operation.move_snapshot(to);
                     advanced = Some((to, pages?));
@@ -105,33 +111,49 @@ impl Scan {
         Ok(pages)
     }
 
-    /// A group that answers at an earlier time than another is asked again. If the transaction has had to give way there
-    /// while it waited for the other, it queues again, since its client has seen nothing yet.
+    /// A group that gives notice, or answers at an earlier time than another, is asked again. If the transaction has had to
+    /// give way there while it waited for the other, it queues again, since its client has seen nothing yet.
+    /// Also returns a time to which the snapshot may move without a further check.
     async fn lock(
         &self,
         operation: &mut Operation,
-        mut time: Timestamp,
+        snapshot: Timestamp,
         uses_documents: bool,
-    ) -> Result<Vec<Grant>, Fault> {
+    ) -> Result<(Vec<Grant>, Timestamp), Fault> {
+        let (mut time, mut checked_to) = (snapshot, snapshot);
         let mut grants: Vec<_> = self.streams.iter().map(|_| Grant { locked: None, time }).collect();
-        let (mut places, limit) = (Vec::from_iter(0..grants.len()), self.plan.limit.unwrap_or(u64::MAX));
+        let (mut places, read) =
+            (Vec::from_iter(0..grants.len()), (&self.plan.query, self.plan.limit.unwrap_or(u64::MAX)));
         for _ in 0..ROUNDS_MAX {
             let groups: Groups = places.iter().map(|&place| self.streams[place].group).collect();
-            let answers = operation.lock_before_reading(&self.route, &groups, &self.plan.query, limit, time).await?;
-            let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
-            for (&place, (locked, advanced_to)) in places.iter().zip(answers) {
-                transaction.locked_to_read |= advanced_to.is_some() || locked.as_ref().is_some_and(|it| it.contended);
+            let ahead = (time > snapshot).then(|| Ahead { time, answered: self.groups_at(&grants, time) });
+            let answers = operation.lock_before_reading(&self.route, &groups, read, ahead).await?;
+            let mut noticed = None;
+            for (&place, LockAnswer { result, advanced_to, is_checked }) in places.iter().zip(answers) {
+                let locked = match result {
+                    Some(StatementResult::Locked(locked)) => Some(locked),
+                    Some(StatementResult::Next) => {
+                        noticed = Some(place);
+                        None
+                    }
+                    _ => None,
+                };
+                let transaction = operation.transaction_mut().ok_or_else(unexpected_reply)?;
+                transaction.has_queued |= locked.as_ref().is_some_and(|it| it.contended);
+                checked_to = if is_checked { time } else { checked_to };
                 grants[place] = Grant { locked: locked.filter(|_| uses_documents), time: advanced_to.unwrap_or(time) };
             }
             time = grants.iter().map(|grant| grant.time).fold(time, Timestamp::max);
-            places = (0..grants.len())
-                .filter(|&place| grants[place].locked.is_some() && grants[place].time < time)
-                .collect();
+            if noticed.is_some() {
+                time = time.max(operation.worker.tick());
+            }
+            let is_behind = |place: usize| grants[place].locked.is_some() && grants[place].time < time;
+            places = (0..grants.len()).filter(|&place| noticed == Some(place) || is_behind(place)).collect();
             if places.is_empty() {
                 break;
             }
         }
-        Ok(grants)
+        Ok((grants, checked_to))
     }
 
     async fn pages_at(&self, operation: &Operation, grants: &[Grant], time: Timestamp) -> Result<Pages, Fault> {
