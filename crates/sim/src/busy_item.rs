@@ -19,8 +19,9 @@ use crate::world::{Shape, World};
 
 const GROUPS: u32 = 5;
 const WAREHOUSES: i32 = 5;
+const PAPERS_PER_CLIENT: i32 = 6;
 /// As in `waybill bench`, which counts the stock of busy items more often.
-const COUNTS_PER_MOVE: f64 = 0.43;
+const COUNTS_PER_SECOND: f64 = 82.0;
 const COUNT_PAUSE: Duration = Duration::from_millis(200);
 const WARM_UP: Duration = Duration::from_secs(20);
 const WARM_UP_MOVES: usize = 400;
@@ -56,7 +57,7 @@ impl BusyItem {
         let record = Rc::new(RefCell::new(Self { due, span: (start, start), ..Self::default() }));
         let spawn = |client| world.spawn(world.patient_habits(), |driver| work(driver, client, record.clone()));
         let clients: Vec<_> = (0..clients).map(spawn).collect();
-        for _ in 0..(moves_per_second * COUNTS_PER_MOVE * COUNT_PAUSE.as_secs_f64()) as usize {
+        for _ in 0..(COUNTS_PER_SECOND * COUNT_PAUSE.as_secs_f64()) as usize {
             world.spawn(world.patient_habits(), |driver| count_stock(driver, start + DURATION));
         }
         world.finish(&clients, 100 * DURATION, "the moves")?;
@@ -93,7 +94,7 @@ async fn set_up(mut driver: Driver, clients: i32) -> Result<(), Violation> {
     commands.push((DATABASE, doc! {"createIndexes": "stock", "indexes": [index]}));
     let stock: Vec<_> =
         (0..WAREHOUSES).map(|site| doc! {"_id": site, "site": site, "item": 0, "units": 1_000_000}).collect();
-    let papers: Vec<_> = (0..3 * clients).map(|id| doc! {"_id": id, "revision": 0}).collect();
+    let papers: Vec<_> = (0..PAPERS_PER_CLIENT * clients).map(|id| doc! {"_id": id, "revision": 0}).collect();
     commands.push((DATABASE, doc! {"insert": "stock", "documents": stock}));
     commands.push((DATABASE, doc! {"insert": "papers", "documents": papers}));
     for (database, command) in commands {
@@ -105,9 +106,11 @@ async fn set_up(mut driver: Driver, clients: i32) -> Result<(), Violation> {
 
 async fn work(mut driver: Driver, client: i32, record: Rc<RefCell<BusyItem>>) -> Result<(), Violation> {
     let next = || record.borrow_mut().due.pop();
-    while let Some(due) = next() {
+    // A client that took the same papers at once would wait for its own last move.
+    let mut papers = (0..PAPERS_PER_CLIENT).step_by(3).map(|place| client * PAPERS_PER_CLIENT + place).cycle();
+    while let Some((due, first_paper)) = next().zip(papers.next()) {
         driver.port.sleep(due.saturating_sub(driver.port.now())).await;
-        let commands = draw_move(&mut driver.dice, client);
+        let commands = draw_move(&mut driver.dice, first_paper);
         let mut reruns = 0;
         while !attempt(&mut driver, &commands).await? {
             reruns += 1;
@@ -141,8 +144,8 @@ async fn attempt(driver: &mut Driver, commands: &[Document]) -> Result<bool, Vio
     Ok(driver.commit(&transaction).await?.0 == Some(Outcome::Committed))
 }
 
-/// Each client has a pallet, an invoice and a shipment of its own.
-fn draw_move(dice: &mut Dice, client: i32) -> Vec<Document> {
+/// Its pallet, invoice and shipment are the papers from `first_paper` on.
+fn draw_move(dice: &mut Dice, first_paper: i32) -> Vec<Document> {
     let statements = dice.pick(&[3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 6, 6, 6, 6, 7, 7, 7]);
     let from = dice.within(0..WAREHOUSES);
     let to = (from + dice.within(1..WAREHOUSES)) % WAREHOUSES;
@@ -152,8 +155,8 @@ fn draw_move(dice: &mut Dice, client: i32) -> Vec<Document> {
     let mut put = doc! {"q": {"site": to, "item": 0}, "u": {"$inc": {"units": 1}}};
 
     let mut commands = Vec::new();
-    commands.extend((statements >= 5).then(|| doc! {"find": "papers", "filter": {"_id": 3 * client}, "limit": 1}));
-    commands.push(revise(3 * client));
+    commands.extend((statements >= 5).then(|| doc! {"find": "papers", "filter": {"_id": first_paper}, "limit": 1}));
+    commands.push(revise(first_paper));
     if statements >= 6 {
         take = recount(from, dice.within(1_000_000..2_000_000));
         if dice.chance(0.5) {
@@ -175,7 +178,7 @@ fn draw_move(dice: &mut Dice, client: i32) -> Vec<Document> {
         });
         commands.push(doc! {"update": "stock", "updates": [put]});
     }
-    commands.push(revise(3 * client + 1));
-    commands.extend((statements == 7 || is_batched && statements > 3).then(|| revise(3 * client + 2)));
+    commands.push(revise(first_paper + 1));
+    commands.extend((statements == 7 || is_batched && statements > 3).then(|| revise(first_paper + 2)));
     commands
 }
