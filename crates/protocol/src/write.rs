@@ -42,7 +42,7 @@ pub enum WriteScope {
         may_share: bool,
         /// The pins of its reads in this group. Neither advancing nor sharing can help it with these documents.
         pins: Vec<Pin>,
-        /// It holds a busy document elsewhere, or may by now. It goes ahead in queues, to let go of that the sooner.
+        /// It has a busy document to itself. It goes ahead in queues, to let go of that the sooner.
         contended: bool,
         /// Whether the only statement may be answered with `StatementResult::Next`. Only with `may_advance`.
         wants_notice: bool,

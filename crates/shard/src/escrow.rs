@@ -279,8 +279,8 @@ impl Shard {
         Err(Wait::ToWrite(lock).into())
     }
 
-    fn age_of(&self, attempt: Attempt) -> Timestamp {
-        self.open.get(attempt).map_or(Timestamp::MAX, |open| open.age)
+    fn rank_of(&self, attempt: Attempt) -> Timestamp {
+        self.open.get(attempt).map_or(Timestamp::MAX, |open| open.rank)
     }
 
     /// No prepared write is waited for. Any match will do, and the caller checks that nothing else holds this one.
@@ -317,7 +317,7 @@ impl Shard {
             }
             let changed_at = self.documents.latest(self.overlay.view(store), key)?.time.max(self.timeline.horizon());
             if changed_at > snapshot
-                || !self.locks.may_share(&lock, Mode::Pin, attempt, self.age_of(attempt).min(snapshot))
+                || !self.locks.may_share(&lock, Mode::Pin, attempt, self.rank_of(attempt).min(snapshot))
             {
                 return Ok(false);
             }

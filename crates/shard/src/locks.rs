@@ -78,13 +78,6 @@ struct Lock {
 /// document it lets them share for this long, and waits for a gap.
 pub(crate) const LONE_WRITE_PATIENCE: Duration = Duration::from_millis(50);
 
-/// A transaction's place in queues. One that holds a busy document counts as older, since a whole queue waits as long
-/// as it does. The head start is bounded, so that the others still get their turn.
-pub(crate) fn rank(age: Timestamp, contended: bool) -> Timestamp {
-    const HEAD_START: Duration = Duration::from_millis(500);
-    if contended { age.before(HEAD_START) } else { age }
-}
-
 impl Lock {
     fn is_compatible(&self, mode: Mode) -> bool {
         self.holders.is_empty() || (self.mode == mode && mode != Mode::Exclusive)

@@ -29,6 +29,8 @@ use crate::waiting::Ticket;
 pub(crate) struct Open {
     pub(crate) id: TransactionId,
     pub(crate) age: Timestamp,
+    /// The best that its requests here have had.
+    pub(crate) rank: Timestamp,
     pub(crate) snapshot: Timestamp,
     pub(crate) began: Instant,
     /// When its latest write was answered.
@@ -210,6 +212,7 @@ impl Shard {
         let open = Open {
             id,
             age,
+            rank: age,
             snapshot,
             began: self.now.instant,
             answered: self.now.instant,

@@ -236,7 +236,7 @@ impl Shard {
         rank: Option<Timestamp>,
     ) -> bool {
         let (LockKey::Document(key), Some(open)) = (lock, self.open.get(holder)) else { return false };
-        let gives_way = open.stall.0 != Stall::Running && rank.is_some_and(|rank| rank < open.age);
+        let gives_way = open.stall.0 != Stall::Running && rank.is_some_and(|rank| rank < open.rank);
         let lapses = |held: &ReadLock| {
             held.key == *key && (at_once || gives_way || self.now.instant - held.taken >= TIME_TO_WRITE)
         };

@@ -6,14 +6,13 @@ use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request, RequestId,
-    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, Write, WriteScope, check_size,
+    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, WriteScope, check_size,
 };
 use waybill_storage::{Store, StoreError};
 
 use crate::acknowledged::Acknowledged;
 use crate::collections::{Collections, Definitions};
 use crate::contention::Contention;
-use crate::convoy;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
@@ -27,12 +26,13 @@ use crate::keys::DocumentKey;
 use crate::leases::Leases;
 use crate::live_sessions::Retirement;
 use crate::load::Load;
-use crate::locks::{Locks, rank};
+use crate::locks::Locks;
 use crate::moves::Moves;
 use crate::open::{OpenTransactions, aborted};
 use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
 use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
+use crate::rank::{convoy, rank};
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
@@ -118,7 +118,7 @@ pub(crate) struct Task {
     pub(crate) request: Request,
     pub(crate) arrived: Instant,
     /// Its place in queues for locks.
-    pub(crate) age: Timestamp,
+    pub(crate) rank: Timestamp,
     /// The transaction that it was last seen waiting for, and since when.
     pub(crate) behind: Option<(Attempt, Instant)>,
     progress: Progress,
@@ -233,14 +233,11 @@ impl Shard {
             RouterMessage::Request { id, request } => {
                 request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
                 let time = self.timeline.clock().max(now.wall);
-                let age = match &request {
-                    Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
-                        rank(*age, *contended && !convoy::is_in_backlog(*age, time))
-                    }
-                    _ => time,
-                };
+                let rank = rank(&request).unwrap_or(time);
+                // With nobody to pass, it is not worth parsing.
+                let rank = (self.waiting.len() > 0).then(|| convoy(&request, rank, time)).flatten().unwrap_or(rank);
                 let task =
-                    Task { link, id, request, age, arrived: now.instant, behind: None, progress: Progress::default() };
+                    Task { link, id, request, rank, arrived: now.instant, behind: None, progress: Progress::default() };
                 if let Some(failure) = self.reason_to_shed(&task.request) {
                     self.counters.overloaded += 1;
                     self.finish(task, Err(failure.into()))?;
@@ -428,7 +425,7 @@ impl Shard {
                     ref deferred,
                     ..
                 } => {
-                    let liberties = Liberties { may_advance, may_share, wants_notice, pins, deferred, rank: task.age };
+                    let liberties = Liberties { may_advance, may_share, wants_notice, pins, deferred, rank: task.rank };
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(cached, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));

@@ -12,10 +12,10 @@ use waybill_document::Code;
 use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, WriteScope};
 use waybill_storage::{Miss, Store, StoreError};
 
-use crate::convoy;
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
+use crate::rank::convoy;
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
 
@@ -106,7 +106,7 @@ impl Waiting {
         self.reviews.remove(&(review_at, ticket));
         self.by_request.remove(&(task.link, task.id));
         match &wait {
-            Wait::ToWrite(key) => locks.dequeue(key, ticket, task.age),
+            Wait::ToWrite(key) => locks.dequeue(key, ticket, task.rank),
             Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) => {}
         }
@@ -128,7 +128,7 @@ impl Waiting {
     pub(crate) fn interrupt(&mut self, locks: &mut Locks, ticket: Ticket, now: Instant) {
         if let Some(parked) = self.parked.get_mut(&ticket) {
             if let Wait::ToWrite(key) = std::mem::replace(&mut parked.wait, Wait::Until(now)) {
-                locks.dequeue(&key, ticket, parked.task.age);
+                locks.dequeue(&key, ticket, parked.task.rank);
             }
             self.review(ticket, now);
         }
@@ -143,16 +143,13 @@ impl Waiting {
         now - task.behind.get_or_insert((holder, now)).1
     }
 
-    /// Moves an increment that is in a backlog up to its convoy. Returns its transaction's new age.
+    /// Moves an increment up to its convoy. Returns its transaction's new rank.
     fn join_convoy(&mut self, locks: &mut Locks, ticket: Ticket, now: Timestamp) -> Option<(Attempt, Timestamp)> {
         let Some(Parked { task, wait: Wait::ToWrite(key), .. }) = self.parked.get_mut(&ticket) else { return None };
-        let place = task.age;
-        if !convoy::join(task, now) {
-            return None;
-        }
-        locks.dequeue(key, ticket, place);
-        locks.enqueue(&Wait::ToWrite(key.clone()), ticket, task.age, false);
-        writer(&task.request)
+        let rank = convoy(&task.request, task.rank, now)?;
+        locks.dequeue(key, ticket, std::mem::replace(&mut task.rank, rank));
+        locks.enqueue(&Wait::ToWrite(key.clone()), ticket, task.rank, false);
+        writer(&task.request).map(|(attempt, _)| (attempt, rank))
     }
 
     fn review(&mut self, ticket: Ticket, at: Instant) {
@@ -208,7 +205,7 @@ impl Shard {
             }
         };
         let is_busy = matches!(&wait, Wait::ToWrite(LockKey::Document(key)) if self.is_often_shared(key));
-        self.locks.enqueue(&wait, ticket, task.age, is_busy && writer(&task.request).is_none());
+        self.locks.enqueue(&wait, ticket, task.rank, is_busy && writer(&task.request).is_none());
         self.waiting.by_request.insert((task.link, task.id), ticket);
         self.waiting.reviews.extend(Some((review_at, ticket)).filter(|_| review_at != NEVER));
         self.waiting.parked.insert(ticket, Parked { task, wait, review_at });
@@ -241,8 +238,8 @@ impl Shard {
 
     fn review_waiter(&mut self, store: &dyn Store, ticket: Ticket) -> Result<(), StoreError> {
         let time = self.timeline.clock().max(self.now.wall);
-        if let Some((attempt, age)) = self.waiting.join_convoy(&mut self.locks, ticket, time) {
-            self.open.get_mut(attempt).into_iter().for_each(|open| open.age = age);
+        if let Some((attempt, rank)) = self.waiting.join_convoy(&mut self.locks, ticket, time) {
+            self.open.get_mut(attempt).into_iter().for_each(|open| open.rank = open.rank.min(rank));
         }
         let Some(Parked { task, wait, .. }) = self.waiting.parked.get(&ticket) else { return Ok(()) };
         let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
@@ -269,8 +266,8 @@ impl Shard {
         let woundable_at = stalls.filter(|(stall, _)| *stall == Stall::Waiting).map(|(_, since)| since + WOUND_AFTER);
         let review_at = self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE);
         let review_at = woundable_at.filter(|&at| at > self.now.instant).fold(review_at, Instant::min);
-        let others: Vec<_> = others.map(|&holder| (holder, self.grounds_to_wound(holder, waiter))).collect();
-        let rank = waiter.filter(|_| matches!(wait, Wait::ToWrite(_))).map(|_| task.age);
+        let others: Vec<_> = others.map(|&holder| (holder, self.grounds_to_wound(holder, key, task))).collect();
+        let rank = waiter.filter(|_| matches!(wait, Wait::ToWrite(_))).map(|_| task.rank);
         let (key, for_a_read, mut victims) = (key.clone(), is_read_lock(&task.request), Vec::new());
         for (holder, grounds) in others {
             if !self.lapse_read_lock(&key, holder, grounds.is_some(), rank) {
@@ -336,13 +333,18 @@ impl Shard {
         sealed.is_some_and(|sealed| self.now.instant - sealed.held_since >= SUSPECT_OUTAGE)
     }
 
-    fn grounds_to_wound(&self, holder: Attempt, waiter: Option<(Attempt, Timestamp)>) -> Option<&'static str> {
+    fn grounds_to_wound(&self, holder: Attempt, key: &LockKey, waiter: &Task) -> Option<&'static str> {
         let open = self.open.get(holder)?;
+        // A rank falls as its transaction goes on, so by ranks two that each hold a document would both be wounded.
+        let precedes = |(attempt, age)| match self.locks.is_held_alone(key) {
+            true => (age, attempt) < (open.age, holder),
+            false => (waiter.rank, age, attempt) < (open.rank, open.age, holder),
+        };
         match open.stall {
             (Stall::Running, _) => None,
             (Stall::Stranded, _) => Some("it held a lock while it waited for a group that was not answering"),
             (Stall::Waiting, since) if self.now.instant - since < WOUND_AFTER => None,
-            (Stall::Waiting, _) if waiter.is_some_and(|(attempt, age)| (age, attempt) < (open.age, holder)) => {
+            (Stall::Waiting, _) if writer(&waiter.request).is_some_and(precedes) => {
                 Some("it may have been in a deadlock with an older transaction")
             }
             (Stall::Waiting, since) => (self.now.instant - since >= SUSPECT_OUTAGE)

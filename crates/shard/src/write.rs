@@ -221,7 +221,7 @@ impl Shard {
         self.surrender_lease(attempt, snapshot);
         self.timeline.read_at(&mut self.overlay, self.now, snapshot);
         let open = self.open.get_mut(attempt).expect("just joined");
-        open.parked = None;
+        (open.parked, open.rank) = (None, open.rank.min(liberties.rank));
 
         let context = Context {
             store,

@@ -81,7 +81,6 @@ pub(crate) struct Company {
     pub(crate) is_movable: bool,
     /// The round may be sent again.
     pub(crate) is_repeatable: bool,
-    pub(crate) writes_elsewhere: bool,
     /// A later snapshot, to which the transaction has not moved yet.
     pub(crate) ahead_at: Option<Timestamp>,
 }
@@ -162,7 +161,7 @@ impl Transaction {
             snapshot: company.ahead_at.unwrap_or(self.snapshot),
             age: self.age,
             may_advance,
-            contended: self.is_contended() || company.writes_elsewhere,
+            contended: self.has_queued,
             wants_notice: may_advance && company.is_repeatable && company.ahead_at.is_none(),
             may_share: may_advance && self.may_share && self.is_all_pinned(),
             pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),

@@ -167,8 +167,6 @@ impl Operation {
             // A lock protects the document that a statement found, but not its coming first.
             is_movable: round.statements == 1 || !changes().any(is_sorted),
             is_repeatable: (round.statements == 1 || only_locks) && postings.is_empty(),
-            // A read's locks give way while it waits for the rest, so they earn it no place in queues.
-            writes_elsewhere: round.runs.len() > 1 && !only_locks,
             ahead_at: round.ahead.as_ref().map(|ahead| ahead.time),
         };
         let ahead = round.ahead.map(|mut ahead| {

@@ -1,0 +1,53 @@
+//! Who goes first for a lock, and who wins if two may be deadlocked. No answer rests on it.
+//!
+//! A transaction's *rank* is its age, with two corrections. Each is bounded, so nobody starves.
+//!
+//! - One that has a busy document to itself gets a head start, since a whole queue waits for as long as it does.
+//! - By age alone, increments, which could all share a document, would alternate with writers that need it alone, and pass
+//!   in twos and threes. So the increments of each stretch of time count as being as old as its start, and pass as one
+//!   *convoy*. The longer they have waited, the longer the stretch. Every group draws the stretches alike, so a convoy that
+//!   has one document is also first in line for the next.
+
+use std::time::Duration;
+
+use waybill_protocol::{Change, Request, Statement, Timestamp, Write, WriteScope};
+
+use crate::increment::{Increment, Roles};
+
+const HEAD_START: Duration = Duration::from_millis(500);
+/// Powers of two, so that a longer stretch is made of shorter ones.
+const STRETCH_MS_MIN: u64 = 128;
+const STRETCH_MS_MAX: u64 = 1024;
+/// Larger requests are not looked through.
+const STATEMENTS_MAX: usize = 8;
+const STATEMENT_BYTES_MAX: usize = 4 << 10;
+
+/// For a transaction's write, without a convoy. Lower goes first.
+pub(crate) fn rank(request: &Request) -> Option<Timestamp> {
+    let Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) = request else {
+        return None;
+    };
+    Some(with_head_start(*age, *contended))
+}
+
+/// The rank of the request's convoy, if it belongs in one that is ahead of its `present` rank.
+pub(crate) fn convoy(request: &Request, present: Timestamp, now: Timestamp) -> Option<Timestamp> {
+    let Request::Write(Write { scope, statements, .. }) = request else { return None };
+    let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
+    let [age_ms, now_ms] = [*age, now].map(|time| time.to_unix().as_millis() as u64);
+    let stretch_ms = now_ms.saturating_sub(age_ms).clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
+    let rank =
+        with_head_start(Timestamp::from_unix(Duration::from_millis(age_ms / stretch_ms * stretch_ms)), *contended);
+    let is_all_increments = || statements.iter().all(|statement| is_increment(statement, now));
+    (rank < present && statements.len() <= STATEMENTS_MAX && is_all_increments()).then_some(rank)
+}
+
+fn with_head_start(age: Timestamp, contended: bool) -> Timestamp {
+    if contended { age.before(HEAD_START) } else { age }
+}
+
+fn is_increment(statement: &Statement, wall: Timestamp) -> bool {
+    let Change::Update { target, update, image: None, .. } = &statement.change else { return false };
+    let increment = Increment { filter: target.query.filter.clone(), update: update.clone(), wall };
+    increment.filter.len() + update.len() <= STATEMENT_BYTES_MAX && increment.terms(&mut Roles::default()).is_some()
+}
