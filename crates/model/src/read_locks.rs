@@ -2,7 +2,8 @@
 //!
 //! It reads A, adds 1 to its copy, and reads B in another group, where it may have to advance. Rivals add 10 to either,
 //! or to both at once. The lock on A may lapse, or be lost to a wound or an election, at any moment. It comes
-//! with a lease, within which the transaction advances without asking A's group.
+//! with a lease, within which the transaction advances without asking A's group. While it waits for B it may be given
+//! notice, and check ahead of time a move to the present.
 
 use stateright::{Model, Property};
 
@@ -22,6 +23,7 @@ pub(crate) enum Rule {
     RaiseClockWhenLeaseExpires,
     LeaseBeneathCeiling,
     ReleaseCarriesSnapshot,
+    CheckAgainIfLater,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -48,6 +50,8 @@ pub(crate) struct State {
     rivals: [Vec<u8>; 2],
     holds_lock: bool,
     leased_until: u8,
+    /// The time that it asks B at after a notice, and to which its read of A has been checked.
+    checked_to: u8,
     /// Where a new primary of A's group would start.
     ceiling: u8,
     /// How many rivals' writes the client saw in A, and in B.
@@ -58,6 +62,7 @@ pub(crate) struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Action {
     Step,
+    Notice,
     Tick(usize),
     /// It writes the documents from the first of these to the second.
     Rival(usize, usize),
@@ -99,11 +104,15 @@ impl ReadLocks {
                 Stage::ReadA
             }
             Stage::ReadA => {
-                let has_changed = state.read_at(1, state.snapshot) < state.rivals[1].len();
-                Stage::LockedB(if has_changed { state.clocks[1] } else { state.snapshot })
+                let asked_at = state.snapshot.max(state.checked_to);
+                let has_changed = state.read_at(1, asked_at) < state.rivals[1].len();
+                Stage::LockedB(if has_changed { state.clocks[1] } else { asked_at })
             }
             Stage::LockedB(time) => {
-                let is_checked = time > state.snapshot.max(state.leased_until) && self.holds(Rule::CheckReadsOnAdvance);
+                let trusts_notice = state.checked_to > 0 && !self.holds(Rule::CheckAgainIfLater);
+                let is_checked = !trusts_notice
+                    && time > state.snapshot.max(state.leased_until).max(state.checked_to)
+                    && self.holds(Rule::CheckReadsOnAdvance);
                 if is_checked && state.read_at(0, time) != state.seen[0] {
                     return Some(Stage::Aborted);
                 }
@@ -132,6 +141,7 @@ impl Model for ReadLocks {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         actions.extend([
             Action::Step,
+            Action::Notice,
             Action::Tick(0),
             Action::Tick(1),
             Action::Rival(0, 0),
@@ -145,6 +155,13 @@ impl Model for ReadLocks {
         let mut state = state.clone();
         match action {
             Action::Step => state.stage = self.step(&mut state)?,
+            Action::Notice if state.stage != Stage::ReadA || state.checked_to > 0 => return None,
+            Action::Notice => {
+                let time = state.clocks[1].max(state.snapshot);
+                if time <= state.leased_until || state.read_at(0, time) == state.seen[0] {
+                    state.checked_to = time;
+                }
+            }
             Action::Tick(group) => state.clocks[group] += 1,
             Action::Rival(0, _) if state.holds_lock => return None,
             Action::Rival(..) if state.rivals.concat().len() > RIVALS_MAX => return None,
@@ -204,6 +221,7 @@ fn each_rule_is_needed() {
         Rule::RaiseClockWhenLeaseExpires,
         Rule::LeaseBeneathCeiling,
         Rule::ReleaseCarriesSnapshot,
+        Rule::CheckAgainIfLater,
     ] {
         crate::assert_breaks(ReadLocks { without: Some(rule) });
     }

@@ -64,6 +64,8 @@ pub enum Rule {
     HonourLeases,
     /// An increment that follows a prepared write holds whether or not that commits.
     FollowEitherOutcome,
+    /// A statement that is sent again at a later snapshot is answered only once the move there has been checked.
+    CheckAhead,
     /// A write goes ahead of pending increments only if they all hold on its result.
     SpareShares,
     /// After the first prepare is sent, only a refusal aborts.
@@ -166,6 +168,7 @@ impl Rule {
         Rule::DropStaleCopies,
         Rule::HonourLeases,
         Rule::FollowEitherOutcome,
+        Rule::CheckAhead,
         Rule::SpareShares,
         Rule::AbortOnlyOnRefusal,
         Rule::CatchUp,

@@ -37,7 +37,7 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::IncrementsInOrder => {
             return catch_by_seed(rule, COUNTER_SEEDS);
         }
-        Rule::HonourLeases | Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => {
+        Rule::CheckAhead | Rule::HonourLeases | Rule::CheckDeferred | Rule::ReadDeferred | Rule::DropStaleCopies => {
             return catch_by_seed(rule, COUNTER_SEEDS);
         }
         Rule::ShutOutPredecessor => return catch_by_seed(rule, MEMBERSHIP_SEEDS.start),

@@ -211,7 +211,8 @@ impl Operation {
             }
             (_, Some(Ahead { time, answered })) => {
                 // If it fails, so will the check that is then made as usual.
-                let check = async { Ok(this.check_advance(*time, answered).await.is_ok()) };
+                let check =
+                    async { Ok(!Rule::CheckAhead.holds() || this.check_advance(*time, answered).await.is_ok()) };
                 let answers;
                 (answers, is_checked) = Box::pin(async { try_join(try_join_all(&mut requests), check).await }).await?;
                 answers.into()

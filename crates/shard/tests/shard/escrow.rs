@@ -146,6 +146,47 @@ fn a_transaction_that_holds_up_a_queue_elsewhere_goes_first_unless_it_is_far_you
 }
 
 #[test]
+fn the_next_writer_is_given_notice_once_all_holders_are_prepared_and_keeps_its_place() {
+    let (mut primary, [mut first, mut second]) = contenders();
+    share(&mut primary, &mut first, take(1));
+    share(&mut primary, &mut second, take(1));
+    let recount = || update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 7 } });
+    let mut next = Transaction { wants_notice: true, ..primary.begin() };
+    let notice = primary.send_in(&mut next, recount(), true);
+    primary.pass(150);
+    let mut later = Transaction { may_share: true, ..primary.begin() };
+    let increment = primary.send_in(&mut later, take(1), true);
+
+    let mut votes = vec![prepare(&mut primary, &first)];
+    assert!(primary.answer(notice).is_none());
+    votes.push(prepare(&mut primary, &second));
+    assert_eq!(result(primary.await_answer(notice)), StatementResult::Next);
+    (next.snapshot, next.wants_notice) = (primary.begin().snapshot, false);
+    let write = primary.send_in(&mut next, recount(), true);
+    for (attempt, time) in votes {
+        primary.call(Request::Decide { attempt, decision: Decision::Commit(time) }).unwrap();
+    }
+    assert!(matches!(primary.await_answer(write), Ok(Reply::Written(Written { advanced_to: None, .. }))));
+    assert!(primary.answer(increment).is_none());
+}
+
+#[test]
+fn an_increment_passes_a_waiting_writer_only_within_its_stretch_of_time() {
+    let (mut primary, [mut holder]) = contenders();
+    share(&mut primary, &mut holder, take(1));
+    let mut writer = primary.begin();
+    primary.send_in(&mut writer, update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 7 } }), true);
+    let passed = [1, 1, 130].map(|pause_ms| {
+        primary.pass(pause_ms);
+        let mut later = Transaction { may_share: true, ..primary.begin() };
+        let increment = primary.send_in(&mut later, take(1), true);
+        primary.pass(1);
+        primary.answer(increment).is_some()
+    });
+    assert_eq!(passed, [true, true, false]);
+}
+
+#[test]
 fn sharing_a_counter_does_not_let_write_skew_through() {
     let (mut primary, [mut reader, mut writer]) = contenders();
     let read = primary.read_request(query(rawdoc! { "_id": 2 }), ReadTime::At(reader.snapshot), None);
