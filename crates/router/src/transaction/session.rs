@@ -34,6 +34,8 @@ pub(super) struct Session {
     pub(super) age: Option<Timestamp>,
     /// It lost to other work, and not to an outage, so its rerun goes through the `turnstile`.
     pub(super) was_crowded_out: bool,
+    /// The last to start was itself a rerun.
+    was_rerun: bool,
     /// Its transactions share no documents until then, because one that did could not commit.
     pub(super) shares_from: Instant,
     pub(super) used: Instant,
@@ -81,7 +83,7 @@ impl Sessions {
 
 impl Session {
     fn new(number: u64, stage: Stage, now: Instant) -> Self {
-        Self { number, stage, age: None, was_crowded_out: false, shares_from: now, used: now }
+        Self { number, stage, age: None, was_crowded_out: false, was_rerun: false, shares_from: now, used: now }
     }
 }
 
@@ -149,7 +151,8 @@ impl Worker {
                 let mut transaction =
                     Transaction::new(self, id, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
                 session.was_crowded_out = false;
-                transaction.may_defer = transaction.age == tick;
+                let is_rerun = transaction.age != tick;
+                transaction.may_defer = !(std::mem::replace(&mut session.was_rerun, is_rerun) && is_rerun);
                 transaction.may_share = now >= session.shares_from;
                 if at.is_some() {
                     transaction.note_uncheckable_read();

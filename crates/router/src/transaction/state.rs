@@ -47,7 +47,7 @@ pub(crate) struct Transaction {
     /// It has taken a contended document for itself.
     pub(crate) has_queued: bool,
     pub(crate) copies: Copies,
-    /// False in a rerun, so that an update which its group would fail cannot be refused at the commit for ever.
+    /// False from the second rerun on, so that an update which its group would fail cannot be refused at the commit for ever.
     pub(crate) may_defer: bool,
     pub(crate) watched_reads: WatchedReads,
     pub(crate) cursors: Vec<CursorId>,
