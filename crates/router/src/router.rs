@@ -77,6 +77,8 @@ pub struct Stats {
     pub transactions_committed: u64,
     pub transactions_aborted: u64,
     pub snapshots_advanced: u64,
+    /// Reruns that waited for others to end before they began.
+    pub reruns_held: u64,
     /// Transactions that a primary reported in doubt, and this router settled.
     pub doubts_settled: u64,
     /// Entries of global indexes.
@@ -109,6 +111,7 @@ pub(crate) struct Process {
     pub(crate) committed: Counter,
     pub(crate) aborted: Counter,
     pub(crate) advanced: Counter,
+    pub(crate) reruns_held: Counter,
     pub(crate) settled: Counter,
     pub(crate) misses: Misses,
     pub(crate) postings: Counter,
@@ -180,6 +183,7 @@ impl Router {
             committed: Counter::default(),
             aborted: Counter::default(),
             advanced: Counter::default(),
+            reruns_held: Counter::default(),
             settled: Counter::default(),
             misses: Misses::default(),
             postings: Counter::default(),
@@ -230,6 +234,7 @@ impl Router {
             transactions_committed: self.0.committed.get(),
             transactions_aborted: self.0.aborted.get(),
             snapshots_advanced: self.0.advanced.get(),
+            reruns_held: self.0.reruns_held.get(),
             doubts_settled: self.0.settled.get(),
             entries_posted: self.0.postings.get(),
             reads_narrowed: self.0.narrowed.get(),

@@ -10,6 +10,7 @@ use waybill_document::Code;
 use waybill_protocol::{Ballot, Decision, RouterMessage, TransactionId};
 
 use super::session::{IN_USE_PAUSE, Stage, aborted};
+use super::turnstile::Pass;
 use super::{Outcome, Transaction};
 use crate::error::Cause;
 use crate::{Advice, Error, RecoveryToken, Result, Worker};
@@ -156,17 +157,18 @@ impl Worker {
     }
 
     /// The commit is a task of its own, since the client may leave at any time and the commit may not.
-    async fn commit_open(&self, transaction: Box<Transaction>) -> Result<Verdict, Cause> {
+    async fn commit_open(&self, mut transaction: Box<Transaction>) -> Result<Verdict, Cause> {
         self.close_cursors(&transaction);
         let (id, attempt, age) = (transaction.id, transaction.attempt, transaction.age);
         let wrote = !transaction.voters().is_empty();
         let (sender, receiver) = oneshot::channel();
-        let worker = self.clone();
+        let (worker, mut pass) = (self.clone(), transaction.pass.take());
         self.commit(transaction, None, move |outcome| {
             let process = worker.process();
             let (stage, verdict) = match outcome {
                 Outcome::Committed => {
                     process.committed.increment();
+                    pass.iter_mut().for_each(Pass::note_committed);
                     (Stage::Committed { wrote }, Ok(Verdict::Committed))
                 }
                 Outcome::Aborted(reason) => {

@@ -4,11 +4,16 @@
 //! The reruns alone can then keep the groups behind for ever. A transaction that waits here holds nothing and costs
 //! the groups nothing. First attempts never wait, and nobody does while a group is without a primary: reruns that need
 //! that group would hold up those that do not.
+//!
+//! How few is found as TCP finds its window. Each rerun that had to wait and then commits makes room for one more, and each
+//! that ends in any other way takes an eighth of the room back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::ops::RangeInclusive;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -19,7 +24,7 @@ use super::session::IN_USE_PAUSE;
 use crate::Worker;
 
 /// For each of a router's threads.
-const OLDEST_MAX: usize = 8;
+const OLDEST: RangeInclusive<usize> = 8..=1024;
 /// More, so that one who has just lost need not wait for a whole crowd that is stuck on other documents.
 const YOUNGEST_MAX: usize = 2;
 /// A rerun that takes longer stops counting, so that idle or stranded ones cannot close the turnstile.
@@ -28,7 +33,16 @@ const PASS_LIFETIME: Duration = Duration::from_millis(500);
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Held by a rerun until it ends, on whichever thread.
-pub(crate) struct Pass(Arc<()>);
+pub(crate) struct Pass {
+    _alive: Arc<()>,
+    window: Arc<Window>,
+    has_waited: bool,
+    has_committed: bool,
+}
+
+/// How many passes the oldest may have.
+#[derive(Default)]
+struct Window(AtomicUsize);
 
 /// Oldest first, and then in order of arrival.
 type Rank = (Timestamp, u64);
@@ -37,6 +51,7 @@ type Rank = (Timestamp, u64);
 pub(crate) struct Turnstile {
     oldest: Passes,
     youngest: Passes,
+    window: Arc<Window>,
     line: RefCell<BTreeMap<Rank, Waker>>,
     arrivals: Cell<u64>,
 }
@@ -50,26 +65,51 @@ struct Place<'a>(&'a Turnstile, Rank);
 impl Turnstile {
     pub(crate) async fn enter(&self, worker: &Worker, age: Timestamp) -> Option<Pass> {
         let place = Place(self, (age, self.arrivals.replace(self.arrivals.get() + 1)));
+        let arrived = worker.now().instant;
         let turn = pin!(async {
             while !worker.0.links.borrow().any_troubled() {
                 let (passes, most) = poll_fn(|context| place.poll_at_an_end(context.waker())).await;
-                if let Some(pass) = passes.issue(most, worker.now().instant) {
-                    return Some(pass);
+                if let Some(_alive) = passes.issue(most, worker.now().instant) {
+                    let has_waited = worker.now().instant > arrived;
+                    worker.process().reruns_held.add(has_waited.into());
+                    return Some(Pass { _alive, window: self.window.clone(), has_waited, has_committed: false });
                 }
                 worker.sleep(IN_USE_PAUSE).await;
             }
             None
         });
-        worker.until(worker.now().instant + WAIT_MAX, turn).await?
+        worker.until(arrived + WAIT_MAX, turn).await?
+    }
+}
+
+impl Pass {
+    pub(super) fn note_committed(&mut self) {
+        self.has_committed = true;
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let size = self.window.size();
+        // An update that another thread overwrites does no harm.
+        self.window
+            .0
+            .store(if self.has_committed { size + usize::from(self.has_waited) } else { size - size / 8 }, Relaxed);
+    }
+}
+
+impl Window {
+    fn size(&self) -> usize {
+        self.0.load(Relaxed).clamp(*OLDEST.start(), *OLDEST.end())
     }
 }
 
 impl Passes {
-    fn issue(&self, most: usize, now: Instant) -> Option<Pass> {
+    fn issue(&self, most: usize, now: Instant) -> Option<Arc<()>> {
         let mut passes = self.0.borrow_mut();
         passes.retain(|(pass, issued)| pass.strong_count() > 0 && now - *issued < PASS_LIFETIME);
-        let pass = (passes.len() < most).then(|| Pass(Arc::default()))?;
-        passes.push((Arc::downgrade(&pass.0), now));
+        let pass = (passes.len() < most).then(Arc::default)?;
+        passes.push((Arc::downgrade(&pass), now));
         Some(pass)
     }
 }
@@ -80,7 +120,7 @@ impl<'a> Place<'a> {
         let mut line = self.0.line.borrow_mut();
         line.insert(self.1, waker.clone());
         if line.keys().next() == Some(&self.1) {
-            Poll::Ready((&self.0.oldest, OLDEST_MAX))
+            Poll::Ready((&self.0.oldest, self.0.window.size()))
         } else if line.keys().next_back() == Some(&self.1) {
             Poll::Ready((&self.0.youngest, YOUNGEST_MAX))
         } else {

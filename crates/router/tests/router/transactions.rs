@@ -366,6 +366,25 @@ fn rerun(session: u32) -> TransactionId {
 }
 
 #[test]
+fn more_reruns_start_at_a_time_while_they_commit_and_fewer_once_they_do_not() {
+    for (commits, expected) in [(true, 13), (false, 12)] {
+        let (mut cluster, reads) = with_reruns();
+        // The first did not have to wait, and the one that takes its place did.
+        let waiting = reads.iter().position(|read| !read.is_done()).unwrap();
+        for (id, commits) in [(rerun(1), true), (rerun(waiting as u32 + 1), commits)] {
+            match commits {
+                true => cluster.commit(0, id, None).unwrap(),
+                false => {
+                    cluster.run(0, async move |client| client.worker.abort_transaction(id, None, None).await).unwrap()
+                }
+            }
+            cluster.pass(50);
+        }
+        assert_eq!(reads.iter().filter(|read| read.is_done()).count(), expected);
+    }
+}
+
+#[test]
 fn reruns_after_conflicts_start_a_few_at_a_time_and_first_attempts_pass_them() {
     let (mut cluster, reads) = with_reruns();
     let begun = || reads.iter().filter(|read| read.is_done()).count();

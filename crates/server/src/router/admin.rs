@@ -61,6 +61,7 @@ impl Admin {
                 page.counter("transactions_committed", "Transactions committed", stats.transactions_committed);
                 page.counter("transactions_aborted", "Transactions aborted", stats.transactions_aborted);
                 page.counter("snapshots_advanced", "Conflicts spared by moving a snapshot", stats.snapshots_advanced);
+                page.counter("reruns_held", "Reruns that waited for others to end", stats.reruns_held);
                 page.counter("doubts_settled", "Transactions settled at a primary's request", stats.doubts_settled);
                 page.counter("global_entries_posted", "Entries written to global indexes", stats.entries_posted);
                 page.counter("reads_narrowed", "Reads that a global index sent to few groups", stats.reads_narrowed);

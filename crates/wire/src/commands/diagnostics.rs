@@ -167,6 +167,7 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
             "totalCommitted": stats.transactions_committed as i64,
             "totalAborted": stats.transactions_aborted as i64,
             "snapshotsAdvanced": stats.snapshots_advanced as i64,
+            "rerunsHeld": stats.reruns_held as i64,
             "doubtsSettled": stats.doubts_settled as i64,
         },
     };
