@@ -25,6 +25,10 @@ use super::removed::{StandIn, stand_in};
 use crate::error::Cause;
 
 const SWEEP_GAP: Duration = Duration::from_millis(5);
+/// With thousands in flight the gap widens, or sweeping a backlog would take the time that is needed to drain it.
+const SWEEP_GAP_PER_FLIGHT: Duration = Duration::from_micros(15);
+/// Complaints of a silent primary must still come often enough to count.
+const SWEEP_GAP_MAX: Duration = Duration::from_millis(40);
 /// Links lose messages only when they break, which is noticed. So this is a last resort, and doubles each time.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
@@ -41,6 +45,8 @@ const CONGESTION_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..
 /// A group says when a request is queued for a lock. This is for a word that was lost.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
+/// After this long, a stall that has not changed is repeated only this often.
+const LONG_STALL: Duration = Duration::from_secs(1);
 /// Requests fail this long after the router is cut off. By then drivers have heard, and retry them elsewhere.
 const CUT_OFF_WAIT: Duration = Duration::from_millis(400);
 const UNSENT_SIGHTINGS_MAX: usize = 10_000;
@@ -87,6 +93,8 @@ pub(crate) struct Links {
     flights: Flights,
     last_id: RequestId,
     sweep_due: Option<Instant>,
+    /// No sweep runs before this.
+    rested_at: Instant,
     /// Since when it has been in touch with no group at all.
     cut_off_since: Option<Instant>,
     outbox: Vec<Outgoing>,
@@ -103,6 +111,7 @@ pub(super) struct Flight {
     stall_due: Instant,
     /// What the watching groups were last told.
     stall: Stall,
+    reported_at: Instant,
     /// Why it is known to be waiting: for a lock, for its place in a backlog, or for a handover.
     queued: Stall,
 }
@@ -137,6 +146,7 @@ impl Links {
             flights: Flights::default(),
             last_id: RequestId(0),
             sweep_due: None,
+            rested_at: Instant::default(),
             cut_off_since: None,
             outbox: Vec::new(),
         }
@@ -265,6 +275,7 @@ impl Links {
             watch,
             stall_due: silent_at.clamp(now + SWEEP_GAP, now + STALLED_AFTER),
             stall: Stall::Running,
+            reported_at: now,
             queued: Stall::Running,
         };
         self.sweep_by(flight.due());
@@ -433,13 +444,14 @@ impl Links {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        self.sweep_due.filter(|_| !self.flights.is_empty())
+        self.sweep_due.filter(|_| !self.flights.is_empty()).map(|due| due.max(self.rested_at))
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        if self.sweep_due.take_if(|due| *due <= now).is_none() {
+        if now < self.rested_at || self.sweep_due.take_if(|due| *due <= now).is_none() {
             return;
         }
+        self.rested_at = now + (SWEEP_GAP_PER_FLIGHT * self.flights.len() as u32).min(SWEEP_GAP_MAX);
         let mut expired = Vec::new();
         for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_unanswered()) {
             let troubled_since = self.groups.get(&flight.group).map_or(Some(flight.started), |g| g.troubled_since);
@@ -580,7 +592,10 @@ impl Flight {
             return;
         };
         self.stall_due = now + STALL_REPEAT;
-        self.report(stall, outbox);
+        if stall != self.stall || now - self.started < LONG_STALL || now - self.reported_at >= LONG_STALL {
+            self.reported_at = now;
+            self.report(stall, outbox);
+        }
     }
 
     fn report(&mut self, stall: Stall, outbox: &mut Vec<Outgoing>) {
