@@ -1,10 +1,13 @@
 """The main job and its promises on five groups, while real processes are killed."""
 
 import contextlib
+import itertools
 import json
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import Int64
@@ -141,3 +144,52 @@ def test_a_large_collections_figures_outlive_a_primary(cluster, db):
     with cluster.killed(cluster.primary(group)):
         figures = db.command("collStats", "things")
     assert (figures["count"], figures["size"]) == (100_119, 100_119 * 14 + 7)
+
+
+def test_a_crowd_of_reruns_drains_through_a_failover_and_holds_up_no_other_group(cluster, sharded, keys):
+    """Far more transactions lose one conflict than a router lets run again at once, and then their primary dies."""
+    crowd, busy, quiet = 120, keys["g1"], keys["g4"]
+    have_read, may_write, may_commit = threading.Barrier(crowd + 1), threading.Event(), threading.Event()
+
+    def add_one(router, key, on_first_read=lambda: None, on_later_read=lambda: None):
+        attempts = itertools.count()
+
+        def body(session):
+            # Sorted, so that it takes no lock.
+            [seen] = sharded_on(router).find({"_id": key}, session=session).sort("n")
+            (on_later_read if next(attempts) else on_first_read)()
+            sharded_on(router).update_one({"_id": key}, {"$set": {"n": seen["n"] + 1}}, session=session)
+
+        with router.start_session() as session:
+            session.with_transaction(body)
+
+    def sharded_on(router):
+        return router[sharded.database.name][sharded.name]
+
+    def held():
+        return router.admin.command("serverStatus")["transactions"]["rerunsHeld"]
+
+    def lose():
+        have_read.wait()
+        may_write.wait()
+
+    with cluster.router(0, maxPoolSize=None) as router, ThreadPoolExecutor(crowd) as pool:
+        held_before = held()
+        try:
+            members = [pool.submit(add_one, router, busy, lose, may_commit.wait) for _ in range(crowd)]
+            have_read.wait(60)
+            sharded_on(router).update_one({"_id": busy}, {"$inc": {"n": 1}})
+            may_write.set()
+            eventually(lambda: held() > held_before, "reruns have waited for each other")
+            with cluster.killed(cluster.primary("g1")):
+                killed_at = time.monotonic()
+                add_one(router, quiet, lambda: sharded_on(router).update_one({"_id": quiet}, {"$inc": {"n": 1}}))
+                assert time.monotonic() - killed_at < PROMISED_SECONDS
+                may_commit.set()
+                for member in members:
+                    member.result()
+        finally:
+            have_read.abort()
+            may_write.set()
+            may_commit.set()
+    assert [sharded.find_one(key)["n"] for key in (busy, quiet)] == [crowd + 1, 2]
