@@ -12,6 +12,7 @@ use waybill_protocol::{Attempt, Timestamp, TransactionId};
 
 use crate::edit::EntryChange;
 use crate::keys::{DocumentKey, EntryKey};
+use crate::rank::behind;
 use crate::waiting::{Ticket, Wait};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -66,11 +67,11 @@ struct Lock {
     /// They become the holders when that one is decided.
     followers: Vec<Attempt>,
     readers: Vec<Ticket>,
-    /// Oldest first. In order of arrival, a transaction that holds one busy document would queue for the next behind
+    /// By rank. In order of arrival, a transaction that holds one busy document would queue for the next behind
     /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
-    /// Each comes with the age of the youngest transaction that may join the holders ahead of it.
+    /// Each comes with the last rank that may join the holders ahead of it.
     writers: BTreeMap<(Timestamp, Ticket), Timestamp>,
-    /// The age of a writer that has left the head of the queue to fetch a later snapshot. Nobody younger joins the holders.
+    /// The rank of a writer that has left the head of the queue to fetch a later snapshot. Nobody of a later one joins the holders.
     kept_for: Option<Timestamp>,
 }
 
@@ -102,13 +103,15 @@ impl Locks {
     }
 
     /// Nobody joins ahead of an older waiter for long, or a writer that needs the document to itself would never get it.
-    pub(crate) fn may_share(&self, key: &LockKey, mode: Mode, attempt: Attempt, age: Timestamp) -> bool {
+    pub(crate) fn may_share(&self, key: &LockKey, mode: Mode, attempt: Attempt, rank: Timestamp) -> bool {
         self.by_key.get(key).is_none_or(|lock| {
             let may_follow = lock.is_prepared && mode == Mode::Increment && !lock.followers.contains(&attempt);
             let compatible =
                 lock.holders.is_empty() || may_follow || (lock.mode == mode && !lock.holders.contains(&attempt));
-            let mut older = lock.writers.iter().take_while(|&(&(waiter, _), _)| waiter < age);
-            compatible && older.all(|(_, &yields_to)| age <= yields_to) && lock.kept_for.is_none_or(|kept| age <= kept)
+            let mut older = lock.writers.iter().take_while(|&(&(waiter, _), _)| waiter < rank);
+            compatible
+                && older.all(|(_, &yields_to)| rank <= yields_to)
+                && lock.kept_for.is_none_or(|kept| rank <= kept)
         })
     }
 
@@ -122,18 +125,18 @@ impl Locks {
     pub(crate) fn keep_first_place(
         &mut self,
         key: &LockKey,
-        age: Timestamp,
+        rank: Timestamp,
         is_just_prepared: impl Fn(Attempt) -> Option<bool>,
     ) -> bool {
         let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode != Mode::Pin) else { return false };
         let is_first = lock.kept_for.is_none()
             && lock.followers.is_empty()
-            && lock.writers.keys().next().is_none_or(|&(waiter, _)| age <= waiter);
+            && lock.writers.keys().next().is_none_or(|&(waiter, _)| rank <= waiter);
         let is_kept = is_first
             && lock.holders.iter().rev().try_fold(false, |any, &holder| Some(any | is_just_prepared(holder)?))
                 == Some(true);
         if is_kept {
-            lock.kept_for = Some(age);
+            lock.kept_for = Some(rank);
         }
         is_kept
     }
@@ -195,7 +198,7 @@ impl Locks {
         self.woken_readers.extend(self.by_key.get_mut(key).into_iter().flat_map(|lock| lock.readers.drain(..)));
     }
 
-    pub(crate) fn enqueue(&mut self, wait: &Wait, ticket: Ticket, age: Timestamp, is_patient: bool) {
+    pub(crate) fn enqueue(&mut self, wait: &Wait, ticket: Ticket, rank: Timestamp, is_patient: bool) {
         match wait {
             Wait::ToRead(key) => self.by_key.entry(key.clone()).or_default().readers.push(ticket),
             Wait::ToWrite(key) => {
@@ -203,16 +206,16 @@ impl Locks {
                 if self.turn.as_ref() == Some(key) {
                     self.released.pop_front();
                 }
-                let yields_to = if is_patient { age.after(LONE_WRITE_PATIENCE) } else { age };
-                self.by_key.entry(key.clone()).or_default().writers.insert((age, ticket), yields_to);
+                let yields_to = if is_patient { behind(rank, LONE_WRITE_PATIENCE) } else { rank };
+                self.by_key.entry(key.clone()).or_default().writers.insert((rank, ticket), yields_to);
             }
             Wait::Until(_) | Wait::Backlog(_) | Wait::Disk(_) => {}
         }
     }
 
     /// For a waiter that will not be run. Those that it was holding back may be able to join the holders.
-    pub(crate) fn dequeue(&mut self, key: &LockKey, ticket: Ticket, age: Timestamp) {
-        if self.by_key.get_mut(key).is_some_and(|lock| lock.writers.remove(&(age, ticket)).is_some()) {
+    pub(crate) fn dequeue(&mut self, key: &LockKey, ticket: Ticket, rank: Timestamp) {
+        if self.by_key.get_mut(key).is_some_and(|lock| lock.writers.remove(&(rank, ticket)).is_some()) {
             self.released.push_back(key.clone());
         }
     }

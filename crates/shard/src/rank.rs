@@ -18,28 +18,41 @@ const HEAD_START: Duration = Duration::from_millis(500);
 /// Powers of two, so that a longer stretch is made of shorter ones.
 const STRETCH_MS_MIN: u64 = 128;
 const STRETCH_MS_MAX: u64 = 1024;
+/// A convoy keeps its order of age, in this fraction of its stretch.
+const SQUEEZE: u32 = 128;
 /// Larger requests are not looked through.
 const STATEMENTS_MAX: usize = 8;
 const STATEMENT_BYTES_MAX: usize = 4 << 10;
 
-/// For a transaction's write, without a convoy. Lower goes first.
-pub(crate) fn rank(request: &Request) -> Option<Timestamp> {
-    let Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) = request else {
-        return None;
-    };
-    Some(with_head_start(*age, *contended))
+/// Lower goes first. A write outside a transaction takes no time, so it goes with the increments.
+pub(crate) fn rank(request: &Request, now: Timestamp) -> Timestamp {
+    match request {
+        Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
+            with_head_start(*age, *contended)
+        }
+        _ => in_stretch(now, STRETCH_MS_MIN),
+    }
+}
+
+/// The rank in the same convoy of one who came this much later.
+pub(crate) fn behind(rank: Timestamp, by: Duration) -> Timestamp {
+    rank.after(by / SQUEEZE)
 }
 
 /// The rank of the request's convoy, if it belongs in one that is ahead of its `present` rank.
 pub(crate) fn convoy(request: &Request, present: Timestamp, now: Timestamp) -> Option<Timestamp> {
     let Request::Write(Write { scope, statements, .. }) = request else { return None };
     let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
-    let [age_ms, now_ms] = [*age, now].map(|time| time.to_unix().as_millis() as u64);
-    let stretch_ms = now_ms.saturating_sub(age_ms).clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
-    let rank =
-        with_head_start(Timestamp::from_unix(Duration::from_millis(age_ms / stretch_ms * stretch_ms)), *contended);
+    let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;
+    let stretch_ms = waited_ms.clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
+    let rank = with_head_start(in_stretch(*age, stretch_ms), *contended);
     let is_all_increments = || statements.iter().all(|statement| is_increment(statement, now));
     (rank < present && statements.len() <= STATEMENTS_MAX && is_all_increments()).then_some(rank)
+}
+
+fn in_stretch(age: Timestamp, stretch_ms: u64) -> Timestamp {
+    let start = Duration::from_millis(age.to_unix().as_millis() as u64 / stretch_ms * stretch_ms);
+    behind(Timestamp::from_unix(start), age.to_unix() - start)
 }
 
 fn with_head_start(age: Timestamp, contended: bool) -> Timestamp {

@@ -233,7 +233,7 @@ impl Shard {
             RouterMessage::Request { id, request } => {
                 request.collection().into_iter().for_each(|collection| self.load.note(collection.id));
                 let time = self.timeline.clock().max(now.wall);
-                let rank = rank(&request).unwrap_or(time);
+                let rank = rank(&request, time);
                 // With nobody to pass, it is not worth parsing.
                 let rank = (self.waiting.len() > 0).then(|| convoy(&request, rank, time)).flatten().unwrap_or(rank);
                 let task =

@@ -338,7 +338,7 @@ impl Shard {
         // A rank falls as its transaction goes on, so by ranks two that each hold a document would both be wounded.
         let precedes = |(attempt, age)| match self.locks.is_held_alone(key) {
             true => (age, attempt) < (open.age, holder),
-            false => (waiter.rank, age, attempt) < (open.rank, open.age, holder),
+            false => (waiter.rank, attempt) < (open.rank, holder),
         };
         match open.stall {
             (Stall::Running, _) => None,

@@ -295,9 +295,9 @@ fn a_statement_gives_up_on_one_holder_but_not_on_a_queue_that_moves() {
 }
 
 #[test]
-fn increments_in_a_backlog_pass_together() {
+fn increments_that_have_queued_pass_together() {
     let recount = || update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "count": 20 } });
-    for (wait_ms, pass_together) in [(50, false), (700, true)] {
+    for wait_ms in [50, 700] {
         let (mut primary, [mut holder, mut first, mut writer, mut second]) = contenders();
         let held = primary.send_in(&mut holder, recount(), true);
         primary.await_answer(held).unwrap();
@@ -307,7 +307,7 @@ fn increments_in_a_backlog_pass_together() {
         primary.send(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot });
         primary.await_answer(first).unwrap();
         primary.pass(10);
-        assert_eq!(primary.answer(second).is_some(), pass_together);
+        assert!(primary.answer(second).is_some());
     }
 }
 

@@ -32,6 +32,7 @@ pub(crate) struct Primary {
 pub(crate) struct Transaction {
     pub(crate) participation: Participation,
     pub(crate) snapshot: Timestamp,
+    pub(crate) age: Timestamp,
     pub(crate) may_share: bool,
     pub(crate) wants_notice: bool,
     pub(crate) contended: bool,
@@ -204,6 +205,7 @@ impl Primary {
         Transaction {
             participation: Participation { id, attempt, sequence: 0, term: None },
             snapshot: self.now.wall.max(self.clock),
+            age: self.now.wall.max(self.clock),
             may_share: false,
             wants_notice: false,
             contended: false,
@@ -218,7 +220,7 @@ impl Primary {
             WriteScope::Transaction {
                 participation,
                 snapshot,
-                age: snapshot,
+                age: transaction.age,
                 may_advance,
                 may_share: transaction.may_share,
                 contended: transaction.contended,
