@@ -4,7 +4,7 @@
 //! part of its answer changes.
 //!
 //! Invariant: a kept page is what its search would find. It was read from one index, so only two things can change it: a
-//! later version of a document that it fetched, and a later entry in the part of the index that it passed. Both are
+//! later version of a document that it fetched, and a new entry in the part of the index that it passed. Both are
 //! listed here as they are staged, and the first of them ends the times that the page is good for. A kept page spares its
 //! read nothing else: that still raises the clock, waits for prepared writes, and has the lead confirmed.
 
@@ -108,7 +108,9 @@ impl KeptPages {
     ) -> Option<(Arc<KeptPage>, Timestamp)> {
         let Slot { kept, fetched, passed, changed_at, versions_checked, gained_checked } = self.pages.get_mut(key)?;
         if Rule::KeptPagesHeedEntries.holds() {
-            let first = self.gained.first_after(kept.page.time, gained_checked, |it| passed.contains(it));
+            // Even one from before the page's time. A read does not wait for a prepared document that fails its filter, so
+            // it never fetched that one, and would overlook the later version that matches.
+            let first = self.gained.first_after(Timestamp::ZERO, gained_checked, |it| passed.contains(it));
             *changed_at = first.min(*changed_at);
         }
         if Rule::KeptPagesHeedVersions.holds() {

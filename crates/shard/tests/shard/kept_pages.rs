@@ -177,3 +177,19 @@ fn a_kept_page_outlives_the_steps_of_a_move() {
         assert_eq!(served(&primary), before + u64::from(is_kept));
     }
 }
+
+#[test]
+fn a_kept_page_follows_a_document_that_was_committed_beneath_it_and_matches_only_later() {
+    let (mut primary, _) = with_kept_page();
+    let query = Query { sort: Some(bytes(rawdoc! { "rank": 1 })), ..query(rawdoc! { "held": { "$ne": true } }) };
+    let read = Request::Read(Read { limit: Some(2), ..primary.read_request(query, FRESH, None) });
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": 10, "rank": -1, "held": true })));
+    let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!("refused") };
+    // The prepared document does not match, so these do not wait for it.
+    (0..3).for_each(|_| assert_eq!(ids(primary.call(read.clone())), [0, 1]));
+
+    primary.call(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }).unwrap();
+    primary.write(update(rawdoc! { "_id": 10 }, rawdoc! { "$set": { "held": false } }));
+    assert_eq!(ids(primary.call(read)), [10, 0]);
+}
