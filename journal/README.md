@@ -57,6 +57,8 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [The router is async code on an executor of its own](router-core.md)
 - [The catalog is ordinary documents](catalog.md)
 - [Moving ranges, balancing them, and removing groups](moving-ranges.md)
+- [Growing at the peak: a handover concerns two groups](growing-at-the-peak.md)
+- [Sparing a group that holds a hub](sparing-busy-groups.md)
 - [Many moves at once, which resume, and cost only their range](many-moves.md)
 - [Speaking to drivers](wire-protocol.md)
 - [Renames, expiry and views, with nobody in charge](renames-and-expiry.md)

@@ -24,8 +24,8 @@ asked at once. In `a_change_to_a_collection_passes_on_only_the_sessions_that_wro
 another collection, dropping it and sharding it again copies fewer than ten. Range moves still send every session that is news
 to their recipient, since one copy then serves all the collections that follow.
 
-With 60 groups on one overloaded machine, at 500 writes a second, a drop and `shardCollection` together took 0.2 to 0.7 s. We have
-not timed it again at the peak.
+With 60 groups on one overloaded machine, at 500 writes a second, a drop and `shardCollection` together took 0.2 to 0.7 s. [Later runs](growing-at-the-peak.md#changing-another-collection)
+timed it under load on separate machines.
 
 ## What piled up
 
@@ -43,3 +43,15 @@ that has not begun, in a group that does not exist yet. Something must remember 
 Expiring it by age would weaken the promise, and having new groups ask an elder about each new session would make them wait
 for its elections. A fence is one more copy of the record that every group already keeps for that answer, and an application
 that passes its recovery token makes none.
+
+We looked again, at three ways to reap them, and none is sound and worthwhile:
+
+1. *Keep only each session's highest.* A client may ask about a number that it has not reached. New groups would then refuse
+   all its transactions up to there.
+2. *Reap a fence once its session has moved on, and stop late copies by their cluster time*, as for retryable writes. That holds for a
+   driver, but the promise is made to anyone who reuses the ID.
+3. *Have a new group copy an elder's ledger, and keep no fences.* That is sound. But the ledger has a row for every session there has ever
+   been, so adding a group would take longer every year, to save one copy of a record that every group keeps anyway.
+
+What we did is pack them: a fence is now one bit, in a document for each 64 of a session's numbers. So they grow as the ledgers do,
+and not with each question.

@@ -51,7 +51,8 @@ query to the keeper itself, which then checks that it leads after all.
 
 Seeds from 200,000,000 add joins, a `$out` that is repeated onto one target, and leases that are overdue from the start and race
 their own expiry. A join and a `$out` are each one read, so the graph judges them too. A lease's two dates are decades from the present, so no
-wrong clock excuses anything.
+wrong clock excuses anything. Those from 250,000,000 also take backups, with each step through another router, and a whole backup is judged as one
+fresh read. A restore is a client with files and sockets, so only the chaos drill runs that.
 
 ## Real processes
 

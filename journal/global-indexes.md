@@ -40,7 +40,7 @@ waits until half the entries are stale, so it costs about two reads and two post
 At first, removing one group therefore read the whole collection, once for each global index. Now a generation that only changes its keepers
 copies its predecessor's entries, which are tens of bytes where the documents are thousands.
 
-**The price** is that it still copies every keeper's entries, and not just those of the one that leaves.
+That still copied every keeper's entries; it now copies [only those of the one that leaves](growing-at-the-peak.md#removing-a-keeper).
 
 A fill used to begin again if its router died. It now reads in `_id` order and records its place in the catalog. Its successor need not use the
 same snapshot: a key that a document holds at the later time was either held at the earlier one, or was posted by its writer. A copy of entries still begins again.

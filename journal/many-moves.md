@@ -65,7 +65,7 @@ Four groups of 2 GB on three 8-core virtual machines, at 4,700 writes a second; 
 
 We had expected the old rule, that steps grow with the round trip, to carry over. With four moves it feeds on itself: each lengthens
 the others' round trips. Steps now grow only while the throttle is not what holds them back. We took the slower pace and made it a
-setting. [The rest of that run](../docs/reshaping.md#how-long-it-takes) has stalls that we cannot explain.
+setting. Five seconds of that drain had stalls of 150 to 600 ms, which we did not explain; they did not come at handovers.
 
 The estimate had swung from 15 s to 1,191, because it divided by the pace of the moves that happened to be running, and counted
 copies as owned. Groups now report what they own, and their pace since they were last idle. The first second still gave 953 s
@@ -90,6 +90,4 @@ in both groups, with no orphan.
 **Orphans that have no index entry** were already caught by the exact tallies of `6d2ae95`, but `balancerCollectionStatus` left out a
 group that owns no range and says that it has swept. It now lists any group that holds a document.
 
-**Not done: the balancer weighs bytes, not load.** A group that holds a hub keeps its share of everything else. Load falls each
-night, so shares that followed it would move gigabytes back and forth, and begin at the peak, on the busiest thread. It needs a
-measure of the load that no move can divide, and a long memory.
+Since then a handover has come to [concern only its two groups](growing-at-the-peak.md), and the balancer [weighs load too](sparing-busy-groups.md).
