@@ -71,8 +71,7 @@ pub enum Effect {
     ToRouter { link: LinkId, message: NodeMessage },
     /// For member `message.to`. Drop it if there is no connection; the node resends what matters.
     ToPeer(PeerMessage),
-    /// Run it, away from the node's thread unless `may_wait_for_disk`, then call `handle_log_done`. No other is issued
-    /// until then.
+    /// Run it away from the node's thread, then call `handle_log_done`. No other is issued until then.
     WriteLog(LogJob),
     /// Repeat these reads away from the node's thread, then call `handle_prefetched`.
     Prefetch(Prefetch),
@@ -165,11 +164,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// process dies it spares the group the election timeout.
     pub fn handle_peer_lost(&mut self, now: Now, member: MemberId) {
         self.replica.handle_peer_lost(now.instant, member);
-    }
-
-    /// Whether the driver may run a `LogJob` on the node's own thread, which leaves it silent while the disk stalls.
-    pub fn may_wait_for_disk(&self) -> bool {
-        self.replica.may_wait_for_disk()
     }
 
     /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.

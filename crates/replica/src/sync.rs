@@ -83,14 +83,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.syncer.job.as_ref().filter(|_| std::mem::take(&mut self.syncer.unpolled)).map(|(job, _)| job.clone())
     }
 
-    /// True of one backup at most. If a disk that all members share stalls, the other still answers the primary, which
-    /// then keeps the lead and serves reads.
-    pub fn may_wait_for_disk(&self) -> bool {
-        let Some(primary) = self.primary() else { return false };
-        let backups = || self.config.members.iter().filter(|member| **member != primary);
-        backups().count() > self.peers_needed() && backups().min() == Some(&self.config.member)
-    }
-
     pub(crate) fn start_sync(&mut self) {
         // A lost disk is left as it was found until it has a floor, or the next start could not tell that it is lost.
         if self.gate.is_lost() || self.has_stopped() {

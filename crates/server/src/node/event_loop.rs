@@ -1,6 +1,6 @@
 //! The thread that owns a node's sockets and its core.
 
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,6 @@ use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
-use super::log_writer::LogWriter;
 use super::peers::Peers;
 use super::vitals::ProcessorShare;
 use super::{Core, Mail};
@@ -34,7 +33,7 @@ pub(super) struct EventLoop {
     pub is_newcomer: bool,
     pub mailbox: Mailbox<Mail>,
     pub inbox: Receiver<Mail>,
-    pub log: LogWriter,
+    pub log_jobs: Sender<LogJob>,
 }
 
 /// What the links have for the core.
@@ -77,18 +76,11 @@ impl EventLoop {
             }
 
             self.core.flush(now)?;
-            let own_job = self.carry_out_effects();
+            self.carry_out_effects();
             self.peers
                 .arrange_calls(instant, &mut lock(&self.links), self.core.roster().version(), || self.core.addresses());
             if self.core.is_retired() {
                 return Ok(());
-            }
-            if let Some(job) = own_job {
-                let result = self.log.run(&job);
-                self.core.handle_log_done(self.clocks.read().1, result);
-                // The primary is waiting to hear, so the next turn begins without a look at the sockets.
-                events.clear();
-                continue;
             }
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
@@ -186,14 +178,12 @@ impl EventLoop {
         }
     }
 
-    /// The log's job starts before any socket is written, so the sync runs while the entries travel. A job that is for
-    /// this thread to run is returned.
-    fn carry_out_effects(&mut self) -> Option<LogJob> {
-        let (mut links, mut own_job) = (lock(&self.links), None);
+    /// The log's job starts before any socket is written, so the sync runs while the entries travel.
+    fn carry_out_effects(&mut self) {
+        let mut links = lock(&self.links);
         while let Some(effect) = self.core.poll_effect() {
             match effect {
-                Effect::WriteLog(job) if self.core.may_wait_for_disk() && self.log.is_quick() => own_job = Some(job),
-                Effect::WriteLog(job) => self.log.send(job),
+                Effect::WriteLog(job) => self.log_jobs.send(job).expect("the log's thread never ends"),
                 Effect::Prefetch(Prefetch { id, misses }) => {
                     let mailbox = self.mailbox.clone();
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
@@ -205,6 +195,5 @@ impl EventLoop {
             }
         }
         links.flush();
-        own_job
     }
 }

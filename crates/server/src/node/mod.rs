@@ -4,13 +4,13 @@
 mod admin;
 mod disk;
 mod event_loop;
-mod log_writer;
 mod peers;
 mod report;
 mod vitals;
 mod watchdog;
 
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
@@ -18,7 +18,7 @@ use mio::Poll;
 use waybill_node::{Node, PrefetchId, ReplicaConfig};
 use waybill_protocol::Place;
 use waybill_rocks::RocksStore;
-use waybill_storage::{LogDirectory, LogError, TmpfsMark};
+use waybill_storage::{LogDirectory, LogError, LogJob, TmpfsMark};
 
 pub use admin::{NodeState, NodeStatus};
 
@@ -31,7 +31,6 @@ use crate::{Settings, http};
 use admin::Admin;
 use disk::Disk;
 use event_loop::EventLoop;
-use log_writer::LogWriter;
 use peers::Peers;
 use vitals::Vitals;
 
@@ -71,9 +70,7 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let activity = core_config.shard.activity.clone();
     let core = Node::open(core_config, store, log, mark, clocks.read().1)
         .with_context(|| format!("cannot start on {}", config.data_dir.display()))?;
-    let on_log_done = mailbox.clone();
-    let report = move |result| on_log_done.post(Mail::LogDone(result));
-    let log = LogWriter::start(disk.open_log()?, vitals.log_write_seconds, report)?;
+    let log_jobs = start_log_writer(disk.open_log()?, mailbox.clone(), vitals)?;
     let on_signal = mailbox.clone();
     process::on_termination(move |_| on_signal.post(Mail::Stop))?;
     opened.store(true, std::sync::atomic::Ordering::Relaxed);
@@ -87,7 +84,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     tracing::info!(%listen, zone, machine, version = env!("CARGO_PKG_VERSION"), "started as {own}");
 
     let (peers, is_newcomer) = (Peers::new(group, member), config.replaces.is_some());
-    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log }).run() {
+    match (EventLoop { core, disk, clocks, poll, listener, links, peers, is_newcomer, mailbox, inbox, log_jobs }).run()
+    {
         Ok(()) => {
             tracing::info!("stopped");
             process::exit(0)
@@ -129,4 +127,20 @@ fn core_config(config: &NodeConfig, settings: &Settings) -> waybill_node::NodeCo
     settings.hasten([&mut core.shard.history, &mut core.shard.history_max, &mut core.shard.session_timeout]);
     core.shard.cache_bytes = 3 * settings.quarter_cache_bytes();
     core
+}
+
+fn start_log_writer(
+    mut files: LogDirectory,
+    mailbox: Mailbox<Mail>,
+    vitals: Vitals,
+) -> std::io::Result<Sender<LogJob>> {
+    let (jobs, inbox) = mpsc::channel::<LogJob>();
+    process::spawn("log", move || {
+        for job in inbox {
+            let started = std::time::Instant::now();
+            mailbox.post(Mail::LogDone(job.run(&mut files)));
+            vitals.log_write_seconds.observe(started.elapsed().as_secs_f64());
+        }
+    })?;
+    Ok(jobs)
 }
