@@ -6,7 +6,6 @@ mod frame;
 mod greeting;
 mod links;
 mod listener;
-mod moderation;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -23,7 +22,6 @@ pub(crate) use frame::{decode, invalid};
 pub(crate) use greeting::Party;
 pub(crate) use links::{LinkEvent, Links};
 pub(crate) use listener::{Listener, bind};
-pub(crate) use moderation::Moderation;
 pub(crate) use stream::{SCRATCH_BYTES, Stream};
 pub(crate) use tls::{LinkTls, MEMBER_NAME};
 

@@ -57,14 +57,12 @@ impl EventLoop {
         let (mut scratch, mut arrivals) = (vec![0; SCRATCH_BYTES], Vec::new());
         let (mut measure_at, mut processor) = (Instant::now(), ProcessorShare::start());
         let mut report_at = Instant::now() + REPORT_EVERY;
-        let mut moderation = net::Moderation::default();
         loop {
             let (instant, now) = self.clocks.read();
             super::watchdog::note_turn();
             self.note(instant, &events);
             self.read_mail(now);
             self.read_links(instant, &mut scratch, &mut arrivals);
-            let requests = arrivals.iter().filter(|arrival| matches!(arrival, Arrival::FromRouter(..))).count();
             self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {
@@ -86,7 +84,6 @@ impl EventLoop {
             }
             let core_deadline = self.clocks.to_machine(self.core.poll_timeout());
             let deadlines = [core_deadline, lock(&self.links).deadline(instant), self.listener.retry_at()];
-            moderation.rest(instant, requests, &deadlines);
             net::wait(&mut self.poll, &mut events, &deadlines);
         }
     }

@@ -45,7 +45,6 @@ impl EventLoop {
         crate::avoid_disk_interrupts();
         let mut events = Events::with_capacity(1024);
         let mut scratch = vec![0; SCRATCH_BYTES];
-        let mut moderation = net::Moderation::default();
         loop {
             let (instant, now) = self.clocks.read();
             self.note(&events);
@@ -59,7 +58,6 @@ impl EventLoop {
 
             let core_deadline = self.core.poll_timeout().and_then(|deadline| self.clocks.to_machine(deadline));
             let deadlines = [core_deadline, self.links.deadline(instant), self.clients.has_work().then_some(instant)];
-            moderation.rest(instant, events.iter().count(), &deadlines);
             net::wait(&mut self.poll, &mut events, &deadlines);
         }
     }
