@@ -69,6 +69,10 @@ class Load:
             argv += ["--threads", min(math.ceil(busiest / 6000), max(1, os.cpu_count() // 4))]
         return [str(word) for word in argv]
 
+    def environment(self) -> dict:
+        """Go's collector takes every core that it may, and would stall the servers beside it every two seconds."""
+        return os.environ | ({"GOMAXPROCS": str(max(2, os.cpu_count() // 2))} if self.rate else {})
+
 
 def measure(system: System, load: Load) -> dict:
     """A wrong answer or an unfinished audit is an error: such a run has no speed."""
@@ -77,8 +81,9 @@ def measure(system: System, load: Load) -> dict:
         victim = cluster.primary("g0")
         round_trips_ms = stack.enter_context(one_millisecond_apart(cluster)) if load.event == "apart" else None
         memory_mib = stack.enter_context(watching_memory(pids))
+        stolen_before_s = _stolen_s()
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        generator = stack.enter_context(subprocess.Popen(load.argv(cluster.uri, pids), **pipes))
+        generator = stack.enter_context(subprocess.Popen(load.argv(cluster.uri, pids), env=load.environment(), **pipes))
         stack.callback(generator.kill)
         if load.event in ("kill", "freeze"):
             next(line for line in generator.stderr if line.startswith("Running"))
@@ -86,11 +91,12 @@ def measure(system: System, load: Load) -> dict:
             killed_unix_ms = time.time() * 1000
             os.kill(victim.pid, signal.SIGKILL if load.event == "kill" else signal.SIGSTOP)
         output, complaints = generator.communicate()
+        stolen_s = _stolen_s() - stolen_before_s
     if generator.returncode != 0:
         raise ClusterError(f"{system.name}, {load}: exit {generator.returncode}\n{complaints[-600:]}\n{output[:3000]}")
 
     report = json.loads(output)
-    figures = {name: report[name] for name in FIGURES} | {"memory_mib": max(memory_mib)}
+    figures = {name: report[name] for name in FIGURES} | {"memory_mib": max(memory_mib), "stolen_s": stolen_s}
     if report["failures"]:
         print(report.get("errors") or complaints, file=sys.stderr)
     if load.event == "flood":
@@ -116,6 +122,11 @@ def _failover_figures(report: dict, killed_unix_ms: float) -> dict:
         "writes_by_second": [second["writes"] for second in timeline],
         "p99_ms_by_second": [second["txn_p99_ms"] for second in timeline],
     }
+
+
+def _stolen_s() -> float:
+    """How long this virtual machine's processors have waited for its host, all together."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def _rounded(value):

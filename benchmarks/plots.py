@@ -12,6 +12,7 @@ from benchmarks.results import TARGET_P99_MS, Results
 
 COLOURS = {"waybill": "#0b6aa2", "mongodb": "#c4571a", "baseline": "#8a8a8a"}
 LABELS = {"waybill": "Waybill, five groups", "mongodb": "MongoDB, one replica set", "baseline": "Waybill, baseline"}
+LADDERS = {"ladder": ("waybill bench", "-", "o"), "go-ladder": ("Go driver", "--", "x")}
 SIGNALS = {"failover": "SIGKILL", "freeze": "SIGSTOP"}
 
 
@@ -27,17 +28,19 @@ def draw(results: Results, directory: Path) -> None:
 def _latency_against_load(results: Results) -> Figure:
     figure = Figure(figsize=(8, 4.2), layout="constrained")
     axes = figure.subplots()
-    for system in results.systems(part="ladder"):
-        runs, colour = results.select(part="ladder", system=system), COLOURS[system]
+    for (part, (generator, line, marker)), system in itertools.product(LADDERS.items(), results.systems(part="ladder")):
+        runs, colour = results.select(part=part, system=system), COLOURS[system]
+        if not runs:
+            continue
         rates = sorted({run["rate"] for run in runs})
         medians = [statistics.median(run["txn_p99_ms"] for run in runs if run["rate"] == rate) for rate in rates]
-        axes.plot(rates, medians, color=colour, label=LABELS[system])
-        axes.scatter([run["rate"] for run in runs], [run["txn_p99_ms"] for run in runs], color=colour, s=16)
+        axes.plot(rates, medians, color=colour, linestyle=line, label=f"{LABELS[system]}, {generator}")
+        axes.scatter([run["rate"] for run in runs], [run["txn_p99_ms"] for run in runs], color=colour, s=16, marker=marker)
     _latency_axis(axes)
     axes.set(xlabel="Writes a second offered, each with a read", xlim=(0, None))
     axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
     axes.set_title("Each dot is a run, and lines join medians. A round stops at its first miss.", loc="left", size=10)
-    figure.legend(frameon=False, loc="outside lower center", ncols=3)
+    figure.legend(frameon=False, loc="outside lower center", ncols=2)
     return figure
 
 
