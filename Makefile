@@ -1,14 +1,21 @@
 # Each target installs what it lacks, beyond Rust, Python and a C++ compiler.
 
 CARGO := scripts/cargo
+PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
 .PHONY: build demo test lint test-rust test-drivers test-pymongo-suite fuzz differential drill bench build-tools test-tools bench-tools
 .NOTPARALLEL:
+.DELETE_ON_ERROR:
 
 # Naming the package keeps the simulator's `sabotage` feature out: Cargo merges the features of all that it builds.
-build: build-tools
-	$(CARGO) build --locked --release --package waybill
+build: build-tools $(PROFILE)
+	RUSTFLAGS="$$RUSTFLAGS -Cprofile-use=$(PROFILE) -Cllvm-args=-no-pgo-warn-mismatch" \
+	    $(CARGO) build --locked --release --package waybill
+
+# The compiler optimises for the branches that are common under load. scripts/record-profile finds them.
+$(PROFILE): crates/waybill/branches.profdata.gz
+	mkdir -p target && gzip -d <$< >$@
 
 demo: build
 	$(WAYBILL) demo

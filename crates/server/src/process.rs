@@ -109,7 +109,19 @@ pub(crate) fn on_termination(stop: impl FnOnce(i32) + Send + 'static) -> io::Res
 
 /// Ends the process without running the destructors of C++ statics, which RocksDB's threads may be using.
 pub(crate) fn exit(code: i32) -> ! {
+    #[cfg(recording_profile)]
+    save_profile();
     signal_hook::low_level::exit(code)
+}
+
+/// For `scripts/record-profile`. The compiler's runtime would do this in one of the destructors that `exit` skips.
+#[cfg(recording_profile)]
+#[allow(unsafe_code)]
+fn save_profile() {
+    unsafe extern "C" {
+        safe fn __llvm_profile_write_file() -> i32;
+    }
+    __llvm_profile_write_file();
 }
 
 pub(crate) fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
