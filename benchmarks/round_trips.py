@@ -1,7 +1,7 @@
-"""Puts the members of each group a millisecond's round trip apart, on kernels that have no netem.
+"""Puts the members of each group, and the routers if asked, a millisecond's round trip apart, on kernels that have no netem.
 
 The chaos drill's delay is meant to jitter and reorder, and has one thread for all traffic. This uses its tap device,
-but keeps packets in order and gives each group a process of its own. A probe measures the real round trip under load.
+but keeps packets in order and gives each path a process of its own. A probe measures the real round trip under load.
 """
 
 import collections
@@ -23,19 +23,21 @@ HOLD_S = 0.00042
 
 
 @contextlib.contextmanager
-def one_millisecond_apart(cluster: Cluster) -> Iterator[list[float]]:
+def one_millisecond_apart(cluster: Cluster, with_routers: bool = False) -> Iterator[list[float]]:
     """Yields a list that fills with round trips measured between two members' addresses, in milliseconds."""
-    nodes = [process for process in cluster.status() if process.group]
+    nodes, routers, paths = [process for process in cluster.status() if process.group], cluster.routers(), []
+    for group in sorted({node.group for node in nodes}):
+        members = [node for node in nodes if node.group == group]
+        paths += [(members, members), *([(routers, members), (members, routers)] if with_routers else [])]
     with contextlib.ExitStack() as stack:
         rules = []
-        for group in sorted({node.group for node in nodes}):
-            members = [node for node in nodes if node.group == group]
+        for senders, receivers in paths:
             tap, name = stack.enter_context(tap_device())
             line = multiprocessing.get_context("fork").Process(target=_hold_and_return, args=(tap,), daemon=True)
             line.start()
             stack.callback(line.join)
             stack.callback(line.kill)
-            rules += [f'{match} fwd to "{name}"' for match in between(members, members, one_way=True)]
+            rules += [f'{match} fwd to "{name}"' for match in between(senders, receivers, one_way=True)]
         stack.enter_context(cluster.firewall.rules("netdev", 'ingress device "lo"', rules))
         yield stack.enter_context(_probing(*cluster.members("g0")[:2]))
 
