@@ -8,13 +8,15 @@
 //!   *convoy*. The longer they have waited, the longer the stretch. Every group draws the stretches alike, so a convoy that
 //!   has one document is also first in line for the next.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use waybill_protocol::{Change, Request, Statement, Timestamp, Write, WriteScope};
 
 use crate::increment::{Increment, Roles};
 
-const HEAD_START: Duration = Duration::from_millis(500);
+/// Within these, twice its age. If it were ever less than a stretch, it could lose to a convoy that was waiting for it.
+const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(4);
 /// Powers of two, so that a longer stretch is made of shorter ones.
 const STRETCH_MS_MIN: u64 = 128;
 const STRETCH_MS_MAX: u64 = 1024;
@@ -28,7 +30,7 @@ const STATEMENT_BYTES_MAX: usize = 4 << 10;
 pub(crate) fn rank(request: &Request, now: Timestamp) -> Timestamp {
     match request {
         Request::Write(Write { scope: WriteScope::Transaction { age, contended, .. }, .. }) => {
-            with_head_start(*age, *contended)
+            age.before(head_start(*age, *contended, now))
         }
         _ => in_stretch(now, STRETCH_MS_MIN),
     }
@@ -45,7 +47,7 @@ pub(crate) fn convoy(request: &Request, present: Timestamp, now: Timestamp) -> O
     let WriteScope::Transaction { age, contended, may_share: true, .. } = scope else { return None };
     let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;
     let stretch_ms = waited_ms.clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
-    let rank = with_head_start(in_stretch(*age, stretch_ms), *contended);
+    let rank = in_stretch(*age, stretch_ms).before(head_start(*age, *contended, now));
     let is_all_increments = || statements.iter().all(|statement| is_increment(statement, now));
     (rank < present && statements.len() <= STATEMENTS_MAX && is_all_increments()).then_some(rank)
 }
@@ -55,8 +57,9 @@ fn in_stretch(age: Timestamp, stretch_ms: u64) -> Timestamp {
     behind(Timestamp::from_unix(start), age.to_unix() - start)
 }
 
-fn with_head_start(age: Timestamp, contended: bool) -> Timestamp {
-    if contended { age.before(HEAD_START) } else { age }
+fn head_start(age: Timestamp, contended: bool, now: Timestamp) -> Duration {
+    let waited = now.to_unix().saturating_sub(age.to_unix());
+    if contended { (2 * waited).clamp(*HEAD_START.start(), *HEAD_START.end()) } else { Duration::ZERO }
 }
 
 fn is_increment(statement: &Statement, wall: Timestamp) -> bool {
