@@ -48,6 +48,7 @@ impl Shard {
             Some(vote) => return Ok(vote),
             None => {}
         }
+        self.release_provisional(attempt);
         let grounds = match self.await_followed(store, attempt)? {
             true => self.grounds_to_refuse(store, seal)?,
             false => Some("it incremented a document behind a transaction whose outcome is overdue"),

@@ -35,6 +35,8 @@ pub(crate) struct ReadLocks {
     held: Vec<ReadLock>,
     /// Lost, and not taken again.
     lapsed: Vec<DocumentKey>,
+    /// Those of `held` that a read has taken while it waits for another of its documents.
+    provisional: Vec<DocumentKey>,
     /// The request that is waiting has waited long enough, and is to go on without its lock.
     pub(crate) forgo: bool,
 }
@@ -141,11 +143,41 @@ impl Shard {
         {
             return Ok(None);
         }
-        for (key, _) in &documents {
-            self.claim(context, key)?;
+        for (place, (key, _)) in documents.iter().enumerate() {
+            match self.claim(context, key) {
+                Err(Halt::Wait(wait)) => {
+                    documents[..place].iter().for_each(|(free, _)| self.hold_provisionally(attempt, free));
+                    return Err(wait.into());
+                }
+                claimed => claimed?,
+            };
         }
         let any_one = documents.first().filter(|_| limit == 1).map(|(key, _)| key);
         Ok(Some(Claimed { pin: search.point().or(any_one).map(|key| Pin(key.bytes().clone())), documents }))
+    }
+
+    /// While a read waits for another of its documents, since two busy ones are seldom free at the same moment.
+    fn hold_provisionally(&mut self, attempt: Attempt, key: &DocumentKey) {
+        let lock = LockKey::Document(key.clone());
+        if let Some(open) = self.open.get_mut(attempt)
+            && self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)
+        {
+            open.locks.push(lock);
+            open.read_locks.held.push(ReadLock { key: key.clone(), taken: self.now.instant, fought_over: false });
+            open.read_locks.provisional.push(key.clone());
+        }
+    }
+
+    /// Before any write or vote of the transaction. Those documents may have changed since its snapshot, and it must not
+    /// take its locks for proof that they have not. If it is the same read, nobody runs before that has taken them again.
+    pub(crate) fn release_provisional(&mut self, attempt: Attempt) {
+        let Some(open) = self.open.get_mut(attempt) else { return };
+        for key in std::mem::take(&mut open.read_locks.provisional) {
+            open.read_locks.held.retain(|held| held.key != key);
+            let lock = LockKey::Document(key);
+            open.locks.retain(|held| *held != lock);
+            self.locks.release(vec![lock], attempt);
+        }
     }
 
     fn holds_alone(&self, attempt: Attempt, key: &DocumentKey) -> bool {

@@ -207,6 +207,7 @@ impl Shard {
             // An older copy still: its router has had the answer and moved on.
             return repeat.ok_or_else(|| aborted("a statement arrived out of turn"));
         }
+        self.release_provisional(attempt);
         let routed = self.collections.routed(&self.overlay, write.collection);
         if routed.is_err() && self.open.get(attempt).is_some_and(|open| !open.partial.is_empty()) {
             self.abort_open(attempt, "a collection changed part-way through one of its writes");

@@ -186,3 +186,30 @@ fn a_drop_waits_for_leases_that_are_still_held_and_never_puts_the_clock_ahead() 
         assert!(primary.shard.cluster_time() <= primary.now.wall.after(std::time::Duration::from_millis(1)));
     }
 }
+
+#[test]
+fn a_read_of_two_documents_keeps_the_first_while_it_waits_for_the_second() {
+    for is_cancelled in [false, true] {
+        let mut primary = primary();
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": 2, "count": 0 })));
+        let [mut holder, mut reader, mut later] = [(); 3].map(|()| {
+            primary.pass(1);
+            primary.begin()
+        });
+        primary.write_in(&mut holder, delete(rawdoc! { "_id": 2 }));
+        let both = Target { query: query(rawdoc! { "_id": { "$in": [1, 2] } }), only: None };
+        let before_read = reader;
+        let read = primary.send_in(&mut reader, Change::Lock { target: both, limit: 2 }, true);
+        let write = primary.send_in(&mut later, recount(1), true);
+        primary.pass(20);
+        assert!(primary.answer(write).is_none());
+        if is_cancelled {
+            primary.tell(RouterMessage::Cancel { id: read });
+            primary.write_in(&mut { before_read }, Change::Insert(bytes(rawdoc! { "_id": 3 })));
+        } else {
+            primary.call(Request::Release { attempt: holder.participation.attempt, floor: holder.snapshot }).unwrap();
+            assert!(matches!(result(primary.await_answer(read)), StatementResult::Locked(_)));
+        }
+        assert_eq!(primary.answer(write).is_some(), is_cancelled);
+    }
+}
