@@ -85,6 +85,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [CPU per write: the request path](cpu-per-write.md)
 - [Room on a primary's thread, and cheaper backups](room-on-the-thread.md)
 - [What the safety fixes cost the main job](cost-of-safety.md)
+- [Where the 8% went, and six ways to a cheaper write](fewer-wake-ups.md)
 - [Past capacity, transactions go first](overload.md)
 - [Measuring side by side, and a queue that lost](side-by-side.md)
 - [Sixty groups: what broke](sixty-groups.md)

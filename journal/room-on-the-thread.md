@@ -43,4 +43,4 @@ logs with the backups' loops 84. Optimising from a profile might help with code 
 Runs of 12 s on 32 cores kept up with 21,000 writes a second, with a median of 10 ms. But their p99 was 135 to 1,081 ms at every
 rate from 12,000, and 573 and 643 before these changes. On 8 cores, such tails were in the first four seconds, while thousands of
 operations waited for the driver to open connections. `--connections 500` cut 963 ms to 169, and 750 to 373. Short runs from a small
-pool measure that start, and we have no figure for a warm one.
+pool measure that start. That option [turned out to do almost nothing](fewer-wake-ups.md#the-highest-rate-the-generator-was-the-limit).
