@@ -27,6 +27,10 @@ The first costs groups times handovers, and both grow with the cluster. So we co
 handovers, and a request names the latest version that concerns its group. Any other change ends the run, by doing nothing. The proofs
 stand, since a third group was always allowed to hear late. A stale router is still stopped by the donor, which it must ask for those keys.
 
+**One loop had relied on the old way**, and a driver's test found it by hanging. A write that takes a document to a new shard key runs again after a
+conflict, by the same route. If the new key's range had moved, the document's own group used to refuse that route next time. Now it never did.
+The loop now looks for a later route itself.
+
 With it went four smaller changes. A router gives a move's own router 100 ms to record a handover before it helps. A busy collection's
 handovers are half a second apart. Sessions count towards a group's pace, since a move may bring ten thousand. And a step of a copy no
 longer spoils the group's kept pages.

@@ -63,6 +63,12 @@ impl Routes {
         Some(route.clone())
     }
 
+    /// Whether this router has since learnt that some range has moved.
+    pub(crate) fn has_replaced(&self, route: &Route) -> bool {
+        let is_later = |cached: &Route| cached.entry().revision > route.entry().revision && !cached.places_like(route);
+        self.get(&route.entry().namespace).is_some_and(|cached| is_later(&cached))
+    }
+
     fn remove(&self, stale: &CollectionEntry) {
         let by_namespace = &mut self.cache.write().expect("another thread has panicked").by_namespace;
         if by_namespace.get(&stale.namespace).is_some_and(|(cached, _)| cached.entry().id == stale.id) {

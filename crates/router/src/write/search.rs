@@ -142,6 +142,8 @@ impl Operation {
                     }
                 }
                 Err(Fault::Moved) => return Err(Fault::Moved),
+                // A document's new key may be in a range that has moved, and its present group would never say so.
+                _ if worker.process().routes.has_replaced(route) => return Err(Fault::Moved),
                 _ => worker.sleep(Duration::from_micros(worker.random() % 1000) * tries.min(BACKOFF_STEPS_MAX)).await,
             }
             tries += 1;

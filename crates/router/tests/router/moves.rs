@@ -33,3 +33,14 @@ fn a_third_group_serves_routes_from_either_side_of_a_handover() {
     cluster.run(2, async |client| client.write(add(0, 5)).await).unwrap();
     assert_eq!(cluster.counts(), [5, 0, 2]);
 }
+
+#[test]
+fn a_stale_router_takes_a_document_from_a_third_group_into_a_range_that_has_moved() {
+    for multi in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        assert_eq!(cluster.counts(), [0, 0, 0]);
+        move_site(&mut cluster, 0, "g1");
+        let change = update(rawdoc! { "site": 2 }, rawdoc! { "$set": { "site": 0 } }, false, multi);
+        assert_eq!(cluster.run(2, async |client| client.write(change).await).unwrap().modified, 1);
+    }
+}
