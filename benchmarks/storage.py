@@ -27,10 +27,13 @@ MIB = 1 << 20
 def sample(processes):
     """Totals so far: CPU microseconds and bytes written for each kind of thread, and the largest node's memory."""
     cpu, written, resident = collections.Counter(), collections.Counter(), 0
+    loops = {}
     for process in processes:
         root = pathlib.Path(f"/proc/{process['pid']}")
         is_node = b"\0router\0" not in (root / "cmdline").read_bytes()
         resident = max(resident, is_node * int((root / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE"))
+        if process.get("state") == "primary":
+            loops[process["name"]] = int((root / "schedstat").read_text().split()[0]) / 1e6
         for task in (root / "task").iterdir():
             try:
                 role = ("primary" if process["state"] == "primary" else "backup") if is_node else "router"
@@ -39,15 +42,16 @@ def sample(processes):
                 written[kind] += int((task / "io").read_text().split()[3])
             except OSError:
                 pass  # The thread has ended.
-    return {"ms": time.time() * 1000, "cpu": cpu, "written": written, "resident": resident, "machine": machine()}
+    totals = {"cpu": cpu, "written": written, "resident": resident, "loop_ms": loops, "machine": machine()}
+    return {"ms": time.time() * 1000, **totals}
 
 
 def machine():
-    """Totals that tell a slower machine from a slower server: time stolen by its host, and its disk's writes."""
+    """Totals that tell a slower machine from a slower server: time stolen by its host, and its disk's work."""
     ticks = [int(word) for word in pathlib.Path("/proc/stat").read_text().split()[1:9]]
     totals = collections.Counter(stolen=ticks[7], busy=sum(ticks) - ticks[3] - ticks[4])
     for line in pathlib.Path("/proc/diskstats").read_text().splitlines():
-        totals.update(writes=int(line.split()[7]), write_ms=int(line.split()[10]))
+        totals.update(reads=int(line.split()[3]), writes=int(line.split()[7]), write_ms=int(line.split()[10]))
     return totals
 
 
@@ -103,7 +107,9 @@ def describe(report, samples, directory):
         first, last = (min(samples, key=lambda s: abs(s["ms"] - began - n * 60_000)) for n in (number, number + 1))
         used = last["machine"] - first["machine"]
         host = f"{used['stolen'] / used['busy']:.0%} stolen, {used['write_ms'] / max(used['writes'], 1):.2f} ms a disk write"
-        print(f"  minute {number + 1}: {cpu} us/write, {last['resident'] // MIB} MiB, p50/p99/p99.9 {tail}; {host}")
+        busiest = max(ms - first["loop_ms"][name] for name, ms in last["loop_ms"].items()) / (last["ms"] - first["ms"])
+        print(f"  minute {number + 1}: {cpu} us/write, {last['resident'] // MIB} MiB, p50/p99/p99.9 {tail};", end=" ")
+        print(f"the busiest primary's thread {busiest:.0%} busy; {host}, {used['reads'] // 60} disk reads a second")
 
     def upkeep_us(second):
         cpu = spent("cpu", second["unix_ms"], 1)
@@ -121,6 +127,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("waybill")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--groups", default="5")
     parser.add_argument("--port", default="7000")
     parser.add_argument("--beside", nargs="+", default=[], choices=["count", "filter", "export", "index", "insert"])
     parser.add_argument("--report", type=pathlib.Path, help="where to keep the JSON report")
@@ -133,7 +140,8 @@ def main():
             command = [args.waybill, "cluster", *words, "--dir", directory]
             return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
-        started = cluster("up", "--groups=5", "--detach", "--port", args.port, *(f"--set={s}" for s in args.set))
+        settings = (f"--set={setting}" for setting in args.set)
+        started = cluster("up", "--groups", args.groups, "--detach", "--port", args.port, *settings)
         try:
             uri = next(word for word in started.split() if word.startswith("mongodb://"))
             processes = json.loads(cluster("status", "--json"))["processes"]
