@@ -3,10 +3,12 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <system_error>
@@ -27,6 +29,26 @@ namespace {
 thread_local bool may_wait = true;
 thread_local bool has_missed = false;
 
+// A read that may not wait still starts the disk's, and so takes pages for it. Where memory is short and a flush is
+// being written out, the kernel then makes it sleep for 100 ms. So while misses are about, each read first asks.
+constexpr int kReadsAfterMiss = 1000;
+thread_local int reads_to_check = 0;
+
+// False also if the kernel cannot tell: `cachestat` came with Linux 6.5.
+bool LacksPages(int fd, uint64_t offset, size_t length) {
+  constexpr long kCachestat = 451;
+  static const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
+  uint64_t range[] = {offset, length}, counts[5];
+  uint64_t pages = (offset + length - 1) / page_bytes - offset / page_bytes + 1;
+  return length > 0 && syscall(kCachestat, fd, range, counts, 0) == 0 && counts[0] < pages;
+}
+
+IOStatus Miss() {
+  has_missed = true;
+  reads_to_check = kReadsAfterMiss;
+  return IOStatus::IOError("not in memory");
+}
+
 IOStatus Failure(const std::string& name) {
   int code = errno;
   std::string cause = std::generic_category().message(code);
@@ -41,6 +63,10 @@ class File : public FSRandomAccessFile {
   IOStatus Read(uint64_t offset, size_t length, const IOOptions&, Slice* result, char* scratch,
                 IODebugContext*) const override {
     *result = Slice(scratch, 0);
+    if (!may_wait && reads_to_check > 0) {
+      reads_to_check--;
+      if (LacksPages(fd_, offset, length)) return Miss();
+    }
     int flags = may_wait ? 0 : RWF_NOWAIT;
     size_t done = 0;
     while (done < length) {
@@ -54,8 +80,7 @@ class File : public FSRandomAccessFile {
       } else if (read == 0) {
         break;
       } else if (flags != 0 && errno == EAGAIN) {
-        has_missed = true;
-        return IOStatus::IOError("not in memory");
+        return Miss();
       } else if (errno != EINTR) {
         return Failure(name_);
       }
