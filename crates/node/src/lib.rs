@@ -138,6 +138,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         self.with_primary(|primary, replica| primary.shard.handle_message(replica.store(), now, link, message));
     }
 
+    /// Adds the keys of documents that this message is likely to read, for a store that can begin on them meanwhile.
+    pub fn foresee(&self, message: &RouterMessage, documents: &mut Vec<Vec<u8>>) {
+        if let (Some(primary), RouterMessage::Request { request, .. }) = (&self.primary, message) {
+            primary.shard.foresee(request, documents);
+        }
+    }
+
     pub fn handle_link_closed(&mut self, now: Now, link: LinkId) {
         self.links.remove(&link);
         self.to_tell.remove(&link);

@@ -13,6 +13,7 @@ mod given_up;
 mod no_wait;
 mod options;
 mod prefetcher;
+mod read_ahead;
 mod reader;
 mod rows;
 mod store;

@@ -5,6 +5,7 @@ use waybill_storage::{Rows, Scan, Store, StoreError, Table};
 
 use crate::database::Database;
 use crate::no_wait::Reach;
+use crate::read_ahead::ReadAhead;
 use crate::rows::{self, RocksRows};
 use crate::store_error;
 use crate::versions::Versions;
@@ -14,7 +15,7 @@ pub(crate) struct Reader<'a> {
     pub database: &'a Database,
     pub reach: Reach,
     /// Only on the node's own thread.
-    pub versions: Option<&'a Versions>,
+    pub versions: Option<(&'a Versions, &'a ReadAhead)>,
 }
 
 impl Store for Reader<'_> {
@@ -24,7 +25,10 @@ impl Store for Reader<'_> {
 
     fn scan<'a>(&'a self, scan: Scan<'_>) -> Box<dyn Rows + 'a> {
         match self.versions.filter(|_| scan.one_document && !scan.reverse) {
-            Some(versions) => Box::new(versions.scan(self.reach, scan)),
+            Some((versions, ahead)) => match ahead.take(scan) {
+                Some(rows) => Box::new(rows),
+                None => Box::new(versions.scan(self.reach, scan)),
+            },
             None => Box::new(RocksRows::open(*self, scan)),
         }
     }

@@ -13,6 +13,7 @@ use crate::database::Database;
 use crate::directories::{self, Directories};
 use crate::no_wait::Reach;
 use crate::prefetcher::Prefetcher;
+use crate::read_ahead::ReadAhead;
 use crate::reader::Reader;
 use crate::rows::RocksRows;
 use crate::upkeep::{Chore, Upkeep};
@@ -33,6 +34,7 @@ struct Open {
     upkeep: Upkeep,
     prefetcher: Prefetcher,
     versions: Versions,
+    ahead: ReadAhead,
     database: Arc<Database>,
     checkpoint: Option<Checkpoint>,
 }
@@ -63,6 +65,19 @@ impl RocksStore {
             Ok(open) => open.prefetcher.send(misses, Box::new(done)),
             Err(_) => done(),
         }
+    }
+
+    /// Has another thread read these documents' latest rows, for `cached` to hand out once each. They are kept until the
+    /// next write is reported as applied.
+    pub fn read_ahead(&mut self, documents: Vec<Vec<u8>>) {
+        if let Ok(open) = &mut self.open {
+            open.ahead.want(documents);
+        }
+    }
+
+    /// How many of those are waiting to be handed out.
+    pub fn documents_read_ahead(&self) -> usize {
+        self.open.as_ref().map_or(0, |open| open.ahead.ready())
     }
 
     /// Compacts everything now, and waits for it. Ordinary running never needs this.
@@ -111,7 +126,8 @@ impl Open {
         let database = Arc::new(Database::open(path, budget)?);
         let (writer, upkeep) = (Writer::start(database.clone())?, Upkeep::start(database.clone())?);
         let (prefetcher, versions) = (Prefetcher::new(database.clone()), Versions::new(database.clone()));
-        Ok(Self { writer, upkeep, prefetcher, versions, database, checkpoint: None })
+        let ahead = ReadAhead::new(database.clone());
+        Ok(Self { writer, upkeep, prefetcher, versions, ahead, database, checkpoint: None })
     }
 }
 
@@ -128,8 +144,8 @@ impl Store for RocksStore {
     }
 
     fn cached(&self) -> Option<Box<dyn Store + '_>> {
-        let Open { database, versions, .. } = self.open.as_ref().ok()?;
-        Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some(versions) }))
+        let Open { database, versions, ahead, .. } = self.open.as_ref().ok()?;
+        Some(Box::new(Reader { database, reach: Reach::Memory, versions: Some((versions, ahead)) }))
     }
 
     fn holds_at_least(&self, scan: Scan<'_>, rows: u32) -> Result<bool, StoreError> {
@@ -154,7 +170,10 @@ impl ReplicaStore for RocksStore {
     }
 
     fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
-        self.open.as_ref().map_or_else(|error| Some(Err(error.clone())), |open| open.writer.take_result())
+        match &self.open {
+            Ok(open) => open.writer.take_result().inspect(|_| open.ahead.forget()),
+            Err(error) => Some(Err(error.clone())),
+        }
     }
 
     fn persisted(&self) -> Result<LogIndex, StoreError> {

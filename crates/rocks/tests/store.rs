@@ -14,7 +14,7 @@ use waybill_protocol::{LogIndex, Term, Timestamp};
 use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{
     Batch, CheckpointFile, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Miss, Mutation, ReplicaStore, Scan,
-    Store, StoreError, Table, VersionKind, version_key,
+    Store, StoreError, Table, VersionKind, version_key, versions_end,
 };
 
 const DOCUMENTS: u32 = 3000;
@@ -272,6 +272,39 @@ fn scans_of_one_document_from_memory_see_every_write_and_survive_misses() {
                 let found = rows(&*cached, scan);
                 let found = if matches!(found, Err(StoreError::Miss)) { rows(&store, scan) } else { found };
                 assert!(found.unwrap() == rows(&model, scan).unwrap(), "{scan:?} after {index}");
+            }
+        }
+    }
+}
+
+#[test]
+fn rows_that_were_read_ahead_are_right_or_a_miss_and_never_outlive_a_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut store, mut model) = (open(directory.path()), MemoryStore::default());
+    let documents: Vec<_> = (0..200).map(document).collect();
+    for index in 1..=300 {
+        store.read_ahead(documents.clone());
+        // The others race with the write, or follow it.
+        if index % 3 == 0 {
+            eventually(|| (store.documents_read_ahead() > 0).then_some(()));
+        }
+        fill(&mut store, index);
+        model.apply_entry(&entry(index)).unwrap();
+        if index % 3 == 1 {
+            store.read_ahead(documents.clone());
+            eventually(|| (store.documents_read_ahead() > 0).then_some(()));
+        }
+        let cached = store.cached().unwrap();
+        for key in &documents {
+            let (start, end) = (version_key(key, Timestamp::MAX, VersionKind::Whole), versions_end(key));
+            let scan = Scan { start: &start, end: &end, one_document: true, ..whole(Table::Documents) };
+            let (mut found, mut expected) = (cached.scan(scan), model.scan(scan));
+            while let Ok(has_row) = found.advance() {
+                assert_eq!(has_row, expected.advance().unwrap(), "{scan:?} after {index}");
+                if !has_row {
+                    break;
+                }
+                assert!((found.key(), found.value()) == (expected.key(), expected.value()), "{scan:?} after {index}");
             }
         }
     }

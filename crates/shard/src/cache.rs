@@ -34,6 +34,11 @@ impl<K: Hash + Eq, V> Cache<K, V> {
         Self { slots: LruCache::with_hasher(usize::MAX, FxBuildHasher), bytes: 0, bytes_max }
     }
 
+    /// Does not count as a use.
+    pub(crate) fn contains(&self, key: &K) -> bool {
+        self.slots.contains_key(key)
+    }
+
     pub(crate) fn get(&mut self, key: &K) -> Option<&V> {
         self.get_mut(key).map(|value| &*value)
     }

@@ -37,6 +37,10 @@ impl Documents {
         Self { latest: Cache::new(cache_bytes), holders: Holders::new() }
     }
 
+    pub(crate) fn is_cached(&self, key: &DocumentKey) -> bool {
+        self.latest.contains(key)
+    }
+
     /// The latest version, if that needs no reading. It is only for deciding what to wait for.
     pub(crate) fn peek(&mut self, key: &DocumentKey) -> Option<&Document> {
         self.latest.get(key)?.body.as_ref()

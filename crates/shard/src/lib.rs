@@ -26,6 +26,7 @@ mod effort;
 mod entries;
 mod escrow;
 mod filters;
+mod foresight;
 mod format_samples;
 mod global;
 mod halt;

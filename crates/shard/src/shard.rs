@@ -260,6 +260,11 @@ impl Shard {
         self.run_woken(store)
     }
 
+    /// Adds the keys of documents that this request is likely to read from the store.
+    pub fn foresee(&self, request: &Request, documents: &mut Vec<Vec<u8>>) {
+        crate::foresight::note_uncached(&self.documents, request, documents);
+    }
+
     pub fn handle_link_closed(&mut self, store: &dyn Store, now: Now, link: LinkId) -> Result<(), StoreError> {
         self.now = now;
         self.routers.close(link);

@@ -19,6 +19,10 @@ use crate::process::Clocks;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// A turn's first requests would have run before another thread could read for them.
+const READ_AHEAD_AFTER: usize = 4;
+/// Fewer are not worth waking it for.
+const READ_AHEAD_DOCUMENTS_MIN: usize = 2;
 
 pub(super) struct EventLoop {
     pub core: Core,
@@ -63,6 +67,7 @@ impl EventLoop {
             self.note(instant, &events);
             self.read_mail(now);
             self.read_links(instant, &mut scratch, &mut arrivals);
+            self.read_ahead(&arrivals);
             self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {
@@ -156,6 +161,18 @@ impl EventLoop {
             }
             Ok(())
         });
+    }
+
+    fn read_ahead(&mut self, arrivals: &[Arrival]) {
+        let mut documents = Vec::new();
+        for arrival in arrivals.iter().skip(READ_AHEAD_AFTER) {
+            if let Arrival::FromRouter(_, message) = arrival {
+                self.core.foresee(message, &mut documents);
+            }
+        }
+        if documents.len() >= READ_AHEAD_DOCUMENTS_MIN {
+            self.core.store_mut().read_ahead(documents);
+        }
     }
 
     fn deliver(&mut self, now: Now, arrivals: &mut Vec<Arrival>) {
