@@ -1,7 +1,7 @@
 //! What a move costs those who have no part in it.
 
 use bson::rawdoc;
-use waybill_protocol::{GroupId, Request};
+use waybill_protocol::{GroupId, Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -43,4 +43,38 @@ fn a_stale_router_takes_a_document_from_a_third_group_into_a_range_that_has_move
         let change = update(rawdoc! { "site": 2 }, rawdoc! { "$set": { "site": 0 } }, false, multi);
         assert_eq!(cluster.run(2, async |client| client.write(change).await).unwrap().modified, 1);
     }
+}
+
+#[test]
+fn moves_that_run_together_copy_other_collections_sessions_once() {
+    const SESSIONS: u32 = 600;
+    let mut cluster = Cluster::with_stock();
+    let names: Vec<_> = (0..8).map(|number| format!("small.c{number}")).collect();
+    let start_move = |cluster: &mut Cluster, name: String, to: &'static str| {
+        cluster.start(0, async move |client| client.begin().await?.move_range(&name, RangeChoice::Everything, to).await)
+    };
+    for name in names.clone() {
+        let created = name.clone();
+        cluster.run(0, async move |client| client.begin().await?.create_collection(&created).await).unwrap();
+        let moving = start_move(&mut cluster, name, "g0");
+        cluster.finish(moving).unwrap();
+    }
+    // The new primary does not know what its predecessor sent.
+    cluster.elect(G0);
+    for session in 0..SESSIONS {
+        cluster.run(0, async move |client| client.retryable(id(session)).write(add(0, 1)).await).unwrap();
+    }
+
+    cluster.requests.clear();
+    let moving: Vec<_> = names.into_iter().map(|name| start_move(&mut cluster, name, "g1")).collect();
+    moving.into_iter().for_each(|moving| cluster.finish(moving).unwrap());
+    let sessions = requests_to(&cluster, G1).into_iter().map(|request| match request {
+        Request::Transfer(transfer) => match &**transfer {
+            Transfer::Import { parcel, .. } => parcel.sessions.len() as u32,
+            _ => 0,
+        },
+        _ => 0,
+    });
+    let sessions: u32 = sessions.sum();
+    assert!((SESSIONS..2 * SESSIONS).contains(&sessions), "{sessions}");
 }

@@ -4,8 +4,8 @@
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Backlog, CollectionId, Document, GroupId, KeySpan, Leg, Parcel, RouterId, Rule, SessionId, Step, Timestamp,
-    Transferred,
+    Backlog, CollectionId, Document, GroupId, KeySpan, Leg, NameHash, Parcel, RouterId, Rule, SessionId, Step,
+    Timestamp, Transferred,
 };
 use waybill_storage::Store;
 
@@ -36,6 +36,11 @@ impl Shard {
         recipient: GroupId,
     ) -> Result<Transferred> {
         let (collection, name, now) = (self.moving(leg)?, (leg.collection, leg.of), self.now.instant);
+        // One copy of all the sessions serves the moves that follow it. A copy for each of those beside it would be waste.
+        let others = self.moves.outbound.iter().filter(|(other, _)| **other != name);
+        let mut carriers = others.filter_map(|(_, outbound)| outbound.carrier.as_ref());
+        let are_on_their_way = carriers.any(|it| it.recipient == recipient && it.only_under.is_none());
+        let only_under = are_on_their_way.then(|| NameHash::of(&collection.definition.namespace));
         let outbound = self.moves.outbound.entry(name).or_insert_with(|| {
             Outbound::begin(&mut self.overlay, name, keys.clone(), Walk::over(&collection, keys), now)
         });
@@ -44,7 +49,7 @@ impl Shard {
             Some(carrier) if carrier.leg == leg.number => carrier.asked_at = now,
             _ => {
                 let sessions = self.sessions.passed_on.begin(recipient);
-                outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, sessions, now)));
+                outbound.change_carrier(Some(Carrier::new(leg.number, mover, recipient, sessions, only_under, now)));
             }
         }
         Ok(Transferred::Offered(self.term))
@@ -193,7 +198,7 @@ impl Shard {
         parcel: &mut Parcel,
     ) -> Result<()> {
         if let Some(from) = carrier.next_session {
-            let page = self.session_page(store, from, None)?;
+            let page = self.session_page(store, from, carrier.only_under)?;
             (parcel.sessions, carrier.next_session) = (page.sessions, page.next);
             return Ok(());
         }

@@ -105,7 +105,8 @@ impl Shard {
         let Some(carrier) = outbound.carrier.as_ref().filter(|it| is_sent && it.parcels == step.sequence) else {
             return Ok(None);
         };
-        let (keys, recipient, offered_at) = (outbound.keys().clone(), carrier.recipient, carrier.offered_at);
+        let all_sessions_sent = carrier.only_under.is_none().then_some((carrier.recipient, carrier.offered_at));
+        let keys = outbound.keys().clone();
         if !self.holders(store, &collection, &keys)?.is_empty() {
             return Ok(None);
         }
@@ -115,7 +116,9 @@ impl Shard {
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;
         self.change_custody(next.id, |custody| custody.sweeps.push(Sweep::new(&collection, keys, bytes)));
-        self.sessions.passed_on.note_sent(recipient, offered_at);
+        if let Some((recipient, offered_at)) = all_sessions_sent {
+            self.sessions.passed_on.note_sent(recipient, offered_at);
+        }
         self.counters.ranges_handed_over += 1;
         Ok(Some(self.placement(next)))
     }

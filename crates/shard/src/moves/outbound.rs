@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    Backlog, CollectionId, GroupId, Instant, KeySpan, MoveId, RouterId, Rule, Sending, SessionCursor, SessionId,
-    Transferred, encode,
+    Backlog, CollectionId, GroupId, Instant, KeySpan, MoveId, NameHash, RouterId, Rule, Sending, SessionCursor,
+    SessionId, Transferred, encode,
 };
 use waybill_storage::{Mutation, Scan, Store, StoreError, Table};
 
@@ -56,7 +56,7 @@ struct InFlight {
     first_pass: Option<Option<Walk>>,
 }
 
-/// One leg, as this primary has seen it. Sessions are few beside documents, so each leg sends them afresh.
+/// One leg, as this primary has seen it. Each leg sends sessions afresh.
 pub(super) struct Carrier {
     pub(super) leg: u32,
     mover: RouterId,
@@ -68,18 +68,21 @@ pub(super) struct Carrier {
     pub(super) last: Option<Transferred>,
     /// Where the pass over the live sessions has got to, until it is over.
     pub(super) next_session: Option<SessionCursor>,
+    /// That pass takes only the sessions that have written under this name. They are enough for this move, but spare no later one its own.
+    pub(super) only_under: Option<NameHash>,
     pub(super) changed_sessions: BTreeSet<SessionId>,
     /// The rest of a changed session whose receipts did not fit in the last parcel.
     pub(super) unfinished_session: Option<SessionCursor>,
 }
 
 impl Carrier {
-    /// `news` is the sessions that the recipient lacks, if that is known.
+    /// `news` is the sessions that the recipient lacks, if that is known. If not, `only_under` may narrow the pass.
     pub(super) fn new(
         leg: u32,
         mover: RouterId,
         recipient: GroupId,
         (offered_at, news): (ChangeCount, Option<BTreeSet<SessionId>>),
+        only_under: Option<NameHash>,
         now: Instant,
     ) -> Self {
         Self {
@@ -91,6 +94,7 @@ impl Carrier {
             parcels: 0,
             last: None,
             next_session: news.is_none().then_some(SessionCursor::FIRST),
+            only_under: only_under.filter(|_| news.is_none()),
             changed_sessions: news.unwrap_or_default(),
             unfinished_session: None,
         }
