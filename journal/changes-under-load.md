@@ -21,7 +21,7 @@ is part of the hash. A session that has used hundreds of names matches everythin
 
 The group still reads each live session's row, 2,000 at a time, but copies only the matches. Groups that must be asked are
 asked at once. In `a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it`, 300 sessions are live, and sharding
-another collection, dropping it and sharding it again copies fewer than ten. Range moves still send every session that is news
+another collection, dropping it and sharding it again copies fewer than ten. Range moves mostly send every session that is news
 to their recipient, since one copy then serves all the collections that follow.
 
 With 60 groups on one overloaded machine, at 500 writes a second, a drop and `shardCollection` together took 0.2 to 0.7 s. [Later runs](growing-at-the-peak.md#changing-another-collection)

@@ -77,3 +77,16 @@ start again. And the pace is a setting, which does not follow how busy a group i
 
 During those runs a client sharded a new collection, indexed it and dropped it, 50 times in all. `shardCollection` took 0.05 to 0.16 s,
 `createIndexes` 0.07 to 0.19 and `drop` 0.02 to 0.05, on 13 groups at the peak's load each and on 66 in the middle of a drain.
+
+## Checks, and a drain that we had slowed
+
+19,000 simulator seeds passed, most of which move ranges. Then chaos seed 4004 **broke `recovers` again**: a drain took 171 s, of 150 allowed.
+Seed 4024 passed. For 110 s no move out of that group ended, even of an empty collection.
+
+The cause was charging for sessions. A primary remembers that a recipient has its sessions only once a move has ended, and forgets at an
+election. So nineteen moves that began together each sent every live session, which that drill makes by the ten thousand, and now they shared one
+pace. The waste was old, and had been hidden. Now one move sends them all, and those beside it send only the sessions that have
+[written under their collection's name](changes-under-load.md). In a test of eight moves, 4,824 sessions were sent before, and now under 1,200.
+
+On that build 7,500 more seeds passed, and each chaos seed was run once more, unchanged, on an 8-core virtual machine with no kind of fault skipped. Both were clean.
+The table above predates this change.
