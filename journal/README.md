@@ -96,6 +96,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Model checking](model-checking.md)
 - [Fuzzing](fuzzing.md)
 - [The drills](drills.md)
+- [Failures at the full peak](failures-at-the-peak.md)
 - [The black-box check](black-box-check.md)
 - [Checking shared increments](checking-shared-increments.md)
 - [Checking global indexes, joins, `$out`, expiry and restores](checking-global-indexes.md)

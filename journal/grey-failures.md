@@ -34,7 +34,7 @@ after 1.9 to 2.0 s, the slowest write took 2.8 s, and none failed.
 ## Slow members
 
 **Disks.** Time spent in slow syncs was reset by any quick one. It now drains by degrees, a member is slow from one second until
-all has drained, and a primary goes at 2.5. While its own sync is late it sends entries to both backups at once, since a commit
+all has drained, and a primary goes at 2.5 ([now 2](failures-at-the-peak.md)). While its own sync is late it sends entries to both backups at once, since a commit
 then needs both.
 
 **Links and processors.** A primary times an echo from each backup at every heartbeat. If both are late, it cannot tell its own

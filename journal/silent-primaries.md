@@ -47,6 +47,7 @@ restarted, and spoke 400 ms later, then made it more patient, and 4 of 100 simul
 the present primary counts, and one that was given up on.
 
 **The price of the watchdog's word.** In that run one group wrote nothing for 1.0 s with no fault of ours, no slow sync and no
-election, like [two gaps at sixty groups](../docs/scale.md#faults). Its reads stopped too, and no backup stood, which fits a
+election, like two gaps at sixty groups. Its reads stopped too, and no backup stood, which fits a
 thread that was held up in a process that was not. Nothing recorded why, so the watchdog now logs the thread's state after
-half a second, and a stalled sync is logged too. **Those three gaps are still unexplained.**
+half a second, and a stalled sync is logged too. **Those three gaps are still unexplained**, though
+[longer runs at the full peak](failures-at-the-peak.md#gaps-with-no-fault) had none.
