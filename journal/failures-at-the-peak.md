@@ -42,7 +42,7 @@ of some machine, and it was usually the busiest item's generator that fell behin
 
 ## What is still missed
 
-**A silent primary costs 0.6 to 0.7 s.** The successor is elected after 0.4 s and opens its shard in a millisecond. In five of six trials its thread then spent 90 to 140 ms in one or two turns, on
+**A silent primary costs 0.6 to 0.7 s.** The successor is elected after 0.4 s and opens its shard in a millisecond. In five of six trials its thread then spent 100 to 170 ms in one or two turns, on
 the first of some 1,400 waiting requests.
 
 - We guessed that 48 router threads each resending 64 requests at once was too much. Resending four at once changed nothing: 0.63 to 0.68 s, against 0.58 to 0.75.
