@@ -56,7 +56,10 @@ impl CollectionEntry {
         let mut keepers = self.layout.groups();
         keepers.retain(|group| circumstances.staying.contains(group));
         let is_sound = |it: &Generation| {
-            keepers.len() < 2 * keepers_of([it].into_iter()).len()
+            let present = keepers_of([it].into_iter()).len();
+            // With only two keepers, two groups could hold up the writes of a third.
+            keepers.len() < 2 * present
+                && present >= keepers.len().min(3)
                 && !circumstances.worn.contains(&it.definition.generation)
         };
         let suits =

@@ -195,3 +195,28 @@ fn a_fill_whose_router_died_goes_on_from_where_it_was() {
     let found = cluster.run(2, async |client| client.find(find(rawdoc! { "customer": 999 })).await).unwrap();
     assert_eq!((found.len(), cluster.worker(2).router().stats().reads_narrowed), (1, 1));
 }
+
+#[test]
+fn an_index_that_began_in_two_groups_gains_its_third_keeper() {
+    let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_millis(200)));
+    let site = |site: i32| bytes(rawdoc! { "site": site });
+    cluster.run(0, async move |client| client.begin().await?.shard_collection(STOCK, site(1), false).await).unwrap();
+    for (at, to) in [(0, "g0"), (1, "g1"), (2, "g2")] {
+        if at == 2 {
+            create_index(&mut cluster, rawdoc! { "customer": 1 });
+        }
+        if at > 0 {
+            cluster.run(0, async move |client| client.begin().await?.split(STOCK, site(at)).await).unwrap();
+        }
+        let range = RangeChoice::Holding(site(at));
+        cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+    }
+    cluster.pass(5000);
+    cluster.run(0, async |client| client.find(find(rawdoc! {})).await).unwrap();
+
+    [G0, G1].into_iter().for_each(|group| cluster.lose_primary(group));
+    let written = cluster.start(0, async |client| client.write(insert(rawdoc! { "site": 2, "customer": 1 })).await);
+    cluster.pass(1000);
+    assert!(written.is_done());
+    cluster.finish(written).unwrap();
+}
