@@ -42,7 +42,7 @@ on that code with every fix, which found nothing. Edges are those of the 20 minu
 | Log recovery | `log` | 2,500,000 | 21 | 3,210,000 | 1,649 | 0 |
 | | `restart` | 151,000 | 41 | 166,000 | 29,776 | 0 |
 
-`messages` was still finding something every few minutes when it stopped, so a longer run will probably find more. Each of
+`messages` was still finding something every few minutes when it stopped, and longer runs did find more. Each of
 the seven was run again on the code that it was found on, plus its fix.
 
 ## What it found
@@ -75,6 +75,32 @@ with one byte added, and so no longer decoded. The mark is now a field.
 A first version of the cluster targets ended a run as soon as two members applied different entries. That kept a forged entry
 from being read by a primary, which was the point of forging it.
 
+A run of 42 minutes on `ecd6e18` found one more. A forged catalog record gave a move a number above any that a group will decode, and
+the router passed it on. Routers now refuse such a record.
+
+A run of 23 minutes on `fb8c88d` found another, again in `messages`. Forged entries left a member with two prepare records that held one
+lock, and it panicked as it became primary. That now counts as damage. We read the cores' other assertions for what a stored row could
+break, and found one: a prepared increment that cannot apply to its document. It counts as damage too, and ordinary tests stand for both.
+
+## A clean hour
+
+Every target then ran for an hour on `43b7b1c`, going on from those 23 minutes' corpus, and found nothing. Each had one core of a virtual machine, and `messages` had three.
+
+| Target | Executions | Edges |
+|---|--:|--:|
+| `wire` | 25,051,232 | 11,355 |
+| `commands` | 482,627 | 47,544 |
+| `bson` | 2,847,337 | 15,221 |
+| `query` | 10,367,743 | 15,346 |
+| `inflated` | 83,869 | 14,918 |
+| `regex` | 126,743 | 2,335 |
+| `messages` | 987,105 | 64,560 |
+| `log` | 15,782,865 | 1,716 |
+| `restart` | 190,895 | 37,911 |
+
+The code went on changing meanwhile. `messages` and `commands` also ran for about a quarter of an hour on each of `0e3a5d6` and `154fefa`, the second time with
+`log` and `restart`, and found nothing.
+
 ## What is left
 
 - A lie from a process that holds a member's key is still believed if it is well formed. It can give wrong answers, and it
@@ -84,6 +110,3 @@ from being read by a primary, which was the point of forging it.
   the group can stop serving. No request was found that could write one.
 - Sockets, TLS, HTTP and RocksDB are outside the cores, and are not fuzzed. Nor is `commands` run with a login required.
 - Inputs are at most 4 KiB, and only `inflated` and `regex` enlarge them. `tests/test_limits.py` covers size.
-
-The latest run, of 42 minutes on `ecd6e18`, found one thing, in `messages`. A forged catalog record gave a move a number above
-any that a group will decode, and the router passed it on. Routers now refuse such a record. No clean hour has followed that fix yet.
