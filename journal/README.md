@@ -25,6 +25,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Locking at the first read, and updates that need no round trip](deferred-writes.md)
 - [Leases on locks](leases.md)
 - [The busiest item: who goes first, and who need not wait](busiest-item.md)
+- [Next in line: notices, ranks, and what still limits the busiest item](next-in-line.md)
 - [A fresh read across groups in one round](fresh-reads.md)
 - [Reads without the shard key](reads-without-the-shard-key.md)
 - [Global indexes that only choose groups](global-indexes.md)

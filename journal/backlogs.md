@@ -49,5 +49,7 @@ thousands of waiting requests. Every round trip of the transaction that holds th
 slows its own cure. We made sweeps rarer under a backlog, and repeated stalls less; the last two runs were no better, so that was not
 kept. We would next give these routers a second thread, and then keep waiting requests in order of when they are due.
 
+[Later work](next-in-line.md) kept the rarer sweeps after all, and formed convoys without waiting for a backlog.
+
 Two other runs were spoilt, and are left out. The load generator of the first outlived its cluster and went on with the same
 database's name in the second's, so each saw the other's writes and the first reported wrong answers.

@@ -9,6 +9,8 @@ through the real cores in simulated time. Unless it says otherwise, this page ha
 run of 8 or 10 s each. "Passes" is the rate under a backlog, with 450 offered. That is what matters, since any stall makes a backlog,
 and an item that is calm at 300 may never catch up at 200.
 
+These moves lacked the Go job's `findOneAndUpdate`, so the rates are too high: see [the next page](next-in-line.md).
+
 | Each row adds to those above | Passes, moves/s | Reruns | p90 at 230 a second, ms |
 |---|--:|--:|--:|
 | Deferred writes and [leases](leases.md), with 378 offered | 216 | 70% | |

@@ -39,7 +39,7 @@ answer, and a commit of two round trips.
 - **Answering inserts or blind updates early.** Only the group knows about a duplicate key, or whether anything matches.
 
 An update goes the usual way if it could fail or needs more than its own document: a change to a shard key or to a key of a
-unique or global index, a validator's refusal, a sort, a filter that could match several. So does every update of a rerun,
+unique or global index, a validator's refusal, a sort, a filter that could match several. So does every update of a second rerun,
 in case that list has a hole: the client then gets the real error, and not an abort for ever.
 
 **Wrong first.** A group counted deferred writes towards its turn. With the simulator's smallest turns, a request applied

@@ -49,7 +49,7 @@ We did not try the second without the first. The hubs' threads are still up to 9
 
 **Eight is a guess, and too few where transactions are slow.** In [a later run](wide-at-the-peak.md) three or four overloaded routers took
 hundreds of milliseconds for a move, and their p99 rose in steps of 30 s, which is the longest wait at the turnstile. So there it let
-fewer through than were losing. The limit should grow while reruns succeed, and shrink when they lose again.
+fewer through than were losing. The limit [now adapts](next-in-line.md#the-turnstile-and-the-sweep).
 
 ## Turning requests away was a load of its own
 
