@@ -39,7 +39,8 @@ def main() -> None:
     args = parser.parse_args()
     for driver in args.drivers:
         for busiest in args.busiest:
-            figures = run(System("waybill", args.port, WAYBILL), Load(args.seconds, rate=args.rate, driver=driver), busiest)
+            load = Load(args.seconds, rate=args.rate, driver=driver)
+            figures = run(System("waybill", args.port, WAYBILL), load, busiest)
             print(driver, busiest, json.dumps(figures), flush=True)
 
 

@@ -1,4 +1,4 @@
-"""Puts the members of each group, and the routers if asked, a millisecond's round trip apart, on kernels that have no netem.
+"""Puts the members of each group, and the routers if asked, a millisecond's round trip apart, without netem.
 
 The chaos drill's delay is meant to jitter and reorder, and has one thread for all traffic. This uses its tap device,
 but keeps packets in order and gives each path a process of its own. A probe measures the real round trip under load.
