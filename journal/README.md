@@ -38,6 +38,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Changing a shard key](changing-a-shard-key.md)
 - [One `_id` in two groups](twins.md)
 - [Late copies of a retryable write](late-copies.md)
+- [A transaction run again under its old ID](reruns.md)
 - [Changing a collection beside unrelated traffic](changes-under-load.md)
 
 **Storage**

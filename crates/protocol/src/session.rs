@@ -14,13 +14,17 @@ pub struct LiveSession {
     pub used_at: Timestamp,
     pub receipts: Vec<(u32, StatementResult)>,
     pub names: NameFilter,
+    /// `highest` has committed, and has no receipts to show for it, as a transaction never has.
+    pub is_spent: bool,
+    /// The numbers from `highest` up that the group has refused.
+    pub refused: Vec<u64>,
 }
 
 /// Stands for a collection's `database.collection`, by which a late copy of a write would be routed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NameHash(u64);
 
-/// A Bloom filter of the names that a session has sent retryable writes to, so that a change to one collection need not
+/// A Bloom filter of the names that a session has written to, so that a change to one collection need not
 /// pass on the sessions of all the others. Each session sets different bits for a name, so a false match is one
 /// session's alone: about one in a thousand with five names, and one in twenty with twenty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -197,6 +197,11 @@ impl Collections {
         held.map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
     }
 
+    /// As `names_in`, for a collection that the session holds locks in, and so has not been renamed under it.
+    pub(crate) fn names_held(&self, id: CollectionId, session: SessionId) -> NameFilter {
+        self.known(id).map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
+    }
+
     /// Whether it is live, or has been dropped but its documents are still here.
     pub(crate) fn has_documents(&self, id: CollectionId) -> bool {
         self.live(id).is_some() || self.lingering.contains(id)

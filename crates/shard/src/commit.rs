@@ -161,8 +161,15 @@ impl Shard {
         {
             self.abort_open(attempt, reason);
         }
-        self.sessions.refuse(store, &mut self.overlay, id)?;
+        self.record_refusal(store, id)?;
         Ok(refused(reason))
+    }
+
+    fn record_refusal(&mut self, store: &dyn Store, id: TransactionId) -> Result<(), StoreError> {
+        if self.sessions.refuse(store, &mut self.overlay, id, self.timeline.clock())? {
+            self.note_refusal(id.session);
+        }
+        Ok(())
     }
 
     /// Returns whether this primary has a record of the attempt. If it has none, it may be one that was replaced before
@@ -208,7 +215,7 @@ impl Shard {
         match committed_at {
             Some(time) => self.carry_out(store, contents, time, Secrecy::Decided)?,
             None => {
-                self.sessions.refuse(store, &mut self.overlay, contents.id)?;
+                self.record_refusal(store, contents.id)?;
                 for key in &contents.shares {
                     self.escrow.withdraw(key, attempt);
                 }
@@ -226,6 +233,10 @@ impl Shard {
         time: Timestamp,
         secrecy: Secrecy,
     ) -> Result<(), StoreError> {
+        let session = contents.id.session;
+        let written = contents.edits.iter().map(|edit| &edit.stored.key).chain(&contents.shares);
+        let names = written.map(|key| self.collections.names_held(key.collection(), session));
+        let names = names.fold(NameFilter::default(), NameFilter::and);
         for edit in contents.edits {
             self.stage_edit(edit, time, secrecy);
         }
@@ -234,7 +245,8 @@ impl Shard {
                 self.stage_edit(edit, time, secrecy);
             }
         }
-        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), NameFilter::default(), time)?;
+        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), names, time)?;
+        self.note_commit(session);
         if let Some(Receipt { id, statement, result, collection }) = contents.receipt {
             self.note_receipt(collection.id, id.session);
             let names = self.collections.names_in(collection, id.session);

@@ -261,3 +261,8 @@ pub(crate) fn ledger(session: SessionId, block: u64) -> Vec<u8> {
 pub(crate) fn receipts(session: SessionId, row: u32) -> Vec<u8> {
     [b"r".as_slice(), &session.0, &row.to_be_bytes()].concat()
 }
+
+/// Which block a `ledger` key is of.
+pub(crate) fn block_of(key: &[u8]) -> Option<u64> {
+    key.last_chunk().copied().map(u64::from_be_bytes)
+}

@@ -65,7 +65,7 @@ impl Shard {
                 break;
             }
             let session = self.sessions.take(self.overlay.view(store), id)?;
-            let (summary, rest) = session.summary(from, &mut room);
+            let (summary, rest) = session.summary(self.overlay.view(store), from, &mut room)?;
             self.sessions.put_back(session);
             sessions.push(summary);
             if rest.is_some() {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId};
-use waybill_storage::{Store, StoreError};
+use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::cache::Cache;
 use crate::halt::{damaged, decode_row};
@@ -20,6 +20,8 @@ use crate::passed_on::PassedOn;
 use crate::receipts::ReceiptBytes;
 
 const BLOCK_NUMBERS: u64 = 512;
+/// How many of a session's refusals since its last commit are passed on to another group.
+const REFUSALS_PASSED_MAX: usize = 512;
 
 pub(crate) type Receipts = Vec<(u32, StatementResult)>;
 
@@ -52,6 +54,8 @@ struct Head {
     earlier_receipt_rows: u32,
     /// `highest` had receipts, and they went when the session fell idle.
     receipts_expired: bool,
+    /// The highest number that has been refused here.
+    highest_refused: u64,
     used_at: Timestamp,
     /// Since it was last idle, here or in a group that passed it on.
     names: NameFilter,
@@ -74,6 +78,12 @@ impl Bits {
     fn contains(&self, number: u64) -> bool {
         let (byte, bit) = Self::place(number);
         self.0.get(byte).is_some_and(|byte| byte & bit != 0)
+    }
+
+    /// In order, given which block these are of.
+    fn numbers(&self, block: u64) -> impl Iterator<Item = u64> {
+        let places = 0..8 * self.0.len() as u64;
+        places.filter(|&place| self.contains(place)).map(move |place| block * BLOCK_NUMBERS + place)
     }
 
     fn insert(&mut self, number: u64) {
@@ -163,20 +173,23 @@ impl Sessions {
         Ok(())
     }
 
-    /// Does nothing to a number that already has a fate.
+    /// Does nothing to a number that already has a fate, and returns whether it had none.
     pub(crate) fn refuse(
         &mut self,
         store: &dyn Store,
         overlay: &mut Overlay,
         id: TransactionId,
-    ) -> Result<(), StoreError> {
+        time: Timestamp,
+    ) -> Result<bool, StoreError> {
         let mut session = self.take(overlay.view(store), id.session)?;
-        if session.fate(overlay.view(store), id.number)? == Fate::Undecided {
-            session.change_block(store, overlay, id.number, |block| block.refused.insert(id.number))?;
+        let is_new = session.refuse(store, overlay, id.number, time)?;
+        if is_new {
+            // What it wrote to may have been lost with a primary.
+            session.add_names(overlay, NameFilter::ALL, time);
             overlay.count_operation();
         }
         self.put_back(session);
-        Ok(())
+        Ok(is_new)
     }
 }
 
@@ -201,6 +214,12 @@ impl Session {
     /// Whether this number's receipts have been replaced by a later one's, or have expired.
     pub(crate) fn has_passed(&self, number: u64) -> bool {
         number < self.head.highest || number == self.head.highest && self.head.receipts_expired
+    }
+
+    /// Whether this number is the latest to have committed, and has no receipts, as a transaction never has.
+    pub(crate) fn is_spent(&self, number: u64) -> bool {
+        let has_receipts = !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
+        number == self.head.highest && self.head.block.committed.contains(number) && !has_receipts
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -244,9 +263,52 @@ impl Session {
         })
     }
 
+    /// Whether the number had no fate until now.
+    fn refuse(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        number: u64,
+        time: Timestamp,
+    ) -> Result<bool, StoreError> {
+        if self.fate(overlay.view(store), number)? != Fate::Undecided {
+            return Ok(false);
+        }
+        self.head.highest_refused = self.head.highest_refused.max(number);
+        (self.head.used_at, self.is_changed) = (self.head.used_at.max(time), true);
+        self.change_block(store, overlay, number, |block| block.refused.insert(number))?;
+        if !self.heads(number) {
+            overlay.put_record(keys::session(self.id), &self.head);
+        }
+        Ok(true)
+    }
+
+    /// Those that `highest` does not already imply.
+    fn refusals(&self, view: View<'_>) -> Result<Vec<u64>, StoreError> {
+        let (first, last) = (self.head.highest / BLOCK_NUMBERS, self.head.highest_refused / BLOCK_NUMBERS);
+        let mut numbers: Vec<_> =
+            self.head.block.refused.numbers(first).filter(|&it| it >= self.head.highest).collect();
+        if last > first {
+            let (start, end) = (keys::ledger(self.id, first + 1), keys::ledger(self.id, last + 1));
+            let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
+            let mut rows = view.scan(scan);
+            while numbers.len() < REFUSALS_PASSED_MAX && rows.advance()? {
+                let block = keys::block_of(rows.key()).ok_or_else(|| damaged("a ledger's key"))?;
+                numbers.extend(decode_row::<Block>(rows.value())?.refused.numbers(block));
+            }
+        }
+        numbers.truncate(REFUSALS_PASSED_MAX);
+        Ok(numbers)
+    }
+
     /// What another group needs in order to take over this session's writes: from `from`, until `room` bytes are used
     /// up. Also returns where the rest begins, if there is any.
-    pub(crate) fn summary(&self, from: SessionCursor, room: &mut usize) -> (LiveSession, Option<SessionCursor>) {
+    pub(crate) fn summary(
+        &self,
+        view: View<'_>,
+        from: SessionCursor,
+        room: &mut usize,
+    ) -> Result<(LiveSession, Option<SessionCursor>), StoreError> {
         let Head { highest, used_at, names, .. } = self.head;
         let first = if (from.session, from.number) == (self.id, highest) { from.statement } else { 0 };
         // A later receipt for the same statement replaces an earlier one.
@@ -257,19 +319,35 @@ impl Session {
             let earlier = self.earlier_receipts.range(from..).next().map(|(&statement, result)| (statement, result));
             latest.into_iter().chain(earlier).min_by_key(|(statement, _)| *statement)
         };
-        let mut summary = LiveSession { id: self.id, highest, used_at, names, receipts: Vec::new() };
+        let (is_spent, refused) = (self.is_spent(highest), self.refusals(view)?);
+        let mut summary = LiveSession { id: self.id, highest, used_at, names, receipts: Vec::new(), is_spent, refused };
         for (statement, result) in std::iter::successors(next(first), |(last, _)| next(last.checked_add(1)?)) {
             if *room == 0 {
-                return (summary, Some(SessionCursor { session: self.id, number: highest, statement }));
+                return Ok((summary, Some(SessionCursor { session: self.id, number: highest, statement })));
             }
             *room = room.saturating_sub(ReceiptBytes::of(result).total());
             summary.receipts.push((statement, result.clone()));
         }
-        (summary, None)
+        *room = room.saturating_sub(size_of_val(&summary.refused[..]));
+        Ok((summary, None))
     }
 
     /// Whether there was anything new.
     pub(crate) fn adopt(
+        &mut self,
+        store: &dyn Store,
+        overlay: &mut Overlay,
+        other: &LiveSession,
+    ) -> Result<bool, StoreError> {
+        let mut has_news = self.add_names(overlay, other.names, other.used_at);
+        has_news |= self.adopt_highest(store, overlay, other)?;
+        for &number in &other.refused {
+            has_news |= self.refuse(store, overlay, number, other.used_at)?;
+        }
+        Ok(has_news)
+    }
+
+    fn adopt_highest(
         &mut self,
         store: &dyn Store,
         overlay: &mut Overlay,
@@ -282,11 +360,11 @@ impl Session {
             None => true,
         };
         let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
-        let has_new_names = self.add_names(overlay, other.names, other.used_at);
-        if self.has_passed(number) || number == self.head.highest && news.is_empty() {
-            return Ok(has_new_names);
+        let committed =
+            (other.is_spent || any_applied(&news)) && self.fate(overlay.view(store), number)? == Fate::Undecided;
+        if self.has_passed(number) || number == self.head.highest && news.is_empty() && !committed {
+            return Ok(false);
         }
-        let committed = any_applied(&news) && self.fate(overlay.view(store), number)? == Fate::Undecided;
         self.record(store, overlay, number, news, other.used_at)?;
         self.change_block(store, overlay, number, |block| {
             if committed {

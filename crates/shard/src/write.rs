@@ -90,7 +90,11 @@ impl Shard {
             return Err(Wait::ToRead(lock).into());
         }
         let fenced = session.fate(self.overlay.view(store), id.number)? == Fate::Refused;
-        if session.has_passed(id.number) || fenced || self.sealed.attempt_of(id).is_some() {
+        if session.has_passed(id.number)
+            || session.is_spent(id.number)
+            || fenced
+            || self.sealed.attempt_of(id).is_some()
+        {
             return Err(too_old(id));
         }
         let collection = self.collections.routed(&self.overlay, write.collection)?;

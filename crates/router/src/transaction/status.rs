@@ -22,6 +22,7 @@ use crate::{RecoveryToken, Result, Worker};
 
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
+const SPREADING_TIME_MAX: Duration = Duration::from_millis(200);
 const FENCES_PER_DOCUMENT: u64 = i64::BITS as u64;
 const FENCES_IN_FLIGHT_MAX: usize = 1000;
 
@@ -44,15 +45,27 @@ impl Worker {
             }
             self.abort_session(session, "its status was asked for");
         }
+        let has_token = token.is_some();
         let mut inquiry = pin!(self.inquire(id, token));
         loop {
             match self.until(self.now().instant + PENDING_AFTER, inquiry.as_mut()).await {
-                Some(Ok(committed)) => return Ok(if committed { Status::Committed } else { Status::Aborted }),
+                Some(Ok(true)) => return Ok(Status::Committed),
+                Some(Ok(false)) if has_token => return Ok(self.spread_refusal(id).await),
+                Some(Ok(false)) => return Ok(Status::Aborted),
                 Some(Err(cause)) if is_outage(cause.code) => return Ok(Status::Pending),
                 Some(Err(cause)) => return Err(cause.into()),
                 None if self.0.links.borrow().any_troubled() => return Ok(Status::Pending),
                 None => {}
             }
+        }
+    }
+
+    /// A token speaks of one attempt. The groups that it does not name refuse any other too, if they answer in time.
+    async fn spread_refusal(&self, id: TransactionId) -> Status {
+        let groups = self.process().directory.groups();
+        match self.until(self.now().instant + SPREADING_TIME_MAX, pin!(self.canvass(id, &groups, false))).await {
+            Some(Ok(true)) => Status::Committed,
+            _ => Status::Aborted,
         }
     }
 

@@ -12,6 +12,7 @@ mod moves;
 mod outages;
 mod reads;
 mod receipts;
+mod reruns;
 mod transactions;
 mod wide;
 mod writes;

@@ -89,6 +89,20 @@ impl Shard {
         }
     }
 
+    /// Called once a transaction's edits are staged. Its number follows them, in the moves that have them to send.
+    pub(crate) fn note_commit(&mut self, session: SessionId) {
+        self.moves.outbound.values_mut().for_each(|outbound| outbound.note_writer(session));
+    }
+
+    /// A move that is ending does not wait for refusals, since they need never stop coming.
+    pub(crate) fn note_refusal(&mut self, session: SessionId) {
+        let now = self.now.instant;
+        let copying = self.moves.outbound.values_mut().filter(|it| it.pause.is_none_or(|(_, until)| until <= now));
+        for carrier in copying.filter_map(|outbound| outbound.carrier.as_mut()) {
+            carrier.changed_sessions.insert(session);
+        }
+    }
+
     /// A move to this group may bring it a share of the keyless writes, which a move from it then passes on.
     pub(crate) fn note_adoption(&mut self, session: SessionId) {
         for carrier in self.moves.outbound.values_mut().filter_map(|outbound| outbound.carrier.as_mut()) {
@@ -208,7 +222,7 @@ impl Shard {
             && let Some(from) = carrier.next_changed_session()
         {
             let session = self.sessions.take(self.overlay.view(store), from.session)?;
-            let (summary, rest) = session.summary(from, &mut room);
+            let (summary, rest) = session.summary(self.overlay.view(store), from, &mut room)?;
             parcel.sessions.push(summary);
             carrier.unfinished_session = rest;
             self.sessions.put_back(session);

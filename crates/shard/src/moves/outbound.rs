@@ -36,6 +36,8 @@ pub(super) struct Outbound {
     /// What the last parcel took, until it is known to be stored.
     in_flight: InFlight,
     began: Instant,
+    /// Something in the range has been written since a transaction last committed.
+    is_newly_written: bool,
     pub(super) carrier: Option<Carrier>,
     /// From when, and until when.
     pub(super) pause: Option<(Instant, Instant)>,
@@ -139,7 +141,15 @@ impl Outbound {
     }
 
     fn of(stored: Stored, began: Instant) -> Self {
-        Self { stored, changed: BTreeSet::new(), in_flight: InFlight::default(), began, carrier: None, pause: None }
+        Self {
+            stored,
+            changed: BTreeSet::new(),
+            in_flight: InFlight::default(),
+            began,
+            is_newly_written: false,
+            carrier: None,
+            pause: None,
+        }
     }
 
     pub(super) fn keys(&self) -> &KeySpan {
@@ -147,9 +157,19 @@ impl Outbound {
     }
 
     pub(super) fn note_change(&mut self, overlay: &mut Overlay, changed: Changed) {
+        self.is_newly_written = true;
         if !self.changed.contains(&changed) {
             overlay.log(Mutation::Put { table: Table::Records, key: &self.row_of(&changed), value: &[] });
             self.changed.insert(changed);
+        }
+    }
+
+    /// A transaction has just committed. If it may have written to the range, its session is sent again.
+    pub(super) fn note_writer(&mut self, session: SessionId) {
+        if std::mem::take(&mut self.is_newly_written)
+            && let Some(carrier) = &mut self.carrier
+        {
+            carrier.changed_sessions.insert(session);
         }
     }
 

@@ -1,0 +1,134 @@
+//! A whole transaction that is run again under its old ID, through a router that has never heard of it.
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::{GroupId, Request, TransactionId, Transfer};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose, Pending};
+
+fn run(cluster: &mut Cluster, router: usize, id: TransactionId, writes: Vec<WriteOp>) -> Result<(), Code> {
+    let token = cluster.write_in(router, id, writes).map_err(|error| error.cause.code)?;
+    cluster.commit(router, id, Some(token)).map_err(|error| error.cause.code)
+}
+
+fn start_move(cluster: &mut Cluster, site: i32, to: &'static str) -> Pending<Result<()>> {
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+    cluster.start(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await)
+}
+
+fn move_site(cluster: &mut Cluster, site: i32, to: &'static str) {
+    let moving = start_move(cluster, site, to);
+    cluster.finish(moving).unwrap();
+    cluster.pass(100);
+}
+
+/// Leaves the next move to `group` stuck once a parcel with sessions has been packed.
+fn stall_sessions_to(cluster: &mut Cluster, group: GroupId) {
+    cluster.lose(move |to, request| match request {
+        Request::Transfer(it)
+            if to == group && matches!(&**it, Transfer::Import { parcel, .. } if !parcel.sessions.is_empty()) =>
+        {
+            Lose::Request
+        }
+        _ => Lose::Nothing,
+    });
+}
+
+const USED: Result<(), Code> = Err(Code::ConflictingOperationInProgress);
+
+#[test]
+fn a_committed_id_follows_its_range_from_group_to_group() {
+    let mut cluster = Cluster::with_stock();
+    run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
+    for (router, to) in [(1, "g1"), (2, "g2")] {
+        move_site(&mut cluster, 0, to);
+        assert_eq!(run(&mut cluster, router, id(1), vec![add(0, 1)]), USED);
+    }
+    assert_eq!(cluster.status(1, id(1)), Status::Committed);
+    run(&mut cluster, 1, TransactionId { number: 2, ..id(1) }, vec![add(0, 10)]).unwrap();
+    assert_eq!(cluster.counts(), [11, 0, 0]);
+}
+
+#[test]
+fn so_does_one_that_commits_while_the_range_is_being_copied() {
+    let mut cluster = Cluster::with_stock();
+    stall_sessions_to(&mut cluster, G1);
+    let moving = start_move(&mut cluster, 0, "g1");
+    cluster.pass(100);
+    assert!(!moving.is_done());
+    run(&mut cluster, 2, id(1), vec![add(0, 1), add(2, 1)]).unwrap();
+    cluster.heal();
+    cluster.finish(moving).unwrap();
+    assert_eq!(run(&mut cluster, 1, id(1), vec![add(0, 1)]), USED);
+    assert_eq!(cluster.counts(), [1, 0, 1]);
+}
+
+#[test]
+fn a_move_brings_what_its_collection_needs_though_the_move_beside_it_never_ends() {
+    const OTHER: &str = "freight.other";
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| {
+        client.begin().await.unwrap().create_collection(OTHER).await.unwrap();
+        client.begin().await.unwrap().move_range(OTHER, RangeChoice::Everything, "g0").await.unwrap();
+    });
+    run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
+    cluster.run(0, async |client| client.retryable(id(2)).write(add(0, 10)).await).unwrap();
+    cluster.elect(G0);
+    let mut first = None;
+    cluster.lose(move |_, request| match request {
+        Request::Transfer(it) => match &**it {
+            Transfer::Import { leg, .. } if *first.get_or_insert(leg.collection) == leg.collection => Lose::Request,
+            _ => Lose::Nothing,
+        },
+        _ => Lose::Nothing,
+    });
+    let beside = cluster.start(0, async |it| it.begin().await?.move_range(OTHER, RangeChoice::Everything, "g1").await);
+    cluster.pass(100);
+    move_site(&mut cluster, 0, "g1");
+    assert!(!beside.is_done());
+    assert_eq!(run(&mut cluster, 1, id(1), vec![add(0, 1)]), USED);
+    cluster.run(1, async |client| client.retryable(id(2)).write(add(0, 10)).await).unwrap();
+    assert_eq!(cluster.counts(), [11, 0, 0]);
+}
+
+#[test]
+fn a_committed_id_does_not_apply_to_the_successor_of_a_dropped_collection() {
+    for site in 0..3 {
+        let mut cluster = Cluster::with_sites();
+        let writes = || vec![insert(rawdoc! { "site": site, "count": 1 })];
+        run(&mut cluster, 0, id(1), writes()).unwrap();
+        cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+        assert_eq!(run(&mut cluster, 1, id(1), writes()), USED);
+    }
+}
+
+#[test]
+fn a_retryable_write_cannot_take_a_committed_transactions_number() {
+    let mut cluster = Cluster::with_stock();
+    run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
+    let error = cluster.run(1, async |client| client.retryable(id(1)).write(add(0, 1)).await).unwrap_err();
+    assert_eq!(error.cause.code, Code::TransactionTooOld);
+}
+
+#[test]
+fn a_refused_id_follows_its_range() {
+    // In the ledger's first block, and in a later one.
+    for number in [1, 5000] {
+        let (mut cluster, id) = (Cluster::with_stock(), TransactionId { number, ..id(1) });
+        let token = cluster.write_in(0, id, vec![add(0, 1)]).unwrap();
+        cluster.commit(2, id, Some(token)).unwrap_err();
+        move_site(&mut cluster, 0, "g1");
+        assert_eq!(run(&mut cluster, 1, id, vec![add(0, 1)]), Err(Code::NoSuchTransaction));
+    }
+}
+
+#[test]
+fn a_status_that_a_token_settles_is_told_to_the_other_groups() {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+    let status = cluster.run(0, async |client| client.worker.transaction_status(id(1), Some(token)).await);
+    assert_eq!(status.unwrap(), Status::Aborted);
+    assert_eq!(run(&mut cluster, 1, id(1), vec![add(1, 1)]), Err(Code::NoSuchTransaction));
+}
