@@ -50,3 +50,62 @@ The three staged drills passed on the first two commits. On `8633a72`, 3,001 pre
 
 **After the last fixes**, others who had written none of this ran three more chaos seeds, once each: 910418 and 353383 on `10b63ff`, and 78853784
 on `e17607f`. They recorded 737,000 operations under 135 faults, with no violation.
+
+## A second check, of the work for the full peak
+
+By someone else who wrote none of it, on the commits after `fb8c88d`. **One change gave wrong answers, and one new promise had a hole. Both were mended.**
+
+The promises are as above, and one more: no two groups can hold up a write in a third through a global index. Three more workloads were written for what had changed:
+
+- **Pages.** Twelve writers take numbered steps: updates, changes of shard key, and transactions. Other drivers, through any router, read sorted
+  pages, counts and sums over all groups. Each read must equal every writer's documents after one step, no earlier than the last that was acknowledged,
+  or shown to anyone, before it began. Clocks jump, primaries and routers are killed and paused, ranges move, and groups are added and drained.
+- **Hot.** Up to 120 clients work on six counters that sum to zero, with locking reads, shared increments and batches.
+- **Cold.** Documents fall out of a tiny cache between writes, so that primaries read ahead. Each client knows every count that it should see.
+
+Each fires when a client cheats on purpose. A staged run also sends 54 kinds of request as the first after a handover that their router has not heard of.
+It finds the hang that `61669e0` mended, and nothing after that.
+
+| Commits | What | Runs | Faults | Operations | Violations |
+|---|---|--:|--:|--:|---|
+| `bdbaad5` | pages | 3 | 67 | 721,810 reads | **484** |
+| `d141e6c` to `61669e0` | pages, with those three seeds among them | 11 | 307 | 2,927,296 reads | none of a promise; see below |
+| | chaos, with every option; seeds 2104101-6 and 2104201-4 | 10 | 591 | 2,742,522 | none |
+| | keys and hot | 8 | 161 | 616,828 | none |
+| | crowds, and the staged one; gaps | 5; 1 | 14; 23 | | none |
+| `d5ff3e1` | cold | 1 | 20 | 1,144,842 | none |
+| `8fcbca2` | chaos, with every option; seeds 2104301-4 | 4 | 253 | 1,034,243 | none |
+| | keys and hot; cold; gaps; crowds | 3; 1; 1; 2 | 54; 14; 19; 5 | 194,259; 523,830; 25,499; 34,074 | none |
+| | pages | 23 | | | none in the 19 that ended; see below |
+
+On `61669e0`, 3,000 prepared transactions settled in 0.8 s, and a dead router's 10,000 in 1.4 s.
+
+### What broke
+
+1. **A kept page missed acknowledged writes** (promises 2 and 3), with no fault at all. A read does not wait for a prepared document that
+   fails its filter, so it does not fetch it. The transaction then committed beneath the page's time, and since `da94adc` a page ignored entries
+   from before its time. When a later update made the document match, nothing told the page. It was found by reading, and the pages workload shows it
+   within 12 s. The simulator and the chaos drill had both passed. `d141e6c` lets any new entry end the page.
+2. **An index that became global in two groups kept two keepers in three** (promise 5), since keepers changed only when the groups had
+   doubled. Those two could then hold up the third's writes. `8fcbca2` gives it its third keeper, and 2,200 simulator seeds passed with that.
+
+**The pages workload was itself wrong at first.** Twice it saw a read show a writer's later step without an earlier one. The read had overlapped
+both, and the two shared no document and had gone through different drivers and routers, with clocks apart. `fb8c88d` does the same. Nothing promises that
+order: a write commits above what *its driver* has seen. Now half the writers pass `$clusterTime` between their drivers, and the old rule binds those; none broke it.
+The others are excused only in just that case. The first of the two records lacked the times to prove that it was one.
+
+**Four runs of it also stopped, with a new group's first primary dead.** Short pauses had caught that node just as `add-group` exited, and the kernel
+sends SIGHUP to a stopped process whose starter exits. A staged run did the same. The workload no longer pauses anything during `add-group`, and those seeds then passed.
+
+### Were the changed fault tests as strict?
+
+| Test | Change | As strict? |
+|---|---|---|
+| Scripts `deposed_keeper`, `retiring_generation` | A fourth group, since a value now has three keepers | Yes. Each still fails with its rule switched off. |
+| The simulator's check for leftovers | Waits out a move that began while old copies expired | Yes. The deadlines are the same, and a copy that outlasts that move still fails. |
+| The simulator's workload | Reads by unique key, backups, heirs, fills in steps | Yes, and every rule is still caught. But a seed now draws other operations, so those in `failed-seeds.txt` need not replay their stories. |
+| `long-partition`, and cuts on a fleet | Starts again if the lead moved before the cut; a stall is no longer taken for a cut | Yes. Nothing has been sent by then, and no limit changed. |
+| `test_inserts_go_on_while_a_keeper_has_no_primary` | Also stops two groups | Stricter. |
+| The model of read locks | Adds notices | Stricter. |
+
+**Not covered:** `4a4ec91` and later, the build with its recorded profile, `long-partition` on these commits, sparing busy groups (read, but never set off), more than about ten groups, and logins.
