@@ -51,6 +51,7 @@ One page for each decision: the problem and how we knew, what was tried with its
 - [Long work beside live requests](long-work.md)
 - [The stalls in the tail](stalls.md)
 - [Ten minutes on data beyond the cache](ten-minutes.md)
+- [Why long runs get slower](long-runs.md)
 - [Reads from disk, off the primary's thread](reads-from-disk.md)
 - [Backups are snapshot reads](backups.md)
 - [Every state can be backed up, and every backup restores](every-backup-restores.md)

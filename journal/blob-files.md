@@ -27,7 +27,8 @@ disk it would be one random read for each document. `by_key.cc`, fifty lines of 
 **The price.**
 
 - A scan reads each document with its own system call, and a cold read needs the key's block and then the blob.
-- Space comes back a file at a time, oldest first. Compactions move the live blobs of the oldest tenth of the files.
+- Space comes back a file at a time, oldest first. Compactions move the live blobs of the oldest tenth of the files,
+  and [now](long-runs.md#what-we-kept) only from when a tenth of all blobs is garbage until a twentieth is.
   RocksDB's default, a quarter, wrote about 3.9 KB a write where a tenth wrote 1.6 (on different machines and rates).
 - If the oldest files hold documents that never change while newer ones are rewritten whole, garbage in between waits
   until that tenth reaches it. The main job does not do this, and we have not measured it.

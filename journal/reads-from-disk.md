@@ -44,6 +44,36 @@ writes per CPU-second, and the new 3,901, 3,822 and 3,671. In the slowest run th
 110 with the delay. Moves of that second had a p99 of 85 and 148 ms, and no later second had more than 17. So we did not
 build the plan's other idea, of sending backups samples of busy keys.
 
+## A second look
+
+We timed every read of a file, and every slow turn of the primary, in the run with 1 ms added.
+
+**A read that may not wait can still sleep.** One run stopped for 0.2 s, with four turns in a row of 100 ms each. Three were logged as a single
+`RWF_NOWAIT` read that missed. Such a read also starts the disk's, and so takes pages. We take it that reclaiming those met pages that were still being written out,
+for which Linux sleeps a tenth of a second. Now, for a thousand reads after any miss, each first asks `cachestat` whether its pages are there. That needs Linux 6.5;
+older kernels behave as before.
+
+| With `--wide`, a pair of runs on each of three machines | Without asking | Asking |
+|---|---|---|
+| Move p99, ms | 55, 32, 35 | 11, 11, 11 |
+| Longest pause in writes, ms | 25, 116, 115 | 25, 18, 25 |
+
+One earlier run that asked had a p99 of 44 ms, with no slow read, and we do not know why.
+
+**Nothing else blocks or queues.** The primary's own thread almost never waited for the disk, and a prefetch thread's read took 1.2 ms.
+There were 2,200 reads of blobs a second, and 370 of key blocks. What is left is the sum. By a model of the cache, three invoices in four and two
+shipments in three are cold, so about one move in fourteen reads two blobs in turn. That alone adds 2.4 ms, where the aim leaves under 2.
+
+| Move p99, ms, at `d5ff3e1` | Beyond memory | Cached |
+|---|---|---|
+| No delay added | 8.4; 9.5 | not run |
+| 1 ms added | 7.9; 8.1; 11.4 | 4.0; 3.5 |
+| The same, with `cache_mib=256` of the 512 | 7.1; 8.1 | |
+
+**So the aim is still missed**, and these runs are no better than the first. The larger cache took the reads of key blocks to about 100 a second, which is all that
+tuning can give. Meeting the aim needs a move's documents to be fetched together, and only the client knows which come next.
+With the primary killed, the group wrote again after 63 and 44 ms. That second's p99 was 73 and 65 ms, and no later one had more than 11.
+
 ## In the simulator
 
 In half the seeds, 2% or 30% of rows miss at random, even in the middle of a scan and whatever was prefetched. 30,000 seeds

@@ -83,7 +83,7 @@ Then the run at 20,000 on 32 cores again, at `a80851e`, with the time that the h
 The tail had risen by the fourth minute, before anything expired, and a write to the disk took 0.13 to 0.17 ms throughout.
 The sixth minute does cost 6% more CPU, and stays so; but that is also when the host began to steal. So expiry may cost a
 few percent, and is not why the p99 misses. **It still misses, and we have not found why it climbs.** The five primaries take
-five cores between them, with their stores' threads, so a small rise in the cost of a write may be enough.
+five cores between them, with their stores' threads, so a small rise in the cost of a write may be enough. [It was](long-runs.md).
 
 ## Smaller things
 
