@@ -104,3 +104,19 @@ group at once and kills a router at each step; it fails on the old code.
 In seed 200135160 a group was still logging ten seconds after the work had ended. It was removing the last traces of deleted
 documents, two at a time. It hurries once it is a whole history behind, but it measured that by the deletions' own times, and after a
 clock has jumped ahead, cluster time all but stands still. It now measures by monotonic time.
+
+## A group that is never level
+
+Seed 400000170 failed on an early form of `59f15e8`, and the fault was in the check. That wanted all three members at
+the same entry at one instant. The seed drew a `ceiling_lead` of 50 ms, a `second_backup_delay` of 100 ms and a balancer's round
+every 200 ms. Routers' reads renewed the catalog's ceiling, as they must, so it logged about 220 entries in the ten seconds, with no
+gap over 120 ms. A backup learns of a commit from the next append or heartbeat, so one was always an entry or two behind.
+
+A group that is not level now also counts as at rest if, for as long as a backup may trail (that delay and a heartbeat), every
+entry was a lone ceiling logged just after a router's read, and if for twice as long no member took longer than that to apply one.
+Members must then apply those entries too, within the same limit, and their rows are compared as of one entry. Looking at lag
+at only one instant would excuse a backup that is sent entries every 600 ms.
+
+Tests in `world/renewals.rs` stage the seed's state, and show that a stuck member, a late one and other entries among the renewals
+still fail. So do seed 200135160 at `da94adc`, a backup 300 ms behind, a primary made to log ceilings unasked, and a member
+given one wrong row.

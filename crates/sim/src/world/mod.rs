@@ -7,6 +7,7 @@ mod clients;
 mod forgery;
 mod links;
 mod nodes;
+mod renewals;
 mod replacements;
 mod routers;
 mod watch;

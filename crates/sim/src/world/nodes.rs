@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_node::{Effect, Fatal, Node, NodeStatus, PeerMessage, Prefetch, PrefetchId, ReplicaStatus, State};
-use waybill_protocol::{GroupId, LinkId, MemberId, RouterMessage, encode};
+use waybill_protocol::{GroupId, LinkId, LogIndex, MemberId, Request, RouterMessage, encode};
 use waybill_storage::{LogError, LogJob};
 
 use super::links::Packet;
@@ -188,7 +188,13 @@ impl World {
         let host = &mut self.nodes[node];
         let Some(NodeProcess { core, inbox, retiring, .. }) = &mut host.process else { return Ok(()) };
         let now = host.machine.clock.read(self.agenda.now());
+        let mut settling = self.watch.renewals.as_mut().map(|renewals| (renewals, core.status().replica.last_index));
         for input in inbox.drain(..) {
+            if let (Some((renewals, _)), Input::Router(_, RouterMessage::Request { request: Request::Read(_), .. })) =
+                (&mut settling, &input)
+            {
+                renewals.note_read(host.group, host.member, self.agenda.now());
+            }
             match input {
                 Input::Router(link, message) => core.handle_router_message(now, link, message),
                 Input::LinkClosed(link) => core.handle_link_closed(now, link),
@@ -205,6 +211,11 @@ impl World {
         }
         if let Err(fatal) = core.flush(now) {
             return self.fail_node(node, &fatal);
+        }
+        if let Some((renewals, before)) = settling {
+            for index in before.0 + 1..=core.status().replica.last_index.0 {
+                renewals.note_logged(host.group, host.member, LogIndex(index), self.agenda.now());
+            }
         }
         let effects: Vec<_> = std::iter::from_fn(|| core.poll_effect()).collect();
         let applied = std::mem::take(&mut core.store_mut().newly_applied);

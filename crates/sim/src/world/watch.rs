@@ -1,16 +1,18 @@
 //! What the simulator checks and counts from the inside, as a run goes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_document::{Code, field, trusted};
 use waybill_node::ShardStatus;
 use waybill_protocol::{
-    Backlog, Failure, GlobalIndex, GroupId, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall,
+    Backlog, Failure, GlobalIndex, GroupId, LogIndex, MemberId, NodeMessage, Reply, Request, RouterMessage, Stall,
     StatementResult, Term, Transfer, Transferred, Vote,
 };
-use waybill_storage::{LogPosition, ReplicaStore};
+use waybill_storage::{LogPosition, MemoryStore, ReplicaStore};
 
+use super::renewals::Renewals;
 use super::{MEMBERS, NodeHost, World};
 use crate::counters;
 use crate::coverage::Path;
@@ -22,8 +24,12 @@ use crate::violation::{Promise, Violation, ensure};
 #[derive(Default)]
 pub(crate) struct Watch {
     primaries: BTreeMap<(GroupId, Term), MemberId>,
-    /// The first member to apply an entry sets what the others must apply.
-    entries: BTreeMap<(GroupId, u64), Bytes>,
+    /// The first member to apply an entry sets what the others must apply. With the time at which it did.
+    entries: BTreeMap<(GroupId, u64), (Bytes, Duration)>,
+    /// When a member of each group last applied an entry later than a backup should.
+    last_late: BTreeMap<GroupId, Duration>,
+    /// Present while the cluster settles.
+    pub(super) renewals: Option<Renewals>,
     /// Offers that routers have sent to donors, and parcels to recipients.
     pub move_steps: u64,
     /// Set by whoever wants to strike at this stage.
@@ -34,7 +40,7 @@ pub(crate) struct Watch {
 
 impl Watch {
     pub(crate) fn applied_entries(&self) -> impl Iterator<Item = &Bytes> {
-        self.entries.values()
+        self.entries.values().map(|(entry, _)| entry)
     }
 }
 
@@ -192,11 +198,15 @@ impl World {
         if self.forger.is_some() {
             return Ok(());
         }
-        let host = &self.nodes[node];
+        let (host, now, trail) = (&self.nodes[node], self.now(), self.trail_max());
         for (entries, through) in applied {
             for (entry, index) in entries.into_iter().rev().zip((0..=through.index.0).rev()) {
-                let first = self.watch.entries.entry((host.group, index)).or_insert_with(|| entry.clone());
+                let (first, first_at) =
+                    self.watch.entries.entry((host.group, index)).or_insert_with(|| (entry.clone(), now));
                 ensure!(*first == entry, Promise::ReplicasAgree, "{} applied a different entry {index}", host.name());
+                if now - *first_at >= trail {
+                    self.watch.last_late.insert(host.group, now);
+                }
             }
         }
         Ok(())
@@ -220,19 +230,83 @@ impl World {
 
     /// Once work has ended, waits for the cluster to come to rest, and then compares the members of each group.
     pub(crate) fn settle(&mut self) -> Result<(), Violation> {
+        self.watch.renewals = Some(Renewals::default());
         // A resync takes as long as its throttle says, and only the rest is promised in a set time.
-        let stages: [(_, fn(&Self) -> _); 2] = [(seconds(10), Self::check_at_rest), (seconds(60), Self::check_level)];
-        for (limit, check) in stages {
-            self.poll_until(limit, |world| check(world).is_ok())?;
-            check(self)?;
-        }
-        self.compare_replicas()
+        let deadline = self.now() + seconds(10);
+        self.await_check(deadline, Self::check_at_rest)?;
+        self.await_trailing_members(deadline)?;
+
+        let deadline = self.now() + seconds(60);
+        self.await_check(deadline, Self::check_level)?;
+        self.compare_replicas()?;
+        self.await_trailing_members(deadline)?;
+        self.watch.renewals = None;
+        Ok(())
+    }
+
+    fn await_check(
+        &mut self,
+        deadline: Duration,
+        check: impl Fn(&Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
+        self.poll_until(deadline.saturating_sub(self.now()), |world| check(world).is_ok())?;
+        check(self)
+    }
+
+    /// A member that is only some renewals behind must still apply them, within the same limit.
+    fn await_trailing_members(&mut self, deadline: Duration) -> Result<(), Violation> {
+        let at_rest = self.groups().filter(|group| self.check_group_at_rest(group).is_ok());
+        let owed: BTreeMap<_, _> = at_rest.map(|group| (group[0].group, committed_in(group))).collect();
+        self.await_check(deadline, |world| {
+            for host in world.groups().flatten() {
+                let Some(&index) = owed.get(&host.group) else { continue };
+                ensure!(
+                    holds(host, index),
+                    Promise::Progress,
+                    "{} is {}, short of {index}",
+                    host.name(),
+                    host.summary()
+                );
+            }
+            Ok(())
+        })
     }
 
     fn check_at_rest(&self) -> Result<(), Violation> {
         self.check_nothing_left()?;
         let resyncs = |host: &NodeHost| host.status()?.replica.waiting_for.filter(|what| what.starts_with("a resync"));
-        self.groups().filter(|group| group.iter().find_map(resyncs).is_none()).try_for_each(check_group_level)
+        let mut groups = self.groups().filter(|group| group.iter().find_map(resyncs).is_none());
+        groups.try_for_each(|group| self.check_group_at_rest(group))
+    }
+
+    fn check_group_at_rest(&self, group: &[NodeHost]) -> Result<(), Violation> {
+        if self.only_renews(group) { Ok(()) } else { check_group_level(group) }
+    }
+
+    /// Routers never stop reading the catalog, and under a short `ceiling_lead` it may never be level. It is at rest all
+    /// the same if, for as long as a backup may trail, it has logged only renewals and no member has been late.
+    pub(super) fn only_renews(&self, group: &[NodeHost]) -> bool {
+        let Some(renewals) = &self.watch.renewals else { return false };
+        let (id, committed) = (group[0].group, committed_in(group));
+        // Twice as long, so that one which has just caught up must keep pace with newer entries too.
+        if self.watch.last_late.get(&id).is_some_and(|&late_at| self.now() - late_at < 2 * self.trail_max()) {
+            return false;
+        }
+        for index in (0..=committed.0).rev().map(LogIndex) {
+            let Some((entry, applied_at)) = self.watch.entries.get(&(id, index.0)) else { break };
+            if self.now() - *applied_at >= self.trail_max() {
+                return group.iter().all(|host| host.has_caught_up() && holds(host, index));
+            }
+            if !renewals.includes(id, index, entry) {
+                break;
+            }
+        }
+        false
+    }
+
+    /// The second backup is sent an entry late, and may hear that it is committed only with the next heartbeat.
+    fn trail_max(&self) -> Duration {
+        self.shape.node.replica.second_backup_delay + self.shape.node.replica.heartbeat
     }
 
     fn check_nothing_left(&self) -> Result<(), Violation> {
@@ -246,13 +320,22 @@ impl World {
     }
 
     fn check_level(&self) -> Result<(), Violation> {
-        self.groups().try_for_each(check_group_level)
+        self.groups().try_for_each(|group| self.check_group_at_rest(group))
+    }
+
+    /// With any renewals that it has yet to apply.
+    fn rows_through(&self, host: &NodeHost, through: LogIndex) -> Option<MemoryStore> {
+        let mut rows = host.store()?.rows().clone();
+        for index in stored(host)?.0 + 1..=through.0 {
+            rows.apply_entry(&self.watch.entries[&(host.group, index)].0).expect("another member has applied it");
+        }
+        Some(rows)
     }
 
     fn compare_replicas(&self) -> Result<(), Violation> {
         for group in self.groups() {
-            let copies: Vec<_> =
-                group.iter().filter_map(|host| Some(rows_after_compaction(host.store()?.rows()))).collect();
+            let rows = group.iter().filter_map(|host| self.rows_through(host, committed_in(group)));
+            let copies: Vec<_> = rows.map(|rows| rows_after_compaction(&rows)).collect();
             for (host, copy) in group.iter().zip(&copies).filter(|(_, copy)| **copy != copies[0]) {
                 let odd = copy.iter().chain(&copies[0]).find(|row| !copy.contains(row) || !copies[0].contains(row));
                 ensure!(
@@ -329,10 +412,21 @@ fn lacked_space(result: &StatementResult) -> bool {
     matches!(result, StatementResult::Failed(error) if error.code == Code::OutOfDiskSpace)
 }
 
+/// A store may already show a write that its node has yet to hear of.
+fn stored(host: &NodeHost) -> Option<LogIndex> {
+    Some(host.store()?.applied().ok()?.index)
+}
+
+fn holds(host: &NodeHost, index: LogIndex) -> bool {
+    host.status().is_some_and(|status| status.replica.applied >= index) && stored(host) >= Some(index)
+}
+
+fn committed_in(group: &[NodeHost]) -> LogIndex {
+    group.iter().filter_map(|host| Some(host.status()?.replica.majority_committed)).max().unwrap_or_default()
+}
+
 fn check_group_level(group: &[NodeHost]) -> Result<(), Violation> {
     let applied = |host: &NodeHost| host.status().map(|status| status.replica.applied);
-    // A store may already show a write that its node has yet to hear of.
-    let stored = |host: &NodeHost| Some(host.store()?.applied().ok()?.index);
     for host in group {
         // All three stores may be equally far behind the log.
         let committed = host.status().map(|status| status.replica.majority_committed);
