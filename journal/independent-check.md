@@ -109,3 +109,43 @@ sends SIGHUP to a stopped process whose starter exits. A staged run did the same
 | The model of read locks | Adds notices | Stricter. |
 
 **Not covered:** `4a4ec91` and later, the build with its recorded profile, `long-partition` on these commits, sparing busy groups (read, but never set off), more than about ten groups, and logins.
+
+## A third check, of the final build
+
+By a third person who wrote none of it, on `f98e6bb` as it is released, with its recorded profile. **No promise was shown to be broken. One run
+failed, and its record points to the checker.** The list of promises was drawn up again. Only the new text of promise 4 had no workload, so one was written:
+
+- **Fates.** Transactions are run again under their old IDs through other routers, while ranges move, groups are drained, and processes are killed
+  and paused. Statuses are asked with and without tokens, and race the commits. On `2f51907`, 883 second runs committed in 8 s.
+
+Each seed ran once, most on 6-core virtual machines, with no kind of fault skipped. Six runs could not get their port, and were started again.
+
+| What | Runs | Faults | Operations | Violations |
+|---|--:|--:|--:|---|
+| chaos, with every option; seeds 2200001-4, and 4004 and 4024 unchanged | 6 | 383 | 2,145,544 | none |
+| fates, with 1,253 moves and 17 drains | 5 | 74 | 348,705 IDs, and 746,263 second runs | none |
+| pages | 4 | 107 | 927,953 reads | **one**, below |
+| keys and hot | 3 | 52 | 203,955 | none |
+| cold, once with ranges moving | 2 | 34 | 1,553,156 | none |
+| gaps; crowds, and the staged one; 54 requests after a handover | 1; 2; 1 | | | none |
+
+3,005 prepared transactions settled in 0.8 s, and a dead router's 10,000 in 1.5 s. A primary cut off for 90 s rolled back 4,073 operations, and
+a resync of 2.4 GB left 99.4% of the throughput.
+
+**Pages, seed 2200030, reported one read that went backwards.** The read before it had waited 42 ms, just after a clock jumped, and showed a writer's
+step 5913 without 5912. Those used different drivers, and the replies' times prove that they committed in that order, as nothing forbids.
+But step 5915 hid the same document, so the checker took the page for 5915, and blamed the next read for showing 5914. The other eleven writers' rows agree with
+the earlier time. Reads' own times are not recorded, so this is an inference. The checker now credits such a page with the earlier step. It then passes that same
+record, and still catches cheating clients and the bug in `bdbaad5`. **That change has not itself been checked by anyone else.**
+
+| Changed test | As strict? |
+|---|---|
+| Pages excuses steps in the other order | For every promise, yes. It is looser only about an order that is not promised. |
+| Pages pauses nothing during `add-group` | **No.** It dropped those pauses for every process. Two runs here spared only the command's own children, and made 78 such pauses. The cause is also ours: `waybill cluster` gives a node its own process group but not its own session, so one that is paused when the command exits dies. |
+| Cuts on a fleet, `b204e91` | Yes. A wrong guess about the cut can only fail the drill. Its new starts are printed, but not limited. |
+| `deposed_keeper`, `retiring_generation` | Yes. With its rule off, the first gives the stale answer, and the second lets the write through. |
+| The simulator's check for leftovers | Nearly. A move that begins at the end can stretch its 20 minutes by up to 90 s. |
+| `test_inserts_go_on_while_a_keeper_has_no_primary` | Stricter. The old case is kept. |
+| The simulator's check for rest, `6480aa3` | Yes. With a catalog backup frozen in 1,500 runs, the old check and the new failed the same 1,142. |
+
+**Not covered:** a second run after a drop, links between real machines, more than about ten groups, logins, and limits of minutes or hours.
