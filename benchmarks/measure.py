@@ -92,7 +92,9 @@ def measure(system: System, load: Load) -> dict:
             os.kill(victim.pid, signal.SIGKILL if load.event == "kill" else signal.SIGSTOP)
         output, complaints = generator.communicate()
         stolen_s = _stolen_s() - stolen_before_s
-    if generator.returncode != 0:
+    if generator.returncode == 1 and system.name == "mongodb" and _only_missed_rows(output):
+        print("MongoDB's index scan missed a document whose key was changing, as its manual allows", file=sys.stderr)
+    elif generator.returncode != 0:
         raise ClusterError(f"{system.name}, {load}: exit {generator.returncode}\n{complaints[-600:]}\n{output[:3000]}")
 
     report = json.loads(output)
@@ -110,6 +112,13 @@ def measure(system: System, load: Load) -> dict:
         percentiles = statistics.quantiles(round_trips_ms, n=100)
         figures |= {"round_trip_p50_ms": percentiles[49], "round_trip_p99_ms": percentiles[98]}
     return {name: _rounded(value) for name, value in figures.items()}
+
+
+def _only_missed_rows(output: str) -> bool:
+    """Outside a snapshot, MongoDB does not read at one time. Waybill is never excused."""
+    report = json.loads(output or "{}")
+    kinds = report.get("violations", {}).get("counts", {})
+    return list(kinds) == ["missing_document"] and not report["audit"]["violations"]["counts"]
 
 
 def _failover_figures(report: dict, killed_unix_ms: float) -> dict:
