@@ -159,3 +159,13 @@ def test_a_link_of_an_unknown_version_is_refused(own):
         link.sendall(struct.pack("<I", len(greeting)) + crc32c(greeting) + greeting)
         assert b"the caller speaks format version 99" in link.makefile("rb").read()
     eventually(lambda: "format version 99" in Path(node["log_file"]).read_text(), "the node logs it")
+
+
+def test_a_process_outlives_the_hangup_that_it_gets_if_paused_as_its_starter_exits():
+    with Cluster.running(groups=1) as cluster:
+        pids = [process["pid"] for process in cluster.processes()]
+        for pid in pids:
+            for number in (signal.SIGSTOP, signal.SIGHUP, signal.SIGCONT):
+                os.kill(pid, number)
+        wait_until_healthy(cluster)
+        assert [process["pid"] for process in cluster.processes()] == pids

@@ -67,7 +67,8 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
     }
     let log = File::options().create(true).append(true).open(&log_file)?;
     // In a process group of its own, so that a Ctrl-C meant for its starter does not reach it.
-    let child = command(layout, process, start)?.stdout(log.try_clone()?).stderr(log).process_group(0).spawn();
+    let mut command = command(layout, process, start)?;
+    let child = ignoring_hangups(&mut command).stdout(log.try_clone()?).stderr(log).process_group(0).spawn();
     let mut child = child.with_context(|| format!("cannot start {}", process.name))?;
 
     let started = stat(child.id() as i32).map_or(0, |stat| stat.starttime);
@@ -76,6 +77,23 @@ pub(crate) fn start(layout: &Layout, process: &Process, start: Start) -> anyhow:
         bail!("cannot write {}: {error}", pid_file.display());
     }
     Ok(child)
+}
+
+/// The kernel sends a hangup to a process that is paused as its starter exits. A session of its own would also prevent
+/// that, but would change how the machine's processors are shared out.
+#[allow(unsafe_code)]
+fn ignoring_hangups(command: &mut Command) -> &mut Command {
+    const IGNORE: usize = 1;
+    unsafe extern "C" {
+        fn signal(number: std::ffi::c_int, handler: usize) -> usize;
+    }
+    // SAFETY: `signal` may be called between a fork and an exec, and installs no code.
+    unsafe {
+        command.pre_exec(|| {
+            signal(Signal::HUP.as_raw(), IGNORE);
+            Ok(())
+        })
+    }
 }
 
 /// The process's pid, while it runs.
