@@ -80,12 +80,58 @@ The others are the target itself, five groups at 20,000 on 32 cores, on processo
 **The target is missed, and by more than we had seen before.** On that machine all five primaries' threads were 93% busy or more from the first minute.
 Reading ahead held the median at 12 to 23 ms for seven minutes, where it had gone from 15 to 46. Then both runs fell behind. Waits for
 locks rose four to seven times, and a hundred thousand moves were run again. The first run was catching up at the end. The second was not, and 230,574
-operations failed or never started. No range moved in either. We do not know what tipped them at nearly the same time, nor whether the build of the earlier
-runs would do the same on that machine.
+operations failed or never started. No range moved in either. We do not know what tipped them at nearly the same time. No older build ran on that machine,
+so we feared that we had made things worse.
+
+## Old and new on one machine
+
+We then ran `fb8c88d`, from before these changes, and `6480aa3`, in that order, on another machine that ran nothing else: a virtual machine with 32 AMD EPYC
+cores without AVX-512, 125 GiB, ext4 and Linux 6.18. Neither build had link-time optimisation or the recorded profile, and each was driven by its own `waybill bench`.
+
+    benchmarks/storage.py target/release/waybill --set cache_mib=256 -- --docs 1700000 --rate 20000 --threads 4 --seconds 600
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Old: move p50, ms | 32 | 8,290 | 15,167 | 16,202 | 19,407 | 26,629 | 31,482 | 35,648 | 42,729 | 120,000 |
+| Old: move p99, ms | 24,045 | 46,194 | 54,201 | 42,550 | 47,074 | 62,816 | 70,823 | 78,840 | 87,642 | 120,000 |
+| New: move p50, ms | 12 | 14 | 18 | 26 | 23 | 26 | 32 | 13 | 15 | 18 |
+| New: move p99, ms | 36 | 43 | 52 | 64 | 56 | 61 | 72 | 45 | 38 | 48 |
+| New: move p99.9, ms | 84 | 61 | 76 | 100 | 92 | 98 | 126 | 65 | 52 | 72 |
+
+A move that never started counts as 120,000 ms.
+
+| The whole run | Old | New |
+|---|--:|--:|
+| Writes a second | 18,163 | 19,984 |
+| Writes per CPU-second | 1,364 | 1,457 |
+| Move p99 and p99.9, ms | never finished | 57 and 90 |
+| Operations that never started | 2,024,551 | 0 |
+| Moves' retries, and the most attempts at one | 215,308; 37 | 1,119; 3 |
+| Waits for locks a second, after the first minute | 2,142 to 3,438 | 398 to 815 |
+| The busiest primary's thread | 98% or more | 98% or more |
+| Stolen by the host, in the worst minute | 0.5% | 0.1% |
+
+Neither gave a wrong answer, moved a range or read from disk. **So falling behind is not new.** The old build fell behind in its first minute and never caught up.
+The new one kept up, but missed the 25 ms in every minute, with its busiest thread full. This is one run of each, and it does not show that the fall in the
+eighth minute is cured: nothing since `d5ff3e1` was aimed at it. The seventh minute was again the slowest so far, and this time the eighth was better. We do not know why.
+
+**Nor is the new build better at catching up.** On the same machine we offered 14,000 writes a second for 32 s, and twice that from second 5 to 15
+(`--set cache_mib=64 -- --docs 425000 --rate 14000 --threads 4 --seconds 32 --burst 5 --timeout 30`). Nothing failed, and no answer was wrong.
+
+| In the order run | Old | New | Old | New |
+|---|--:|--:|--:|--:|
+| Time that the machine's cores waited for the host, s | 149 | 6 | 20 | 161 |
+| Writes a second in the burst's first five seconds, thousands | 17 to 24 | 25 to 27 | 19 to 21 | 19 to 21 |
+| Move p99 of the run, ms | 22,875 | 9,401 | 8,562 | 21,404 |
+| Moves' retries | 18,984 | 12,350 | 8,945 | 23,648 |
+| Time to drain, s; the gate is 10 | over 17 | 12 | 10 | over 17 |
+
+The host disturbed one run of each build, and those two had not drained when they ended. Of the other two, the new build's was the worse, by 2 s, though it began
+faster: as its backlog grew, it fell from 27,000 writes a second to 19,000. One such pair cannot tell a regression from chance.
 
 ## What we would try next
 
 1. **More groups than five on such a machine.** Half of its cores were idle, and a group has one thread. We have not run it.
-2. **Find why a full cluster does not catch up**, starting from those waits for locks.
+2. **Find why a full cluster does not catch up**, starting from those waits for locks. The burst above shows much the same in half a minute.
 3. **Read ahead through an index**, by naming a page's documents before fetching the first.
 4. **Fold deltas into their document** when a compaction finds them beneath the horizon, so that a load costs the same at any age.
