@@ -95,7 +95,8 @@ order: a write commits above what *its driver* has seen. Now half the writers pa
 The others are excused only in just that case. The first of the two records lacked the times to prove that it was one.
 
 **Four runs of it also stopped, with a new group's first primary dead.** Short pauses had caught that node just as `add-group` exited, and the kernel
-sends SIGHUP to a stopped process whose starter exits. A staged run did the same. The workload no longer pauses anything during `add-group`, and those seeds then passed.
+sends SIGHUP to a stopped process whose starter exits. A staged run did the same. The workload was changed to pause nothing during `add-group`, and those seeds then passed.
+That hid a defect of ours, which `bbfcdcf` mends; the pauses are back in [the last check](#a-last-check-after-bbfcdcf).
 
 ### Were the changed fault tests as strict?
 
@@ -135,13 +136,13 @@ a resync of 2.4 GB left 99.4% of the throughput.
 **Pages, seed 2200030, reported one read that went backwards.** The read before it had waited 42 ms, just after a clock jumped, and showed a writer's
 step 5913 without 5912. Those used different drivers, and the replies' times prove that they committed in that order, as nothing forbids.
 But step 5915 hid the same document, so the checker took the page for 5915, and blamed the next read for showing 5914. The other eleven writers' rows agree with
-the earlier time. Reads' own times are not recorded, so this is an inference. The checker now credits such a page with the earlier step. It then passes that same
-record, and still catches cheating clients and the bug in `bdbaad5`. **That change has not itself been checked by anyone else.**
+the earlier time. Reads' own times are not recorded, so this is an inference. The checker was changed to credit such a page with the earlier step. It then passed that same
+record, and still caught cheating clients and the bug in `bdbaad5`. The last check, below, found that change too loose.
 
 | Changed test | As strict? |
 |---|---|
 | Pages excuses steps in the other order | For every promise, yes. It is looser only about an order that is not promised. |
-| Pages pauses nothing during `add-group` | **No.** It dropped those pauses for every process. Two runs here spared only the command's own children, and made 78 such pauses. The cause is also ours: `waybill cluster` gives a node its own process group but not its own session, so one that is paused when the command exits dies. |
+| Pages paused nothing during `add-group` | **No.** It dropped those pauses for every process. Two runs here spared only the command's own children, and made 78 such pauses. The cause was also ours: a node that was paused as `waybill cluster` exited died of the hangup. Since `bbfcdcf` it ignores that signal. |
 | Cuts on a fleet, `b204e91` | Yes. A wrong guess about the cut can only fail the drill. Its new starts are printed, but not limited. |
 | `deposed_keeper`, `retiring_generation` | Yes. With its rule off, the first gives the stale answer, and the second lets the write through. |
 | The simulator's check for leftovers | Nearly. A move that begins at the end can stretch its 20 minutes by up to 90 s. |
@@ -149,3 +150,24 @@ record, and still catches cheating clients and the bug in `bdbaad5`. **That chan
 | The simulator's check for rest, `6480aa3` | Yes. With a catalog backup frozen in 1,500 runs, the old check and the new failed the same 1,142. |
 
 **Not covered:** a second run after a drop, links between real machines, more than about ten groups, logins, and limits of minutes or hours.
+
+## A last check, after `bbfcdcf`
+
+By a fourth person who wrote none of the code or the checks. **No promise was broken.** Each seed ran once, for 150 s, on a 6-core virtual machine.
+
+| What | Runs | Faults | Operations | Violations |
+|---|--:|--:|--:|---|
+| chaos; seed 2300001 with `--reshape --global-indexes --groups 8 --backups`, 2300002 with `--grey --pipelines` | 2 | 88 | 219,469 | none |
+| pages, again sparing no process during `add-group`; seeds 2300011-14 | 4 | 129, and 9,440 short pauses | 768,611 reads | none |
+
+169 of those pauses fell during `add-group`, but only 4 on its own children, so the mend rests on a staged run: a node is paused and its
+starter ended. The node dies on `bdbaad5`, and lives on `bbfcdcf`.
+
+**Seed 2200030 did not go backwards.** The later read showed all that had been acknowledged before it began. It also showed steps of four other writers
+that the earlier read lacked, and not 5915. So, given that each read has one time, the earlier one's was below 5915's commit, and it cannot have seen that step.
+It showed 5913 without 5912, and the replies' times confirm that order. No document had promised the other; since `f910cd7` the guarantees say so.
+
+**The third check's change to the checker was not as strict.** It credited a page only with the steps before the first that might be missing, and so forgot
+a later step that the page had plainly shown. A made-up record, in which one read shows a write and the next does not, failed the old rule and passed the changed one.
+A page is now credited with the last step that it must have included, however it is explained. That fails the made-up record, and passes all 221,323 reads of
+seed 2200030, with less credit for 4 of them rather than 220. The four runs above were judged by it. Nobody else has checked this last change.
