@@ -170,4 +170,7 @@ It showed 5913 without 5912, and the replies' times confirm that order. No docum
 **The third check's change to the checker was not as strict.** It credited a page only with the steps before the first that might be missing, and so forgot
 a later step that the page had plainly shown. A made-up record, in which one read shows a write and the next does not, failed the old rule and passed the changed one.
 A page is now credited with the last step that it must have included, however it is explained. That fails the made-up record, and passes all 221,323 reads of
-seed 2200030, with less credit for 4 of them rather than 220. The four runs above were judged by it. Nobody else has checked this last change.
+seed 2200030, with less credit for 4 of them rather than 220. The four runs above were judged by it.
+An independent check found this rule **nearly, but not quite, as strict as the original**: on 99,006 random made-up records it failed every wrong one that the original
+failed, and no right one. But it passes a hand-made record that goes backwards, where a third, overlapping read rules out the other order that excuses a page;
+the original fails that record, with or without the third read, and the gap, which touches only pages given less credit, is still open.
