@@ -55,8 +55,10 @@ class Round:
             self._one(system, Load(KILL_AT_S + 31, rate=self._peak(system), event="kill"))
 
     def freeze(self) -> None:
+        """MongoDB is left out. The generator does not watch a replica set's members, so it would wait for the frozen one."""
         for system in self.systems:
-            self._one(system, Load(KILL_AT_S + 31, rate=self._peak(system), event="freeze"))
+            if system.binary:
+                self._one(system, Load(KILL_AT_S + 31, rate=self._peak(system), event="freeze"))
 
     def burst(self) -> None:
         for system in self.systems:
