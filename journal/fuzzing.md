@@ -101,6 +101,25 @@ Every target then ran for an hour on `43b7b1c`, going on from those 23 minutes' 
 The code went on changing meanwhile. `messages` and `commands` also ran for about a quarter of an hour on each of `0e3a5d6` and `154fefa`, the second time with
 `log` and `restart`, and found nothing.
 
+**A second hour, on `f98e6bb`, was not clean.** Seven targets found nothing. These two inputs, in base64, are neither explained nor fixed, and may replay only on that commit.
+
+`restart` made raft-rs panic with "term should be set when sending MsgRequestPreVoteResponse", which suggests a member at term 0 refusing a pre-vote:
+
+```text
+5uWIkXNddzRkxm6MOSQIUnZFFgVaM5kCNQ==
+```
+
+`inflated` took far longer than the work that was counted, three times running, on a machine with nine fuzzers for eight cores:
+
+```text
+ggAAAANleHByZXNzaW9uAHEAAAAEY29ubmVjdFRvRmllbGQAMQAAAAMwAB4AAAAEJHRvVXBwZXIADwAAAAIwAAMAAAAxMgAAABExAP///38AAAAAABNpZ25v
+cmVVbmtub3duSW5kZXhPcHRpb25zAAAAAAAKW8E4k41Exk0x/l8AAAYBAAALX2lkAHJldmlzaW9uAGkABGEAvQAAAAMwACYAAAAKYgADYQAMAAAAEGEAAQAA
+AAAEYwAMAAAAEDAAAgAAAAAAAzEAYgAAABBhAP///38DYgAhAAAAAmEAAwAAAGEAABBjAAMAAAACYgAEAAAAYWJjAAAEYwAvAAAAAzAAFwAAAAFjAJqZmZmZ
+mbk/EGIAAAAAAAADMQAFAAAAAAMyAAUAAAAAAAADMgAnAAAAAmEAAwAAAGFiAAViABAAAAAABwcHBwcHBwcHBwcHBwcHBwAAA2MAEAAAAAFiAHWTGOSH1jJB
+ABBiAAIAAAACZnJvbQANAAAAdG1wLmFnZ19vdXQuAAA8AAAAA2ZpbHRlcgAWAAAABGMABQAAAAACYgACAAAAYgAAA3Byb2plY3Rpb24ADQAAAAhhAAAIYwAA
+AABUAAAAEF9pZAD///9/BGMAFAAAAAMwAAUAAAAAEDEAAwAAAAAEYgAhAAAAAzAAGQAAABJiAP////////9/AmMAAgAAAGIAAAACYQAEAAAAYWIKAAA=
+```
+
 ## What is left
 
 - A lie from a process that holds a member's key is still believed if it is well formed. It can give wrong answers, and it
