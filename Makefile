@@ -4,7 +4,7 @@ CARGO := scripts/cargo
 PROFILE := $(CURDIR)/target/branches.profdata
 export WAYBILL := $(CURDIR)/target/release/waybill
 
-.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite fuzz differential drill bench build-tools test-tools bench-tools
+.PHONY: build demo test lint test-rust test-drivers test-pymongo-suite test-open-bugs fuzz differential drill bench build-tools test-tools bench-tools
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -20,7 +20,7 @@ $(PROFILE): crates/waybill/branches.profdata.gz
 demo: build
 	$(WAYBILL) demo
 
-test: lint test-rust test-drivers test-pymongo-suite
+test: lint test-rust test-drivers test-pymongo-suite test-open-bugs
 
 lint: test-tools
 	cargo fmt --all --check
@@ -32,10 +32,14 @@ test-rust: build-tools
 
 # A file at a time for each six cores, since most tests run a cluster of their own.
 test-drivers: test-tools build
-	.venv/bin/python -m pytest tests --dist loadfile --numprocesses $$(($$(nproc) / 6)) --durations 10
+	.venv/bin/python -m pytest tests --ignore tests/bugs --dist loadfile --numprocesses $$(($$(nproc) / 6)) --durations 10
 
 test-pymongo-suite: test-tools build
 	.venv/bin/python tests/pymongo_suite.py
+
+# Each is expected to fail.
+test-open-bugs: test-tools build
+	.venv/bin/python -m pytest tests/bugs --numprocesses $$(($$(nproc) / 4)) --maxschedchunk 1 -rsX --durations 10
 
 fuzz:
 	@scripts/fuzz $(ARGS)

@@ -1,7 +1,7 @@
 # The black-box check
 
 The other tests were written by those who wrote the code, and share their blind spots. `make drill NAME=chaos` was
-written from the brief and the documents alone. `drills/chaos/PROMISES.md` lists what it checks.
+written from the brief and the documents alone. `drills/chaos/README.md` lists what it checks.
 
 ## Decisions
 

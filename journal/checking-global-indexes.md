@@ -59,7 +59,7 @@ fresh read. A restore is a client with files and sockets, so only the chaos dril
 The simulator has only integers for keys. `test_global_index_shapes.py` draws descending, hashed, dotted, sparse and partial indexes, values of
 many types, arrays and long keys, and compares each query with a plain scan. 150 indexes of 150 queries each all agreed.
 
-The [chaos drill](../drills/chaos/PROMISES.md) has `--global-indexes`, `--pipelines` and `--restores`. Its rounds strike all groups but one, which
+The [chaos drill](../drills/chaos/README.md) has `--global-indexes`, `--pipelines` and `--restores`. Its rounds strike all groups but one, which
 says nothing about a promise that covers one election, so with the first option every other round strikes a single group.
 
 ## Results

@@ -7,7 +7,7 @@ By someone who wrote none of the code. **No answer was wrong. Two promises about
 The brief makes five: a commit is never lost; a reader sees all of it or none; a session sees its own writes and never goes back;
 a status settles once; an election takes under 10 s while other groups serve. The documents add that faults cost only time, that reads
 are fresh, that retries apply once, that indexes and moves change no answer, and that backups have one time and outlive faults.
-[The chaos drill](../drills/chaos/PROMISES.md) has a rule for each of those. Three throwaway pymongo workloads, under kills and pauses, tried what it does not:
+[The chaos drill](../drills/chaos/README.md) has a rule for each of those. Three throwaway pymongo workloads, under kills and pauses, tried what it does not:
 
 - **Keys.** Documents are found by a unique key while transactions swap it, delete and reinsert it, and increment its holder.
   Reads are compared with a `$natural` scan at the same snapshot. It also covers updates that a router answers, leased locks and
