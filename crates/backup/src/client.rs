@@ -1,4 +1,7 @@
 //! Commands to a cluster, sent again through any router until they are answered.
+//!
+//! Invariant: a command that changes anything is repeated only once its earlier copy is harmless, since a router that is
+//! paused may run that at any later time. The copy's permit is revoked, and an insert is a retryable write besides.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -6,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_bench::{Caller, Deployment, NoServer};
+use waybill_document::Code;
 
 pub(crate) const ADMIN: &str = "admin";
 
@@ -33,6 +37,8 @@ pub(crate) struct Client {
     session: RawDocumentBuf,
     writes: i64,
     cluster_time: Option<RawDocumentBuf>,
+    /// What its changes carry. MongoDB has no such thing.
+    permit: Option<RawDocumentBuf>,
     pub(crate) is_sharded: bool,
     /// After this long without a reply, another router is tried.
     pub(crate) reply_limit: Duration,
@@ -84,25 +90,67 @@ impl Client {
             session: rawdoc! { "id": Binary::from_uuid(Uuid::new()) },
             writes: 0,
             cluster_time: None,
+            permit: None,
             is_sharded: deployment.is_sharded(),
             reply_limit: REPLY_LIMIT,
         })
     }
 
-    /// For a command that is safe to repeat.
+    /// For a command that does no harm, however often and however late it runs.
     pub(crate) fn run(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
-        let mut failing_since = None;
+        let mut patience = Patience::default();
         loop {
             match self.run_once(database, command) {
-                Err(error)
-                    if code_of(&error).is_none_or(|code| PASSING.contains(&code))
-                        && failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
-                {
-                    sleep(RETRY_PAUSE);
-                }
+                Err(error) if patience.waits_out(code_of(&error)) => {}
                 result => return result,
             }
         }
+    }
+
+    /// Makes void whatever an earlier run on this database has left on its way, and takes a permit.
+    pub(crate) fn begin_changes(&mut self, database: &str) -> Result<()> {
+        self.take_permit(database, true)
+    }
+
+    /// For the other threads of a run that has begun.
+    pub(crate) fn join_changes(&mut self, database: &str) -> Result<()> {
+        self.take_permit(database, false)
+    }
+
+    fn take_permit(&mut self, database: &str, revoke: bool) -> Result<()> {
+        self.permit = match self.run(database, &rawdoc! {"getPermit": 1, "revoke": revoke}) {
+            Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => None,
+            reply => Some(reply?.get_document("permit")?.to_owned()),
+        };
+        Ok(())
+    }
+
+    /// For a command that may be repeated at once, but must not run after those that follow it.
+    pub(crate) fn change(&mut self, database: &str, command: &RawDocument) -> Result<()> {
+        let mut patience = Patience::default();
+        loop {
+            let Err(error) = self.run_with_permit(database, command) else { return Ok(()) };
+            if self.permit.is_none() && code_of(&error).is_none() {
+                return Err(error.context("a change was not answered, and may still take effect"));
+            }
+            if !patience.waits_out(code_of(&error)) {
+                return Err(error);
+            }
+            self.renew_permit(code_of(&error))?;
+        }
+    }
+
+    fn run_with_permit(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
+        let mut command = command.to_owned();
+        self.permit.iter().for_each(|permit| command.append(cstr!("permit"), permit));
+        self.run_once(database, &command)
+    }
+
+    /// After a command has failed with this code. If someone else has revoked the permit, revoking theirs in turn could
+    /// go on for ever.
+    fn renew_permit(&mut self, code: Option<i32>) -> Result<()> {
+        let Some(permit) = self.permit.clone() else { return Ok(()) };
+        self.take_permit(permit.get_str("db")?, code != Some(Code::PermitRevoked.0))
     }
 
     fn run_once(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
@@ -169,16 +217,17 @@ impl Client {
         if self.has_retryable_writes()? {
             command.append(cstr!("txnNumber"), self.writes);
         }
-        let began = Instant::now();
+        let mut patience = Patience::default();
         loop {
-            let reply = self.run(database, &command)?;
-            let refusal = |error| Ok((RawDocument::get_i32(error, "index")? as usize, Refusal::read(error)));
-            let refusals = documents(&reply, "writeErrors").unwrap_or_default().into_iter().map(refusal);
-            let refusals = refusals.collect::<Result<Vec<_>>>()?;
-            if began.elapsed() > PATIENCE || !refusals.iter().any(|(_, refusal)| PASSING.contains(&refusal.code)) {
-                return Ok(refusals);
+            let refusals = self.run_with_permit(database, &command).and_then(|reply| Refusal::of_documents(&reply));
+            let failure = match &refusals {
+                Ok(refusals) => refusals.iter().map(|(_, it)| Some(it.code)).find(|&code| may_pass(code)),
+                Err(error) => Some(code_of(error)),
+            };
+            match failure {
+                Some(code) if patience.waits_out(code) => self.renew_permit(code)?,
+                _ => return refusals,
             }
-            sleep(RETRY_PAUSE);
         }
     }
 
@@ -196,7 +245,31 @@ pub(crate) struct InsertMode {
     pub(crate) restores: bool,
 }
 
+/// When one command began to fail.
+#[derive(Default)]
+struct Patience(Option<Instant>);
+
+impl Patience {
+    /// Pauses and says so, if the command should be sent again.
+    fn waits_out(&mut self, code: Option<i32>) -> bool {
+        let waits = may_pass(code) && self.0.get_or_insert_with(Instant::now).elapsed() < PATIENCE;
+        if waits {
+            sleep(RETRY_PAUSE);
+        }
+        waits
+    }
+}
+
+fn may_pass(code: Option<i32>) -> bool {
+    code.is_none_or(|code| PASSING.contains(&code) || code == Code::PermitRevoked.0)
+}
+
 impl Refusal {
+    fn of_documents(reply: &RawDocument) -> Result<Vec<(usize, Self)>> {
+        let refusal = |error| Ok((RawDocument::get_i32(error, "index")? as usize, Self::read(error)));
+        documents(reply, "writeErrors").unwrap_or_default().into_iter().map(refusal).collect()
+    }
+
     fn read(failure: &RawDocument) -> Self {
         Self { code: failure.get_i32("code").unwrap_or(0), message: failure.get_str("errmsg").unwrap_or("").into() }
     }

@@ -80,7 +80,7 @@ impl Definition {
 
     fn create_by(&self, client: &mut Client, mut command: RawDocumentBuf) -> Result<()> {
         self.options.iter().flatten().for_each(|(name, value)| command.append(name, value));
-        client.run(&self.database, &command).map(drop)
+        client.change(&self.database, &command)
     }
 
     /// Whether or not it can be read: views that were defined at the same moment may form a cycle, or too long a chain.
@@ -96,7 +96,7 @@ impl Definition {
     pub(crate) fn create_index(&self, client: &mut Client, index: &RawDocument) -> Result<()> {
         // Older versions of MongoDB list this, and nothing depends on it.
         let command = rawdoc! {"createIndexes": self.name.as_str(), "indexes": [without(index, "ns")]};
-        client.run(&self.database, &command).map(drop)
+        client.change(&self.database, &command)
     }
 
     /// A TTL index expires nothing until `start_expiry`.
@@ -108,7 +108,7 @@ impl Definition {
         for index in self.secondary_indexes() {
             if let Some(lifetime) = field(index, LIFETIME) {
                 let index = doc! {"name": index.get_str("name")?, LIFETIME: Bson::try_from(lifetime)?};
-                run(client, &self.database, doc! {"collMod": &self.name, "index": index})?;
+                change(client, &self.database, doc! {"collMod": &self.name, "index": index})?;
             }
         }
         Ok(())
@@ -117,14 +117,14 @@ impl Definition {
     /// A hashed key spreads an empty collection over all groups by itself.
     pub(crate) fn shard(&self, client: &mut Client) -> Result<()> {
         let Some(key) = self.shard_key.as_ref().filter(|_| client.is_sharded) else { return Ok(()) };
-        run(client, ADMIN, doc! {"shardCollection": self.namespace(), "key": key})
+        change(client, ADMIN, doc! {"shardCollection": self.namespace(), "key": key})
     }
 
     /// For a collection that has no index yet. The one that sharding makes may since have been dropped, or replaced.
     pub(crate) fn shard_without_index(&self, client: &mut Client) -> Result<()> {
         self.shard(client)?;
         for index in client.all(&self.database, &rawdoc! {"listIndexes": self.name.as_str()})?.iter().skip(1) {
-            match run(client, &self.database, doc! {"dropIndexes": &self.name, "index": index.get_str("name")?}) {
+            match change(client, &self.database, doc! {"dropIndexes": &self.name, "index": index.get_str("name")?}) {
                 Err(error) if code_of(&error) == Some(INDEX_NOT_FOUND) => {}
                 outcome => outcome?,
             }
@@ -149,7 +149,7 @@ impl Definition {
         for (place, group) in groups.iter().enumerate() {
             let (min, max) = (bounds[place * ranges / groups.len()], bounds[(place + 1) * ranges / groups.len()]);
             let command = doc! {"moveRange": &namespace, "min": min, "max": max, "toShard": group.get_str("_id")?};
-            match (min != max).then(|| run(client, ADMIN, command)) {
+            match (min != max).then(|| change(client, ADMIN, command)) {
                 Some(Err(error)) if code_of(&error).is_some() => {}
                 outcome => outcome.unwrap_or(Ok(()))?,
             }
@@ -165,7 +165,7 @@ impl Definition {
     }
 
     pub(crate) fn drop(&self, client: &mut Client) -> Result<()> {
-        match run(client, &self.database, doc! {"drop": &self.name}) {
+        match change(client, &self.database, doc! {"drop": &self.name}) {
             Err(error) if code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Ok(()),
             outcome => outcome,
         }
@@ -191,6 +191,6 @@ pub(crate) fn list_names(client: &mut Client, database: &str) -> Result<Vec<Stri
     entries.iter().map(|entry| Ok(entry.get_str("name")?.to_owned())).collect()
 }
 
-pub(crate) fn run(client: &mut Client, database: &str, command: Document) -> Result<()> {
-    client.run(database, &RawDocumentBuf::try_from(&command)?).map(drop)
+pub(crate) fn change(client: &mut Client, database: &str, command: Document) -> Result<()> {
+    client.change(database, &RawDocumentBuf::try_from(&command)?)
 }

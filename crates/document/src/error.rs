@@ -170,4 +170,5 @@ named_codes! {
     OutOfDiskSpace = 14031,
     // Our own. MongoDB's codes for a lost primary would make a driver send the request again.
     RequestStoppedPrimary = 900_001,
+    PermitRevoked = 900_020,
 }

@@ -76,9 +76,9 @@ impl Fault {
     }
 }
 
-/// A group could not be made to answer, so the request may or may not have taken effect.
+/// A group could not be made to answer, or a change was cut short, so the request may or may not have taken effect.
 pub(crate) fn is_outage(code: Code) -> bool {
-    matches!(code, Code::HostUnreachable | Code::IngressRequestRateLimitExceeded)
+    matches!(code, Code::HostUnreachable | Code::IngressRequestRateLimitExceeded | Code::PermitRevoked)
 }
 
 /// The failure came of timing, not of what was asked.

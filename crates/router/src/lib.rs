@@ -35,6 +35,7 @@ pub use operation::{Context, Mode, Operation};
 pub use read::{Batch, Batching, CursorId, Find, NO_COLLECTION, SnapshotListing, SnapshotPage};
 pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share, Sparing};
 pub use router::{Config, Router, Stats};
+pub use routing::Permit;
 pub use runtime::{Effect, NodeId, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};
 pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Status};

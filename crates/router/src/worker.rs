@@ -20,7 +20,7 @@ use crate::expiry::EXPIRY_INTERVAL;
 use crate::router::Process;
 use crate::routing::Loads;
 use crate::runtime::{Executor, Links, Pace, Timers, lock};
-use crate::{Effect, NodeId, Result, Router, TaskId};
+use crate::{Effect, NodeId, Permit, Result, Router, TaskId};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
 /// Its driver loops: pass in what has arrived (`handle_*`, `spawn`, `cancel`), call `run`, call `drain_effects`, and
 /// wait for more input or for `poll_timeout`.
 #[derive(Clone)]
-pub struct Worker(pub(crate) Rc<Core>);
+pub struct Worker(pub(crate) Rc<Core>, Option<Rc<Permit>>);
 
 pub(crate) struct Core {
     router: Router,
@@ -73,7 +73,7 @@ impl Worker {
     pub(crate) fn new(router: Router, mut random: SmallRng, now: Now) -> Self {
         let mut links = Links::new(router.id(), router.config().election_wait);
         links.add_group(now.instant, GroupId::CATALOG, &router.config().catalog);
-        Self(Rc::new(Core {
+        let core = Core {
             router,
             now: Cell::new(now),
             executor: Executor::default(),
@@ -90,7 +90,17 @@ impl Worker {
             random: RefCell::new(random),
             pace: Cell::default(),
             ping_due: Cell::new(now.instant),
-        }))
+        };
+        Self(Rc::new(core), None)
+    }
+
+    /// The same core, for work that may write to the catalog only while this permit is current.
+    pub(crate) fn under(&self, permit: Option<Permit>) -> Self {
+        Self(self.0.clone(), permit.map(Rc::new))
+    }
+
+    pub(crate) fn permit(&self) -> Option<&Permit> {
+        self.1.as_deref()
     }
 
     pub fn handle_message(&self, now: Now, from: NodeId, message: NodeMessage) {
@@ -254,7 +264,7 @@ impl Worker {
     /// Does nothing if this worker is at that chore already. Whatever prompted a chore that fails prompts it again.
     pub(crate) fn start_chore(&self, chore: Chore, work: impl AsyncFnOnce(&Worker) -> Result<(), Cause> + 'static) {
         if self.0.chores.borrow_mut().insert(chore) {
-            let worker = self.clone();
+            let worker = self.under(None);
             self.spawn(async move {
                 if let Err(cause) = work(&worker).await {
                     tracing::debug!(%cause, "background work failed");

@@ -195,6 +195,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());
+            call.options.permit().into_iter().for_each(|permit| operation.require_permit(permit));
             handler(call, &mut operation).await?;
             call.connection.reply_memory.set(operation.hold_reply(call.reply.written_bytes()));
             let token = operation.succeed();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bson::{RawBsonRef, RawDocument};
 use waybill_document::{Code, Error, Result, field};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
-use waybill_router::{Context, Mode, Owner, RecoveryToken};
+use waybill_router::{Context, Mode, Owner, Permit, RecoveryToken};
 
 use crate::arguments::{Arguments, LooseBool};
 use crate::commands::Kind;
@@ -35,6 +35,8 @@ pub(crate) struct Options<'a> {
     cluster_time: Option<(Timestamp, &'a RawDocument)>,
     recovery_token: Option<&'a RawDocument>,
     pub(crate) time_limit: Option<Duration>,
+    /// A database, and the number of its permit.
+    permit: Option<(&'a str, u64)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,6 +72,11 @@ impl<'a> Options<'a> {
                 self.cluster_time = Some((command.convert("clusterTime", time)?, signed));
             }
             "recoveryToken" => self.recovery_token = Some(command.convert(name, value)?),
+            "permit" => {
+                let mut fields = command.nested("permit", command.convert(name, value)?)?;
+                self.permit = Some((fields.required("db")?, fields.required("number")?));
+                fields.finish()?;
+            }
             "maxTimeMS" => {
                 let millis: u64 = command.convert(name, value)?;
                 if millis > i32::MAX as u64 {
@@ -165,6 +172,10 @@ impl<'a> Options<'a> {
             (Some(session), Some(number)) if self.in_transaction => Ok(TransactionId { session, number }),
             _ => Err(invalid(format!("{command} must be run within a transaction"))),
         }
+    }
+
+    pub(crate) fn permit(&self) -> Option<Permit> {
+        self.permit.map(|(database, number)| Permit { database: database.to_owned(), number })
     }
 
     pub(crate) fn recovery_token(&self) -> Option<RecoveryToken> {

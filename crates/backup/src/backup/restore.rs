@@ -18,7 +18,7 @@ use super::manifest::{DataFile, MANIFEST, Manifest, plain};
 use super::rehearsal::rehearse;
 use super::verify::read_file;
 use crate::client::{ADMIN, Batch, Client, InsertMode, Target, code_of, documents};
-use crate::definition::{Definition, STAGING, list_names, run};
+use crate::definition::{Definition, STAGING, change, list_names};
 use crate::local_path::local_path;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
@@ -80,6 +80,7 @@ impl RestoreArgs {
 
 impl Restore<'_> {
     fn run(mut self) -> Result<()> {
+        self.client.begin_changes(STAGING).context("nothing was changed")?;
         let backup = &self.sums.0[MANIFEST][..16];
         let (staged, backup) = (list_names(&mut self.client, STAGING)?, backup.to_owned());
         let resumed = staged.iter().find_map(|name| name.strip_prefix(PUBLISHING)?.strip_prefix(&backup));
@@ -111,8 +112,8 @@ impl Restore<'_> {
     }
 
     fn load(&mut self, run_name: &str) -> Result<()> {
-        run(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
-        run(&mut self.client, STAGING, doc! {"create": format!("loading.{run_name}")})?;
+        change(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
+        change(&mut self.client, STAGING, doc! {"create": format!("loading.{run_name}")})?;
         let mut files = Vec::new();
         for (place, collection) in self.manifest.collections.iter().enumerate() {
             let real = collection.definition();
@@ -147,7 +148,10 @@ impl Restore<'_> {
             });
             read.and_then(|()| send(batch)).with_context(|| format!("cannot load {namespace}"))
         };
-        let connect = |number| Client::new(deployment, number);
+        let connect = |number| {
+            let mut client = Client::new(deployment, number)?;
+            client.join_changes(STAGING).map(|()| client)
+        };
         progress.show_during("Restoring", || share(&files, args.jobs, connect, load)).map(drop)
     }
 
@@ -170,7 +174,7 @@ impl Restore<'_> {
         let own_account = self.restore_users()?;
         let marker = staged.iter().find(|name| name.starts_with(PUBLISHING) && name.ends_with(run_name));
         ensure!(marker.is_some(), "another restore has begun");
-        run(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
+        change(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
         own_account.map_or(Ok(()), |user| send_user(&mut self.client, cstr!("updateUser"), &user))
     }
 
@@ -200,7 +204,7 @@ impl Restore<'_> {
     fn rename(&mut self, name: &str, database: &str, to: &str) -> Result<()> {
         let (from, target) = (format!("{STAGING}.{name}"), format!("{database}.{to}"));
         let command = rawdoc! {"renameCollection": from, "to": target, "dropTarget": self.args.drop};
-        self.client.run(ADMIN, &command).map(drop).or_else(|error| {
+        self.client.change(ADMIN, &command).or_else(|error| {
             let staged = list_names(&mut self.client, STAGING)?;
             let is_done = staged.iter().any(|it| it.starts_with(PUBLISHING))
                 && !staged.iter().any(|it| it == name)
@@ -221,7 +225,7 @@ fn send_user(client: &mut Client, verb: &CStr, user: &RawDocument) -> Result<()>
     let kept =
         user.iter().flatten().filter(|(field, _)| matches!(field.as_str(), "credentials" | "roles" | "customData"));
     kept.for_each(|(field, value)| command.append(field, value));
-    client.run(database, &command).map(drop).with_context(|| format!("cannot restore the user {name}@{database}"))
+    client.change(database, &command).with_context(|| format!("cannot restore the user {name}@{database}"))
 }
 
 fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {

@@ -1,5 +1,6 @@
 //! `waybill import`. Whatever is left out is reported with its position, and makes the command fail in the end.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -85,6 +86,9 @@ impl ImportArgs {
         }
 
         let deployment = self.target.connect()?;
+        let mut client = Client::new(&deployment, 0)?;
+        let databases = BTreeSet::from_iter(sources.iter().map(|source| &source.definition.database));
+        databases.into_iter().try_for_each(|database| client.begin_changes(database)).context("nothing was changed")?;
         let work = |client: &mut Client, source: &Source, failure: &Failure| {
             import
                 .load(client, source, failure)
@@ -133,6 +137,7 @@ impl Import<'_> {
     fn load(&self, client: &mut Client, source: &Source, failure: &Failure) -> Result<()> {
         let shard_key = self.args.shard_key.clone().or(source.definition.shard_key.clone());
         let definition = Definition { shard_key, ..source.definition.clone() };
+        client.join_changes(&definition.database)?;
         if self.args.drop {
             definition.drop(client)?;
         }

@@ -159,6 +159,7 @@ impl Worker {
         change: Change,
     ) -> LocalBoxFuture<'_, Result<Applied, Cause>> {
         async move {
+            self.check_permit().await?;
             let route = self.process().routes.system(collection);
             let statement = Statement { number: 0, change };
             let result = self.operation(Scope::Plain).write_one(&route, GroupId::CATALOG, statement).await;

@@ -6,9 +6,11 @@
 mod ask;
 mod catalog;
 mod directory;
+mod permit;
 mod rosters;
 mod routes;
 
 pub(crate) use directory::Directory;
+pub use permit::Permit;
 pub(crate) use rosters::Rosters;
 pub(crate) use routes::{Loads, Routes};

@@ -67,6 +67,7 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
 
         "holdSnapshot" | "listSnapshot" => Need::Cluster(Backup),
         "readSnapshot" => Need::Database(&[Read]),
+        "getPermit" => Need::Database(&[Define]),
 
         "configureFailPoint" => Need::Cluster(Test),
         _ => return None,

@@ -1,4 +1,4 @@
-//! What `waybill backup` and `waybill restore` need beyond MongoDB's commands.
+//! What `waybill backup`, `restore` and `import` need beyond MongoDB's commands.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use waybill_document::{Code, Error, trusted};
 use waybill_router::{CollectionInfo, Operation, Result};
 
 use super::reads::listing_cursor_option;
-use crate::call::Call;
+use crate::call::{Call, check_database};
 use crate::reply;
 use crate::writer::Writer;
 
@@ -65,5 +65,19 @@ pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation
     if let Some(resume) = page.resume {
         call.reply.binary("resume", &resume);
     }
+    Ok(())
+}
+
+/// `{getPermit: 1}` gives what later commands may carry as their `permit`. With `revoke`, all earlier ones are void.
+pub(super) async fn get_permit(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    check_database(call.database)?;
+    call.subject.ignore();
+    let revokes = call.arguments.flag("revoke")?;
+    call.finish_arguments()?;
+    if revokes {
+        operation.revoke_permit(call.database).await?;
+    }
+    let permit = rawdoc! { "db": call.database, "number": operation.permit_number(call.database).await? as i64 };
+    call.reply.document("permit", permit.as_bytes());
     Ok(())
 }

@@ -149,6 +149,7 @@ commands! {
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
     "listSnapshot": Read, admin, operation(backups::list_snapshot);
     "readSnapshot": Read, any, operation(backups::read_snapshot);
+    "getPermit": Other, any, operation(backups::get_permit);
 
     "hello": Handshake, any, direct(handshake::hello);
     "isMaster" | "ismaster": Handshake, any, direct(handshake::hello);

@@ -1,0 +1,153 @@
+"""`waybill backup`, `restore`, `import` and `export` exit 0 only if nothing was lost, and nothing that they sent acts later."""
+
+import contextlib
+import socket
+import socketserver
+import threading
+
+import bson
+import pytest
+from commotion import state
+from harness import Cluster, fails
+from pymongo import MongoClient
+from tools import waybill
+
+STAGING = "waybill_unfinished_restore"
+CHANGES = {"create", "drop", "dropDatabase", "createIndexes", "dropIndexes", "collMod", "shardCollection"}
+CHANGES |= {"renameCollection", "insert", "createUser", "updateUser"}
+
+
+@pytest.fixture(scope="module")
+def own():
+    with Cluster.running(groups=2) as running:
+        yield running
+
+
+@pytest.fixture
+def client(own):
+    with MongoClient(own.uri) as connected:
+        yield connected
+        empty(connected)
+
+
+def empty(client):
+    for name in set(client.list_database_names()) - {"config"}:
+        client.drop_database(name)
+    for user in client.admin.command("usersInfo", {"forAllDBs": True}, showCustomData=False)["users"]:
+        client[user["db"]].command("dropUser", user["user"])
+
+
+def read_frame(stream):
+    length = stream.read(4)
+    return length and length + stream.read(int.from_bytes(length, "little") - 4)
+
+
+def exchange(port, frame):
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.sendall(frame)
+        return read_frame(connection.makefile("rb"))
+
+
+@contextlib.contextmanager
+def relay(cluster, withholds):
+    """The address of a router behind a relay, which asks `withholds(name, command, frame)` about each command.
+
+    If so, it hangs up, as a client would on a router that has been paused with that command.
+    """
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            while frame := read_frame(self.rfile):
+                command = bson.decode(frame[21 : 21 + int.from_bytes(frame[21:25], "little")])
+                if withholds(next(iter(command)), command, frame):
+                    return
+                self.wfile.write(exchange(cluster.ports[0], frame))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"mongodb://127.0.0.1:{server.server_address[1]}/"
+        finally:
+            server.shutdown()
+
+
+class FirstCopies:
+    """Withholds the first copy of each of these commands, to be sent late."""
+
+    def __init__(self, names):
+        self.names, self.frames = names, {}
+
+    def __call__(self, name, command, frame):
+        meaning = repr({key: value for key, value in command.items() if key not in ("permit", "$clusterTime")})
+        return name in self.names and self.frames.setdefault(meaning, frame) is frame
+
+    def arrive(self, cluster):
+        assert self.frames
+        for frame in list(self.frames.values()):
+            exchange(cluster.ports[0], frame)
+
+
+def invoices_and_a_view(client):
+    client.admin.command("shardCollection", "shop.invoices", key={"number": 1}, unique=True)
+    client.shop.invoices.insert_many({"number": number} for number in range(10))
+    client.shop.create_collection("few", viewOn="invoices", pipeline=[{"$limit": 2}])
+
+
+def test_late_copies_of_an_imports_commands_do_nothing(own, client, tmp_path):
+    invoices_and_a_view(client)
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    before, late = state(client), FirstCopies(CHANGES)
+    with relay(own, late) as uri:
+        waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
+    late.arrive(own)
+    assert state(client) == before
+    empty(client)
+    late.arrive(own)
+    assert client.list_database_names() in ([], ["config"])
+
+
+def test_late_copies_of_a_restores_commands_do_nothing(own, client, tmp_path):
+    invoices_and_a_view(client)
+    client.shop.invoices.create_index("at", expireAfterSeconds=60)
+    client.shop.command("createUser", "ada", pwd="secret", roles=["read"])
+    waybill("backup", "--uri", own.uri, "--out", tmp_path / "first")
+    late = FirstCopies(CHANGES)
+    with relay(own, late) as uri:
+        waybill("restore", "--uri", uri, "--from", tmp_path / "first", "--drop", "--replace-users")
+    client.shop.command("updateUser", "ada", roles=[])
+    client.shop.command("collMod", "invoices", index={"name": "at_1", "expireAfterSeconds": 3600})
+    before = state(client)
+    late.arrive(own)
+    assert state(client) == before
+    waybill("backup", "--uri", own.uri, "--out", tmp_path / "second")
+
+
+def test_a_late_drop_of_an_index_spares_the_restored_one(own, client, tmp_path):
+    invoices_and_a_view(client)
+    waybill("backup", "--uri", own.uri, "--out", tmp_path)
+    late = FirstCopies({"dropIndexes"})
+
+    def withholds(name, *rest):
+        if name == "insert":
+            late.arrive(own)
+        return late(name, *rest)
+
+    with relay(own, withholds) as uri:
+        waybill("restore", "--uri", uri, "--from", tmp_path, "--drop")
+    with fails(11000):
+        client.shop.invoices.insert_one({"number": 7})
+
+
+def test_an_import_carries_on_when_another_revokes_its_permit(own, client, tmp_path):
+    invoices_and_a_view(client)
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    before, first = state(client), FirstCopies(CHANGES)
+
+    def revoke_once(*message):
+        if first(*message):
+            client.shop.command("getPermit", revoke=True)
+
+    with relay(own, revoke_once) as uri:
+        waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
+    assert state(client) == before
