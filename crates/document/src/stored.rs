@@ -5,7 +5,7 @@
 
 use bson::RawDocument;
 
-use crate::validate::{check_depth, check_id};
+use crate::validate::{check_decodable, check_id};
 use crate::value::Value;
 use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result, WORK_MAX};
 
@@ -21,11 +21,11 @@ const ENTRY_WORK_MAX: usize = WORK_MAX / 2;
 pub fn check_stored(document: &RawDocument, shard_key: Option<&KeyPattern>) -> Result<()> {
     let (value, size) = (Value::from(document), document.as_bytes().len());
     ensure!(size <= DOCUMENT_BYTES_MAX, BadValue, "the document has {size} bytes, over {DOCUMENT_BYTES_MAX}");
+    check_decodable(document)?;
     let Some(id) = value.elements().next().filter(|first| first.name == b"_id") else {
         bail!(InvalidIdField, "the document does not begin with its _id")
     };
     check_id(id.value)?;
-    check_depth(value, 0)?;
     shard_key.map_or(Ok(()), |key| key.shard_key(document).map(drop))
 }
 

@@ -1,11 +1,14 @@
 //! The checks that bytes from outside pass once, so that nothing later need check them or can panic on them.
+//!
+//! Invariant: whatever is stored can be decoded again. It has passed `container`, the walk that every decoder makes, with
+//! a lower limit than any decoder has.
 
 use std::borrow::Cow;
 
 use bson::{RawBsonRef, RawDocument, oid::ObjectId};
 
 use crate::{
-    Result,
+    Error, Result,
     value::{Kind, Value, ValueBuf, Writer},
 };
 
@@ -14,23 +17,37 @@ pub const DOCUMENT_BYTES_MAX: usize = 16 << 20;
 pub(crate) const DEPTH_MAX: usize = 200;
 /// Less, so that a stored document still fits inside a command or a reply.
 pub(crate) const STORED_DEPTH_MAX: usize = 180;
+/// More, since one of Waybill's processes may wrap a client's deepest value in a few levels to send it to another.
+const DECODED_DEPTH_MAX: usize = DEPTH_MAX + 32;
 
 /// Checks the structure, the UTF-8 and the depth of a whole document.
 pub fn validate(bytes: &[u8]) -> Result<&RawDocument> {
-    match container(bytes, DEPTH_MAX + 1) {
-        Ok(size) if size == bytes.len() => Ok(RawDocument::from_bytes(bytes)?),
-        Err(Flaw::TooDeep) => bail!(Overflow, "BSONObj exceeds maximum nested object depth of {DEPTH_MAX}"),
+    check_whole(bytes, DEPTH_MAX + 1, || {
+        error!(Overflow, "BSONObj exceeds maximum nested object depth of {DEPTH_MAX}")
+    })?;
+    Ok(RawDocument::from_bytes(bytes)?)
+}
+
+/// For what one of Waybill's processes sends another, or has stored.
+pub fn is_well_formed(bytes: &[u8]) -> bool {
+    container(bytes, DECODED_DEPTH_MAX).is_ok_and(|size| size == bytes.len())
+}
+
+/// The last check of a document that is to be stored, which takes nothing on trust from whatever made it.
+pub(crate) fn check_decodable(document: &RawDocument) -> Result<()> {
+    check_whole(document.as_bytes(), STORED_DEPTH_MAX, too_deep_to_store)
+}
+
+fn check_whole(bytes: &[u8], levels: usize, too_deep: fn() -> Error) -> Result<()> {
+    match container(bytes, levels) {
+        Ok(size) if size == bytes.len() => Ok(()),
+        Err(Flaw::TooDeep) => Err(too_deep()),
         Err(Flaw::Text) => bail!(InvalidBSON, "a string or a field name is not valid UTF-8"),
         _ => bail!(InvalidBSON, "malformed BSON document"),
     }
 }
 
-/// For what one of Waybill's processes sends another, which may wrap a client's deepest value in a few more levels.
-pub fn is_well_formed(bytes: &[u8]) -> bool {
-    container(bytes, DEPTH_MAX + 32).is_ok_and(|size| size == bytes.len())
-}
-
-/// Whether documents and arrays nest more than `levels` deep, counting this one.
+/// Whether documents, arrays and the scopes of JavaScript nest more than `levels` deep, counting this one.
 pub fn is_deeper_than(document: &RawDocument, levels: usize) -> bool {
     Value::from(document).is_deeper_than(levels)
 }
@@ -107,8 +124,11 @@ fn check_id_names(value: Value) -> Result<()> {
 /// Checks a value that is to be stored inside that many containers.
 pub(crate) fn check_depth(value: Value, containers: usize) -> Result<()> {
     let fits = containers <= STORED_DEPTH_MAX && !value.is_deeper_than(STORED_DEPTH_MAX - containers);
-    ensure!(fits, Overflow, "Document exceeds maximum nesting depth of {STORED_DEPTH_MAX}");
-    Ok(())
+    if fits { Ok(()) } else { Err(too_deep_to_store()) }
+}
+
+fn too_deep_to_store() -> Error {
+    error!(Overflow, "Document exceeds maximum nesting depth of {STORED_DEPTH_MAX}")
 }
 
 pub(crate) fn check_computed_depth(value: Value) -> Result<()> {

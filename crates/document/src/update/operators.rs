@@ -117,7 +117,7 @@ impl Operation {
 
 impl Target<'_> {
     fn set(&mut self, value: Value) -> Result<()> {
-        if value.is_container() {
+        if value.may_nest() {
             check_depth(value, path::depth(self.path))?;
         }
         self.out.field(self.name, value);

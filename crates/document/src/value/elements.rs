@@ -160,11 +160,17 @@ impl<'a> Value<'a> {
         self.is_document() && self.bytes.get(5) == Some(&b'$')
     }
 
-    /// Whether containers nest more than `levels` deep in this value, counting the value itself.
+    pub(crate) fn may_nest(self) -> bool {
+        self.is_container() || self.kind == Kind::CodeWithScope
+    }
+
+    /// Whether containers nest more than `levels` deep in this value, counting the value itself. The scope of JavaScript is
+    /// one, as it is to `validate`.
     pub(crate) fn is_deeper_than(self, levels: usize) -> bool {
+        let inner = if self.kind == Kind::CodeWithScope { self.code_and_scope().1 } else { self };
         // Each level takes at least seven bytes, so small values need no look.
-        self.is_container()
-            && self.bytes.len() >= 5 + 7 * levels
-            && (levels == 0 || self.items().any(|item| item.is_deeper_than(levels - 1)))
+        inner.is_container()
+            && inner.bytes.len() >= 5 + 7 * levels
+            && (levels == 0 || inner.items().any(|item| item.is_deeper_than(levels - 1)))
     }
 }

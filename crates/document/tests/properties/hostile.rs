@@ -140,6 +140,36 @@ fn depth_is_bounded() {
 }
 
 #[test]
+fn the_scope_of_javascript_counts_towards_every_limit_on_depth() {
+    let code = |levels| {
+        nested(levels, |inner| bson::JavaScriptCodeWithScope { code: "f".into(), scope: doc! { "a": inner } }.into())
+    };
+    let path = ["a"; 100].join(".");
+    let (empty, id) = (raw(&doc! { "_id": 1 }), || ObjectId::from_bytes([0; 12]));
+    for (levels, expected) in [(80, Ok(())), (81, Err(Code::Overflow))] {
+        let update = raw(&doc! { "u": { "$set": { &path: code(levels) } } });
+        let updated = Update::parse(&update).and_then(|update| update.apply(&empty, &Filter::default(), &CONTEXT));
+        let whole = raw(&doc! { "_id": 1, "a": code(levels + 99) });
+        for checked in [updated.map(drop), storable(&whole, id).map(drop), check_stored(&whole, None)] {
+            assert_eq!(checked.map_err(|error| error.code), expected);
+        }
+    }
+    let held = [raw(&doc! { "_id": 1, "code": code(150) })];
+    assert_eq!(aggregate(bson!([{ "$project": { &path: "$code" } }]), &held).unwrap_err().code, Code::Overflow);
+    let variables = Variables::new(Some(&raw(&doc! { "code": code(150) })), CONTEXT).unwrap();
+    let filter = raw(&doc! { "$expr": (0..100).fold(Bson::from("$$code"), |inner, _| bson!({ "a": inner })) });
+    assert_eq!(variables.bind_filter(&filter).unwrap_err().code, Code::Overflow);
+}
+
+#[test]
+fn what_no_decoder_would_read_is_not_stored() {
+    let mut bytes = raw(&doc! { "_id": 1, "text": "x" }).into_bytes();
+    let letter = bytes.len() - 3;
+    bytes[letter] = 0xff;
+    assert_eq!(check_stored(trusted(&bytes), None).unwrap_err().code, Code::InvalidBSON);
+}
+
+#[test]
 fn memory_and_work_are_bounded() {
     let code = |stages, documents: &[RawDocumentBuf]| {
         aggregate(stages, documents).map(|out| out.len()).map_err(|error| error.code)
