@@ -171,4 +171,5 @@ named_codes! {
     // Our own. MongoDB's codes for a lost primary would make a driver send the request again.
     RequestStoppedPrimary = 900_001,
     PermitRevoked = 900_020,
+    Undecodable = 900_010,
 }

@@ -121,6 +121,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 }
                 self.resign();
             }
+            StoreError::Undecodable(_) => {
+                tracing::error!("this member cannot go on as primary, and keeps its store: {error}");
+                self.resign();
+            }
             StoreError::Failed(_) | StoreError::Miss => self.stop(error.to_string()),
         }
     }

@@ -22,9 +22,25 @@ pub(crate) fn fail(code: Code, message: impl Into<String>) -> Halt {
     Error::new(code, message).into()
 }
 
-/// A row that we wrote and cannot read back.
+impl Halt {
+    /// For work that can stop at any read. A row that it cannot decode would stop every primary in turn, so it fails that
+    /// work alone.
+    pub(crate) fn contained(self) -> Self {
+        match self {
+            Halt::Store(StoreError::Undecodable(what)) => undecodable_row(&what).into(),
+            halt => halt,
+        }
+    }
+}
+
+pub(crate) fn undecodable_row(what: &str) -> Error {
+    tracing::error!("a stored row cannot be decoded, so the work that met it has failed: {what}");
+    Error::new(Code::Undecodable, "this met a stored row that cannot be decoded, which is a bug; please report it")
+}
+
+/// A row that we wrote and cannot read back. It has passed its checksum, so the disk is not to blame.
 pub(crate) fn damaged(what: impl std::fmt::Display) -> StoreError {
-    StoreError::Damaged(what.to_string())
+    StoreError::Undecodable(what.to_string())
 }
 
 pub(crate) fn decode_row<'a, T: serde::Deserialize<'a>>(value: &'a [u8]) -> Result<T, StoreError> {

@@ -18,7 +18,7 @@ use crate::collections::{Build, CollectionState, Collections, Index};
 use crate::documents::{DocumentScan, Version};
 use crate::edit::index_keys;
 use crate::effort::{STEP_WORK_MAX, rows_in};
-use crate::halt::{Halt, Result, fail};
+use crate::halt::{Halt, Result, fail, undecodable_row};
 use crate::keys::{DocumentKey, EntryKey, collection_prefix, prefix_end};
 use crate::locks::LockKey;
 use crate::overlay::{EntryNumber, Secrecy};
@@ -81,7 +81,10 @@ impl Shard {
             // Transactions prepared before the index was defined will write no entries for it.
             let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
                 && !self.escrow.pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
-            let build = if drained { self.advance_build(store, &collection, index)? } else { None };
+            let build = match if drained { self.advance_build(store, &collection, index) } else { Ok(None) } {
+                Err(StoreError::Undecodable(what)) => Some(Build::Failed(undecodable_row(&what))),
+                build => build?,
+            };
             if !matches!(build, Some(Build::Ready(_) | Build::Failed(_))) {
                 self.builds.insert((collection.id(), index.id));
             }

@@ -404,7 +404,7 @@ impl Shard {
         let progress = &mut task.progress;
         Ok(match &task.request {
             Request::Read(read) => {
-                let page = self.read(cached, read, progress)?;
+                let page = self.read(cached, read, progress).map_err(Halt::contained)?;
                 self.counters.pages += 1;
                 let gate = self.gate_on_seen();
                 (Reply::Page(page), self.confirmed_if(read.time.is_fresh(), gate))
@@ -434,7 +434,7 @@ impl Shard {
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(cached, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));
-                    (Reply::Written(written?), self.gate_on_seen())
+                    (Reply::Written(written.map_err(Halt::contained)?), self.gate_on_seen())
                 }
             },
             Request::Advance { participation, snapshot } => {

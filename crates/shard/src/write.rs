@@ -55,9 +55,10 @@ impl Shard {
         self.turns.check_rested(self.now.instant, progress.results.len() * ROWS_PER_BATCHED_STATEMENT)?;
         self.timeline.observe(floor);
         self.supersede_open(id);
-        let mut session = self.sessions.take(self.overlay.view(cached), id.session)?;
+        let session = self.sessions.take(self.overlay.view(cached), id.session);
+        let mut session = session.map_err(|error| Halt::from(error).contained())?;
         let mut receipts = Receipts::new();
-        let ran = self.run_alone(cached, write, id, &session, &mut receipts, progress);
+        let ran = self.run_alone(cached, write, id, &session, &mut receipts, progress).map_err(Halt::contained);
         // Also when the rest must wait: a statement and its receipt belong in one entry.
         if !receipts.is_empty() {
             self.note_receipt(write.collection.id, id.session);

@@ -18,11 +18,15 @@ impl Table {
     pub const ALL: [Table; 3] = [Table::Documents, Table::Indexes, Table::Records];
 }
 
-/// A local failure. It is never an answer: but for the last two, the node must stop serving.
+/// A failure of the store. After `Damaged` or `Failed`, the node must stop serving.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// A row that passed its checksum, and makes no sense. It was logged so, and is the same on every member: no copy of
+    /// another's store would mend it.
+    #[error("a stored row cannot be decoded: {0}")]
+    Undecodable(String),
     #[error("the store failed: {0}")]
     Failed(String),
     /// Only from a write, which changed nothing. The node waits for space and tries again.

@@ -61,6 +61,20 @@ fn stores_that_all_look_damaged_are_left_as_they_are() {
 }
 
 #[test]
+fn a_row_that_no_member_can_decode_is_not_taken_for_damage() {
+    let mut group = Group::new(4, |_| {});
+    group.write(10);
+    group.settle();
+    for member in ALL {
+        group.replica(member).handle_store_error(StoreError::Undecodable("a bug".into()));
+    }
+    group.run_until("there is a primary", |group| group.primary().is_some());
+    group.write(10);
+    group.settle();
+    assert!(ALL.into_iter().all(|member| group.status(member).counters.damaged_stores == 0));
+}
+
+#[test]
 fn full_disks_refuse_writes_until_space_returns() {
     let mut group = Group::new(5, |_| {});
     let [primary, ..] = group.roles();

@@ -309,11 +309,12 @@ impl Batch {
 
     /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
     /// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
-    /// what became of a statement that stopped its primary.
+    /// what became of a statement that stopped its primary, or whose reply could not be decoded.
     fn record(&mut self, index: usize, result: Result<Applied, Cause>) -> Result<(), Cause> {
         let unsettled = |code| {
             is_transient(code)
-                || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace | Code::RequestStoppedPrimary)
+                || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace)
+                || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable)
         };
         match result {
             Err(cause) if unsettled(cause.code) => return Err(cause),

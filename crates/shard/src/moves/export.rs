@@ -127,7 +127,8 @@ impl Shard {
         let name = (step.leg.collection, step.leg.of);
         let mut outbound = self.moves.outbound.remove(&name).expect("it was just found");
         outbound.acknowledge(&mut self.overlay);
-        let packed = self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows);
+        let packed =
+            self.pack(store, &collection, &mut outbound, step.sequence, first_pass_rows).map_err(Halt::contained);
         let answer =
             packed.map(|parcel| Transferred::Parcel { rest: self.rest_after(&parcel), parcel, left: outbound.left() });
         match (&answer, &mut outbound.carrier) {

@@ -47,7 +47,7 @@ impl Shard {
             self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
             let next = self.sweep_step(store, &collection, sweep);
             self.config.activity.end();
-            let next = match next {
+            let next = match next.map_err(Halt::contained) {
                 Ok(next) => next,
                 Err(Halt::Store(error)) => return Err(error),
                 Err(Halt::Fail(Failure::Error(error))) => {

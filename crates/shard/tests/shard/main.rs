@@ -11,3 +11,4 @@ mod primary;
 mod queries;
 mod read_locks;
 mod transactions;
+mod undecodable;
