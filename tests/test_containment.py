@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
-from bson import Int64, MinKey
+from bson import Code, Int64, MinKey
 from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient, UpdateOne
 from pymongo.errors import BulkWriteError, WriteError
@@ -52,6 +52,23 @@ def test_a_batch_of_refusals_is_passed_on_in_pages_and_its_retry_gets_the_same_a
         again = router.command(db.name, insert)
     assert (again["n"], again["writeErrors"]) == (first["n"], first["writeErrors"])
     assert strict.count_documents({}) == 100
+
+
+def test_deep_javascript_fails_only_its_own_request(db):
+    def nested(levels, innermost):
+        return {"a": nested(levels - 1, innermost)} if levels else innermost
+
+    code, path = Code("x", nested(150, {})), ".".join("a" * 100)
+    db.things.insert_one({"_id": 1, "code": code})
+    with fails(15):
+        db.command("find", "things", filter={"$expr": nested(100, "$$code")}, let={"code": code}, maxTimeMS=20_000)
+    with fails(15):
+        db.command("find", "things", projection={path: "$code"}, maxTimeMS=20_000)
+    with fails(15):
+        db.things.update_one({"_id": 1}, {"$set": {path: code}})
+    with fails(15):
+        db.create_collection("strict", validator={"x": Code("x", nested(185, {}))})
+    assert list(db.things.find()) == [{"_id": 1, "code": code}]
 
 
 def test_upserted_ids_beyond_a_reply_are_refused_and_not_written(db):

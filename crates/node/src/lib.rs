@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, decode, encode,
+    GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -155,7 +155,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     pub fn handle_peer_message(&mut self, now: Now, message: PeerMessage) {
         match self.replica.handle_message(now.instant, message) {
             Some(Relayed::FromRouter { tunnel, message }) => {
-                if let Ok(message) = decode(&message) {
+                if let Ok(message) = RouterMessage::decode(&message) {
                     let link = self.tunnels.hear(now.instant, tunnel);
                     self.handle_router_message(now, link, message);
                 }

@@ -19,6 +19,7 @@ mod roster;
 mod rule;
 mod session;
 mod transfer;
+mod undecodable;
 mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};

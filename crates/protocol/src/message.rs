@@ -47,6 +47,8 @@ pub enum RouterMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// Never sent. It stands in for a request that could not be decoded, and is answered with an error.
+    Undecodable,
     /// Answered with `Page`.
     Read(Read),
     /// Answered with `Written`.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, GroupId, IndexId, Instant, MemberId, NodeMessage, Now, RouterMessage, Stall, Timestamp,
-    TransactionId, decode,
+    TransactionId,
 };
 
 use crate::error::Cause;
@@ -112,7 +112,7 @@ impl Worker {
     fn receive(&self, now: Now, from: NodeId, via: Option<MemberId>, message: NodeMessage) {
         match message {
             NodeMessage::Relayed { from: member, message } => {
-                if let (None, Ok(message)) = (via, decode(&message)) {
+                if let (None, Ok(message)) = (via, NodeMessage::decode(&message)) {
                     self.receive(now, NodeId { member, ..from }, Some(from.member), message);
                 }
             }

@@ -403,6 +403,11 @@ impl Shard {
     fn serve(&mut self, store: &dyn Store, cached: &dyn Store, task: &mut Task) -> Result<(Reply, Gate)> {
         let progress = &mut task.progress;
         Ok(match &task.request {
+            Request::Undecodable => {
+                tracing::error!("a router's request cannot be decoded, and has been refused");
+                let message = "a group could not decode this request, which is a bug; please report it";
+                return Err(fail(Code::Undecodable, message));
+            }
             Request::Read(read) => {
                 let page = self.read(cached, read, progress).map_err(Halt::contained)?;
                 self.counters.pages += 1;

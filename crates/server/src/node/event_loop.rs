@@ -144,7 +144,7 @@ impl EventLoop {
             match (party, event) {
                 (Party::Router, LinkEvent::Up) => arrivals.push(Arrival::RouterCame(link)),
                 (Party::Router, LinkEvent::Message(bytes)) => {
-                    arrivals.push(Arrival::FromRouter(link, net::decode(bytes)?))
+                    arrivals.push(Arrival::FromRouter(link, RouterMessage::decode(bytes).map_err(net::invalid)?))
                 }
                 (Party::Router, LinkEvent::Down) => arrivals.push(Arrival::RouterLeft(link)),
                 (Party::Node(_, peer), LinkEvent::Up) => peers.add(peer, link),

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use mio::{Events, Poll};
 use rustc_hash::FxHashMap;
-use waybill_protocol::{LinkId, MemberId, Now};
+use waybill_protocol::{LinkId, MemberId, NodeMessage, Now};
 use waybill_router::{Effect, NodeId, Router, Worker};
 use waybill_wire::{ConnectionId, Frontend, Service};
 
@@ -90,7 +90,9 @@ impl EventLoop {
                     self.nodes.insert(node, link);
                     self.core.handle_link_up(now, node);
                 }
-                LinkEvent::Message(bytes) => self.core.handle_message(now, node, net::decode(bytes)?),
+                LinkEvent::Message(bytes) => {
+                    self.core.handle_message(now, node, NodeMessage::decode(bytes).map_err(net::invalid)?)
+                }
                 LinkEvent::Down => {
                     self.nodes.remove(&node);
                     self.core.handle_link_down(now, node);

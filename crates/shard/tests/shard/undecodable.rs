@@ -45,3 +45,11 @@ fn a_bad_row_fails_only_the_work_that_meets_it() {
 
     assert!(matches!(primary.write(change(2)), StatementResult::Done { modified: true, .. }));
 }
+
+#[test]
+fn a_request_that_cannot_be_decoded_is_answered() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let (id, request) = (RequestId(1 << 40), primary.alone(Change::Insert(Document::from_static(b"\x05\0\0\0\x01"))));
+    primary.tell(RouterMessage::decode(&encode(&RouterMessage::Request { id, request })).unwrap());
+    assert!(is_undecodable(&primary.await_answer(id)));
+}
