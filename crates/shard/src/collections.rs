@@ -40,6 +40,7 @@ pub(crate) struct CollectionState {
     pub(crate) indexes: Vec<Index>,
     pub(crate) custody: Custody,
     pub(crate) validator: Option<Arc<Validator>>,
+    /// The entry with the latest change that a plan or an answer could rest on. Whoever is routed here waits for it.
     pub(crate) written_in: EntryNumber,
     /// Rises with any change that a search could notice, and so not with each step of a move.
     pub(crate) revision: u64,
@@ -71,6 +72,12 @@ pub(crate) enum Build {
     /// It serves reads at this time or later. Versions replaced before then have no entries.
     Ready(Timestamp),
     Failed(Error),
+}
+
+impl Index {
+    pub(crate) fn is_ready_at(&self, time: Timestamp) -> bool {
+        matches!(self.state.build, Build::Ready(at) if at <= time)
+    }
 }
 
 impl CollectionState {
@@ -244,19 +251,20 @@ impl Collections {
         }
     }
 
-    pub(crate) fn save(&mut self, overlay: &mut Overlay, mut state: CollectionState) {
+    pub(crate) fn save(&mut self, overlay: &mut Overlay, state: CollectionState) {
         if state.definition.dropped {
             self.by_id.remove(&state.id());
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::collection(state.id()) });
             return self.dropped.insert(overlay, state.id());
         }
+        self.log(overlay, state).written_in = overlay.latest();
+    }
+
+    fn log(&mut self, overlay: &mut Overlay, mut state: CollectionState) -> &mut CollectionState {
         let states: Vec<_> = state.indexes.iter().map(|index| &index.state).collect();
         overlay.log_record(&keys::collection(state.id()), &(&state.definition, states));
-        if self.known(state.id()).is_none_or(|held| held.definition.version != state.definition.version) {
-            state.written_in = overlay.latest();
-        }
         state.revision = self.known(state.id()).map_or(0, |held| held.revision + 1);
-        self.by_id.insert(state.id(), Arc::new(state));
+        Arc::make_mut(self.by_id.entry(state.id()).insert_entry(Arc::new(state)).into_mut())
     }
 
     pub(crate) fn condense_dropped(&mut self, overlay: &mut Overlay, survivors: &Survivors) {
@@ -267,7 +275,9 @@ impl Collections {
     pub(crate) fn save_custody(&mut self, overlay: &mut Overlay, id: CollectionId, custody: Custody) {
         overlay.log_record(&keys::custody(id), &custody);
         if let Some(state) = self.by_id.get_mut(&id).map(Arc::make_mut) {
-            state.revision += u64::from(!custody.is_a_step_from(&state.custody));
+            if !custody.is_a_step_from(&state.custody) {
+                (state.revision, state.written_in) = (state.revision + 1, overlay.latest());
+            }
             state.custody = custody;
         }
     }
@@ -280,8 +290,14 @@ impl Collections {
         change: impl FnOnce(&mut IndexState),
     ) {
         let mut state = CollectionState::clone(&self.by_id[&collection]);
-        change(&mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state);
-        self.save(overlay, state);
+        let index = &mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state;
+        change(index);
+        // No plan uses an index until its build has ended, so replies need not wait for the steps before.
+        if matches!(index.build, Build::Running { .. }) {
+            self.log(overlay, state);
+        } else {
+            self.save(overlay, state);
+        }
     }
 
     pub(crate) fn unbuilt_indexes(&self) -> impl Iterator<Item = (CollectionId, IndexId)> {

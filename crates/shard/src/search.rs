@@ -139,11 +139,10 @@ impl Search {
                 .considered
                 .iter()
                 .filter_map(|&(id, multikey)| Some((collection.index(id)?, multikey)))
+                .filter(|(index, _)| index.is_ready_at(time))
                 .collect(),
             None => {
-                let ready = |index: &&Index| {
-                    matches!(index.state.build, Build::Ready(at) if at <= time) && !index.spec.is_hidden()
-                };
+                let ready = |index: &&Index| index.is_ready_at(time) && !index.spec.is_hidden();
                 collection.indexes.iter().filter(ready).map(|index| (index, index.state.multikey)).collect()
             }
         };

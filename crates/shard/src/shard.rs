@@ -481,7 +481,9 @@ impl Shard {
                 self.drop_all_but(survivors)?;
                 (Reply::Done, self.gate_on_all())
             }
-            Request::Measure(id) => (Reply::Footprint(self.measure(store, *id)?), Gate::default()),
+            Request::Measure(id) => {
+                (Reply::Footprint(self.measure(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
+            }
             Request::Post(post) => {
                 let collection = self.collections.routed(&self.overlay, post.collection)?;
                 self.check_not_closed()?;
@@ -551,7 +553,7 @@ impl Shard {
         Ok(())
     }
 
-    fn gate_on_seen(&self) -> Gate {
+    pub(crate) fn gate_on_seen(&self) -> Gate {
         Gate {
             entry: if Rule::HideOverlay.holds() { self.overlay.take_seen() } else { EntryNumber::NONE },
             ..Gate::default()

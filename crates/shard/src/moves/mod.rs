@@ -112,12 +112,12 @@ impl Shard {
             Transfer::Survey { collection, keys, bytes_per_sample, last_took, resume } => {
                 let rows = self.rows_per_step(false, *last_took);
                 let samples = self.survey(store, *collection, keys, *bytes_per_sample, rows, resume.as_ref())?;
-                return Ok((Reply::Transferred(samples), Gate::default()));
+                return Ok((Reply::Transferred(samples), self.gate_on_seen()));
             }
             Transfer::ListByKey { collection, last_took, resume } => {
                 self.list_by_key(store, *collection, self.rows_per_step(false, *last_took), resume.as_ref())?
             }
-            Transfer::Usage => return Ok((Reply::Transferred(Transferred::Usage(self.usage())), Gate::default())),
+            Transfer::Usage => Transferred::Usage(self.usage()),
             Transfer::Close { await_readers } => Transferred::Ready(self.close(*await_readers)),
             Transfer::ListLedger { resume } => self.list_ledger(store, resume.as_deref())?,
             Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,

@@ -11,4 +11,5 @@ mod primary;
 mod queries;
 mod read_locks;
 mod transactions;
+mod uncommitted;
 mod undecodable;
