@@ -46,7 +46,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn examine_disk(&mut self, found: Found) -> Result<(), Fatal> {
         let (group, member) = (self.config.group, self.config.member);
         let standing = self.log().standing();
-        if found != Found::Nothing && (standing.group, standing.member) != (group, member) {
+        // A log of which nothing can be read names nobody.
+        if standing.member != MemberId::default() && (standing.group, standing.member) != (group, member) {
             return Err(Fatal(format!(
                 "this data directory belongs to member {} of group {}, not to member {member} of group {group}; \
                  start on the right directory, or on an empty one to copy the data from the other members",

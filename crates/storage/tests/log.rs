@@ -160,6 +160,58 @@ fn damage_at_any_byte_is_never_taken_for_the_end_of_the_log_unless_it_is_in_the_
     assert!(detected > 500, "{detected}");
 }
 
+/// Fails the reads that the function picks, given their file and where they end.
+struct Failing<P>(Files, RefCell<P>);
+
+impl<P: FnMut(FileNumber, u64) -> bool> LogFiles for Failing<P> {
+    fn list(&self) -> io::Result<Vec<(FileNumber, u64)>> {
+        self.0.list()
+    }
+
+    fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        if self.1.borrow_mut()(file, offset + length as u64) {
+            return Err(io::Error::other("input/output error"));
+        }
+        self.0.read(file, offset, length)
+    }
+
+    fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: FileNumber) -> io::Result<()> {
+        self.0.sync(file)
+    }
+
+    fn remove(&mut self, file: FileNumber) -> io::Result<()> {
+        self.0.remove(file)
+    }
+}
+
+#[test]
+fn a_read_error_is_never_taken_for_the_end_of_the_log() {
+    for steps in [1, 2, 5, 33, 34] {
+        let (log, files) = lived(steps);
+        let check = |fails: &mut dyn FnMut(FileNumber, u64) -> bool, what: String| match Log::open(
+            Failing(files.copy(), RefCell::new(fails)),
+            CONFIG,
+            LogPosition::default(),
+        ) {
+            Err(_) | Ok((_, Found::Damaged(_))) => {}
+            Ok((opened, _)) => assert_eq!((opened.end(), opened.standing()), (log.end(), log.standing()), "{what}"),
+        };
+        for (bad, size) in files.list().unwrap() {
+            for byte in 0..size {
+                check(&mut |file, end| file == bad && end > byte, format!("byte {byte} of {bad:?}, step {steps}"));
+            }
+        }
+        for failing in (0..40).flat_map(|first| (1..4).map(move |count| first..first + count)) {
+            let mut reads = 0..;
+            check(&mut |_, _| failing.contains(&reads.next().unwrap()), format!("reads {failing:?}, step {steps}"));
+        }
+    }
+}
+
 #[test]
 fn a_missing_segment_is_damage_unless_the_store_is_past_it() {
     let (log, mut files) = lived(5);

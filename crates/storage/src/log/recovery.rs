@@ -4,8 +4,11 @@
 //! anywhere, and is damage if one does. Damage is never a point to cut at: the log is reported as damaged, unless the
 //! store already holds all that the damage hides.
 //!
+//! Bytes that cannot be read may hold any frame, so they are damage wherever the end of the log might be.
+//!
 //! Damage to the very last frame looks like a torn tail. The restart gate catches that, as it does any old disk.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 
@@ -53,6 +56,7 @@ pub(super) fn recover(
     listing: &[(FileNumber, u64)],
     applied: LogPosition,
 ) -> Result<Recovered, LogError> {
+    let files = &Reader { files, failure: Cell::new(None) };
     let (mut heads, mut headless) = (Vec::new(), Vec::new());
     for &(file, file_bytes) in listing {
         match read_head(files, file, file_bytes)? {
@@ -61,7 +65,9 @@ pub(super) fn recover(
         }
     }
     heads.sort_by_key(|head| (head.header.sync, head.file));
-    let Some(newest) = heads.last() else { return Ok(Replay::new(0).discard(Found::Nothing)) };
+    let Some(newest) = heads.last() else {
+        return Ok(Replay::new(0).discard(files.take_failure().map_or(Found::Nothing, Found::Damaged)));
+    };
     let salt = newest.header.salt;
 
     // The newest segment's last state says where the log begins; its first may name segments since reused.
@@ -71,11 +77,14 @@ pub(super) fn recover(
     let mut followed = has_frame_after(&tail, salt, last_sync + 1);
     let mut torn_tail = is_frame(&tail, salt, last_sync + 1);
     for (file, file_bytes) in headless {
-        let bytes = read(files, file, 0, file_bytes as usize)?;
+        let bytes = files.read(file, file_bytes as usize)?;
         followed |= has_frame_after(&bytes, salt, last_sync + 1);
         torn_tail |= is_frame(&bytes, salt, last_sync + 1);
     }
     let state = end.state.clone().unwrap_or_else(|| newest.state.clone());
+    if let Some(failure) = files.take_failure() {
+        return Ok(end.discard(Found::Damaged(failure)));
+    }
     if followed {
         return Ok(end.discard(Found::Damaged(format!("sync {} is unreadable, and is not the last", last_sync + 1))));
     }
@@ -89,6 +98,9 @@ pub(super) fn recover(
             replay = Replay::new(salt);
         }
         replay.segment(files, head)?;
+    }
+    if replay.last_sync != last_sync {
+        return Ok(end.discard(Found::Damaged(format!("sync {last_sync} could be read only once"))));
     }
     let floor = if missing_sync.is_some() && applied.index > state.base.index { applied } else { state.base };
     let base = match replay.index.take() {
@@ -134,9 +146,9 @@ impl Replay {
     }
 
     /// Returns the bytes after the segment's last good frame.
-    fn segment(&mut self, files: &impl LogFiles, head: &Head) -> Result<Vec<u8>, LogError> {
+    fn segment(&mut self, files: &Reader<impl LogFiles>, head: &Head) -> Result<Vec<u8>, LogError> {
         let Head { file, file_bytes, header, .. } = *head;
-        let mut bytes = read(files, file, 0, file_bytes as usize)?;
+        let mut bytes = files.read(file, file_bytes as usize)?;
         let mut used = 0;
         self.last_sync = header.sync - 1;
         self.segments.push_back(Segment { file, file_bytes, used_bytes: 0, first_sync: header.sync, first_index: !0 });
@@ -171,10 +183,10 @@ impl Replay {
     }
 }
 
-fn read_head(files: &impl LogFiles, file: FileNumber, file_bytes: u64) -> Result<Option<Head>, LogError> {
-    let header = FrameHeader::parse(&read(files, file, 0, FRAME_HEADER_BYTES.min(file_bytes as usize))?);
+fn read_head(files: &Reader<impl LogFiles>, file: FileNumber, file_bytes: u64) -> Result<Option<Head>, LogError> {
+    let header = FrameHeader::parse(&files.read(file, FRAME_HEADER_BYTES.min(file_bytes as usize))?);
     let Some(header) = header.filter(|header| header.frame_bytes as u64 <= file_bytes) else { return Ok(None) };
-    let bytes = read(files, file, 0, header.frame_bytes)?;
+    let bytes = files.read(file, header.frame_bytes)?;
     match header.verify(&bytes).and_then(|records| records.into_iter().next()) {
         Some((_, Record::State(state))) => Ok(Some(Head { file, file_bytes, header, state })),
         Some((_, Record::OtherFormat(version))) => Err(other_format(file, version)),
@@ -182,13 +194,27 @@ fn read_head(files: &impl LogFiles, file: FileNumber, file_bytes: u64) -> Result
     }
 }
 
-/// Bytes that the device cannot read are as good as wrong, so they come back as none.
-fn read(files: &impl LogFiles, file: FileNumber, offset: u64, length: usize) -> Result<Vec<u8>, LogError> {
-    match files.read(file, offset, length) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            Err(LogError::Failed(format!("reading file {}: {error}", file.0)))
-        }
-        result => Ok(result.unwrap_or_default()),
+/// Remembers a read that failed, since the bytes that it leaves out must not pass for the end of the log.
+struct Reader<'a, F> {
+    files: &'a F,
+    failure: Cell<Option<String>>,
+}
+
+impl<F: LogFiles> Reader<'_, F> {
+    /// The file's first bytes, or none if the device fails twice to read them.
+    fn read(&self, file: FileNumber, length: usize) -> Result<Vec<u8>, LogError> {
+        self.files.read(file, 0, length).or_else(|_| self.files.read(file, 0, length)).or_else(|error| {
+            let failure = format!("reading file {}: {error}", file.0);
+            if error.kind() == io::ErrorKind::PermissionDenied {
+                return Err(LogError::Failed(failure));
+            }
+            self.failure.set(Some(failure));
+            Ok(Vec::new())
+        })
+    }
+
+    fn take_failure(&self) -> Option<String> {
+        self.failure.take()
     }
 }
 
