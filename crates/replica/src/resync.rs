@@ -281,8 +281,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 tracing::warn!(?installed, "the copied checkpoint is no good");
                 self.resync.give_up_donor();
                 self.applier.damage = Some("the copy that was to replace it was no good".to_owned());
-                let wiped = self.store.wipe();
-                self.check(wiped);
                 return;
             }
             Err(error) => return self.handle_store_error(error),

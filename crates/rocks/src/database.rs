@@ -14,7 +14,7 @@ use waybill_storage::{HORIZON_KEY, LogPosition, StoreError, Table};
 use crate::background::Background;
 use crate::no_wait::Reach;
 use crate::reader::Reader;
-use crate::{Budget, options, store_error};
+use crate::{Budget, manifest, options, store_error};
 
 pub(crate) const APPLIED_KEY: &[u8] = b"applied";
 
@@ -24,8 +24,9 @@ pub(crate) struct Database {
 }
 
 impl Database {
-    /// An empty or missing directory becomes an empty store.
+    /// An empty directory becomes an empty store.
     pub(crate) fn open(path: &Path, budget: Budget) -> Result<Self, StoreError> {
+        manifest::check(path)?;
         let background = Arc::default();
         let options = options::database(&background).map_err(store_error)?;
         let rocks = DB::open_cf_descriptors(&options, path, options::families(budget, &background));
@@ -38,6 +39,7 @@ impl Database {
     }
 
     pub(crate) fn open_read_only(path: &Path) -> Result<Self, StoreError> {
+        manifest::check(path)?;
         let (background, budget) =
             (Arc::default(), Budget { block_cache_bytes: 64 << 20, write_buffer_bytes: 4 << 20 });
         let options = options::database(&background).map_err(store_error)?;

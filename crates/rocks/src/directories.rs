@@ -20,6 +20,9 @@ use waybill_storage::CheckpointFile;
 /// Unsynced bytes would otherwise pile up, for `install` or the log's next sync to wait on.
 const STAGED_SYNC_BYTES: u64 = 8 << 20;
 
+/// Names the MANIFEST, which lists all other files. Without it RocksDB sees no store, and no damage.
+pub(crate) const CURRENT: &str = "CURRENT";
+
 pub(crate) struct Directories {
     root: PathBuf,
 }
@@ -98,21 +101,21 @@ impl Directories {
         self.finish_replacing()
     }
 
+    /// A crash leaves what is left of a damaged store, which is as damaged as before.
     pub(crate) fn replace_with_empty(&self) -> io::Result<()> {
-        // Without this file there is no store, so removing it is the moment of replacement, and needs no free space.
-        match fs::remove_file(self.live().join("CURRENT")) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => sync(&self.live())?,
-        }
+        remove(&self.live())?;
         self.finish_replacing()
     }
 
     pub(crate) fn finish_replacing(&self) -> io::Result<()> {
-        if self.next().exists() {
+        if self.next().try_exists()? {
             sync(&self.root)?;
             remove(&self.live())?;
             fs::rename(self.next(), self.live())?;
-        } else if !self.live().join("CURRENT").exists() {
+        }
+        fs::create_dir_all(self.live())?;
+        if !self.live().join(CURRENT).try_exists()? && !holds_rows(&self.live())? {
+            // Its making was interrupted.
             remove(&self.live())?;
             fs::create_dir(self.live())?;
         }
@@ -144,6 +147,10 @@ pub(crate) fn list(directory: &Path) -> io::Result<Vec<CheckpointFile>> {
     let mut files = fs::read_dir(directory)?.map(|entry| describe(entry?)).collect::<io::Result<Vec<_>>>()?;
     files.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(files)
+}
+
+pub(crate) fn holds_rows(directory: &Path) -> io::Result<bool> {
+    Ok(list(directory)?.iter().any(|file| file.name.ends_with(".sst") || file.name.ends_with(".blob")))
 }
 
 pub(crate) fn remove(directory: &Path) -> io::Result<()> {

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! given-up/TERM-INDEX/   named after its last entry
-//!     store/             a checkpoint of the store, unless that was too damaged to make one
+//!     store/             a checkpoint of the store
+//!     damaged-store/     or its files as they were, if it was too damaged to make one
 //!     entries            records, each `length u32 | checksum u32 | payload`: a header, then numbered log entries
 //! ```
 
@@ -19,7 +20,7 @@ use waybill_storage::{
 };
 
 use crate::database::Database;
-use crate::directories::{remove, sync};
+use crate::directories::{Directories, list, remove, sync};
 use crate::rows::RocksRows;
 use crate::{io_error, store_error};
 
@@ -124,17 +125,21 @@ impl Store for SetAside {
 }
 
 pub(crate) fn write(
-    root: &Path,
-    database: Option<&Database>,
+    directories: &Directories,
+    database: Result<&Database, StoreError>,
     given_up: GivenUp,
     entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
 ) -> Result<(), StoreError> {
+    let root = directories.root();
     let (directory, unfinished) = (root.join(DIRECTORY), root.join(UNFINISHED));
     let path = directory.join(format!("{}-{}", given_up.end.term, given_up.end.index));
     if !path.exists() {
         remove(&unfinished).and_then(|()| fs::create_dir(&unfinished)).map_err(io_error)?;
-        match database.map_or(Ok(()), |database| checkpoint(database, &unfinished.join("store"))) {
-            Err(StoreError::Damaged(why)) => tracing::error!("only the log can be set aside, and not the store: {why}"),
+        match database.and_then(|database| checkpoint(database, &unfinished.join("store"))) {
+            Err(StoreError::Damaged(why)) => {
+                tracing::error!("the store can be set aside only as it is: {why}");
+                link_files(&directories.live(), &unfinished.join("damaged-store")).map_err(io_error)?;
+            }
             made => made?,
         }
         write_entries(&unfinished.join("entries"), given_up, entries).map_err(io_error)?;
@@ -152,6 +157,12 @@ fn checkpoint(database: &Database, path: &Path) -> Result<(), StoreError> {
         return Err(StoreError::Full);
     }
     Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(path)).map_err(store_error)
+}
+
+fn link_files(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    list(from)?.iter().try_for_each(|file| fs::hard_link(from.join(&file.name), to.join(&file.name)))?;
+    sync(to)
 }
 
 fn write_entries(

@@ -10,6 +10,7 @@ mod by_key;
 mod database;
 mod directories;
 mod given_up;
+mod manifest;
 mod no_wait;
 mod options;
 mod prefetcher;

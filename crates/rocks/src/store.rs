@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rust_rocksdb::ReadTier;
@@ -21,10 +22,13 @@ use crate::versions::Versions;
 use crate::writer::Writer;
 use crate::{Budget, given_up, io_error};
 
+/// A device that is still coming up may fail a read, and a resync is a high price for that.
+const PAUSES_BEFORE_OPENING_AGAIN: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(500)];
+
 pub struct RocksStore {
     directories: Directories,
     budget: Budget,
-    /// After a replacement that failed part-way there is no database, only the reason why.
+    /// If it is too damaged to open, or a replacement failed part-way, there is no database, only the reason why.
     open: Result<Open, StoreError>,
     checkpoints_started: u64,
 }
@@ -46,17 +50,21 @@ struct Checkpoint {
 }
 
 impl RocksStore {
-    /// Opens the store in `directory`. One that is missing, or too damaged to open, becomes an empty one.
+    /// Opens the store in `directory`, or makes an empty one. One that is too damaged to open is kept as it is, and
+    /// answers every call with that error until it is replaced: the error may pass, and this may be the last copy.
     pub fn open(directory: &Path, budget: Budget) -> Result<Self, StoreError> {
         let directories = Directories::open(directory).map_err(io_error)?;
-        let open = Open::at(&directories.live(), budget);
-        let mut store = Self { directories, budget, open, checkpoints_started: 0 };
-        if let Err(error @ StoreError::Damaged(_)) = &store.open {
-            tracing::error!(%error, "starting from an empty store, to be refilled from the log or a peer");
-            store.wipe()?;
+        let mut open = Open::at(&directories.live(), budget);
+        for pause in PAUSES_BEFORE_OPENING_AGAIN {
+            let Err(error @ StoreError::Damaged(_)) = &open else { break };
+            tracing::warn!(%error, "opening the store again");
+            std::thread::sleep(pause);
+            open = Open::at(&directories.live(), budget);
         }
-        store.database()?;
-        Ok(store)
+        match open {
+            Ok(_) | Err(StoreError::Damaged(_)) => Ok(Self { directories, budget, open, checkpoints_started: 0 }),
+            Err(error) => Err(error),
+        }
     }
 
     /// Brings these rows into memory if it can, and then calls `done`, on any thread.
@@ -237,12 +245,11 @@ impl ReplicaStore for RocksStore {
 
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
         self.directories.seal_staged(files).map_err(io_error)?;
-        self.replace(Directories::replace_with_staged)?;
-        // Without the file that lists the others, RocksDB sees no damage: only a new store.
-        if self.applied()? == LogPosition::default() {
+        // What it replaces is gone for good, so the copy must first show that it opens.
+        if Database::open_read_only(&self.directories.staged())?.applied(ReadTier::All)? == LogPosition::default() {
             return Err(StoreError::Damaged("the checkpoint holds nothing".into()));
         }
-        Ok(())
+        self.replace(Directories::replace_with_staged)
     }
 
     fn wipe(&mut self) -> Result<(), StoreError> {
@@ -254,6 +261,6 @@ impl ReplicaStore for RocksStore {
         given_up: GivenUp,
         entries: &mut dyn Iterator<Item = (LogIndex, Bytes)>,
     ) -> Result<(), StoreError> {
-        given_up::write(self.directories.root(), self.database().ok(), given_up, entries)
+        given_up::write(&self.directories, self.database(), given_up, entries)
     }
 }

@@ -13,8 +13,8 @@ use rustix::io::ReadWriteFlags;
 use waybill_protocol::{LogIndex, Term, Timestamp};
 use waybill_rocks::{Budget, RocksStore};
 use waybill_storage::{
-    Batch, CheckpointFile, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Miss, Mutation, ReplicaStore, Scan,
-    Store, StoreError, Table, VersionKind, version_key, versions_end,
+    Batch, CheckpointFile, GivenUp, HORIZON_KEY, IndexEntry, LogPosition, MemoryStore, Miss, Mutation, ReplicaStore,
+    Scan, Store, StoreError, Table, VersionKind, version_key, versions_end,
 };
 
 const DOCUMENTS: u32 = 3000;
@@ -325,12 +325,8 @@ fn a_damaged_short_or_missing_blob_file_is_never_served_and_is_found_without_a_r
         harm(&largest_file(directory.path()));
 
         let store = open(directory.path());
-        if store.applied().is_ok_and(|applied| applied == LogPosition::default()) {
-            assert_same(&store, &model(0));
-        } else {
-            assert!(matches!(eventually(|| store.persisted().err()), StoreError::Damaged(_)));
-            assert!(matches!(rows(&store, whole(Table::Documents)), Err(StoreError::Damaged(_))));
-        }
+        assert!(matches!(eventually(|| store.persisted().err()), StoreError::Damaged(_)));
+        assert!(matches!(rows(&store, whole(Table::Documents)), Err(StoreError::Damaged(_))));
     }
 }
 
@@ -381,17 +377,19 @@ fn a_checkpoint_is_frozen_and_installs_durably_over_whatever_was_there() {
 }
 
 #[test]
-fn a_bad_copy_is_damage_and_a_wipe_recovers() {
+fn a_bad_copy_is_damage_and_replaces_nothing() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut source, mut target] = [0, 1].map(|index| open(directories[index].path()));
     fill(&mut source, 100);
+    fill(&mut target, 40);
     for lost in [".sst", "MANIFEST", "CURRENT"] {
         let mut files = copy_checkpoint(&mut source, &mut target);
         files.retain(|file| !file.name.contains(lost));
         assert!(matches!(target.install(&files), Err(StoreError::Damaged(_))), "without {lost}");
-        target.wipe().unwrap();
-        assert_same(&target, &model(0));
+        assert_same(&target, &model(40));
     }
+    target.wipe().unwrap();
+    assert_same(&target, &model(0));
 }
 
 #[test]
@@ -414,16 +412,46 @@ fn a_damaged_block_is_never_served_and_is_found_without_a_read() {
 }
 
 #[test]
-fn a_store_too_damaged_to_open_becomes_empty() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut store = open(directory.path());
+fn a_store_too_damaged_to_open_is_kept_until_the_damage_passes_or_a_copy_replaces_it() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut source, mut store] = [0, 1].map(|index| open(directories[index].path()));
+    let (directory, away) = (directories[1].path(), directories[1].path().join("away"));
     fill(&mut store, 300);
     store.compact().unwrap();
     drop(store);
-    std::fs::remove_file(largest_file(directory.path())).unwrap();
-    let store = open(directory.path());
-    assert_eq!(store.applied().unwrap(), LogPosition::default());
-    assert_same(&store, &model(0));
+    // Opening removes the files that are no longer needed.
+    drop(open(directory));
+    for file in [largest_file(directory), directory.join("live/CURRENT")] {
+        std::fs::rename(&file, &away).unwrap();
+        assert!(matches!(open(directory).applied(), Err(StoreError::Damaged(_))), "without {file:?}");
+        std::fs::rename(&away, &file).unwrap();
+        assert_same(&open(directory), &model(300));
+    }
+
+    std::fs::remove_file(largest_file(directory)).unwrap();
+    let mut store = open(directory);
+    assert!(matches!(rows(&store, whole(Table::Documents)), Err(StoreError::Damaged(_))));
+    store.set_aside(GivenUp { first: None, end: position(300) }, &mut std::iter::empty()).unwrap();
+    fill(&mut source, 400);
+    let files = copy_checkpoint(&mut source, &mut store);
+    store.install(&files).unwrap();
+    assert_same(&store, &model(400));
+    assert!(directory.join("given-up/1-300/damaged-store/CURRENT").exists());
+}
+
+#[test]
+fn a_manifest_that_rocksdb_would_read_for_ever_is_damage() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(open(directory.path()));
+    let live = directory.path().join("live");
+    let manifest = live.join(std::fs::read_to_string(live.join("CURRENT")).unwrap().trim_end());
+    let mut bytes = std::fs::read(&manifest).unwrap();
+    let second_record = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]]));
+    bytes[second_record + 6] ^= 4;
+    std::fs::write(&manifest, bytes).unwrap();
+    let opening = std::thread::spawn(move || open(directory.path()).applied());
+    eventually(|| opening.is_finished().then_some(()));
+    assert!(matches!(opening.join().unwrap(), Err(StoreError::Damaged(_))));
 }
 
 /// A small file system, which only root can make.

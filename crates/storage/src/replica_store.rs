@@ -9,7 +9,7 @@ use crate::{Store, StoreError};
 /// All calls come from the thread that runs the node. Only `install`, `wipe` and `set_aside` may take long.
 ///
 /// A crash may lose any suffix of the applied entries, as long as rows and `applied` go back together. A store that is
-/// too damaged to open should be replaced with an empty one: the node then refills it from its log or its peers.
+/// too damaged to open is kept, and says so to every call, until the node replaces it from its log or its peers.
 pub trait ReplicaStore: Store {
     /// The last entry applied; the default if none. Asked at the start, and after `install`.
     fn applied(&self) -> Result<LogPosition, StoreError>;
@@ -47,10 +47,10 @@ pub trait ReplicaStore: Store {
 
     /// Replaces the store with the staged `files`, each cut to its listed size (or created, if that is 0), and discards
     /// any others. Durable on return; a crash leaves the old store or the new one. If the copy is no good, returns
-    /// `StoreError::Damaged`, and the node will `wipe` and copy again.
+    /// `StoreError::Damaged`, having kept the old store if it could tell in time, and the node will copy again.
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError>;
 
-    /// Durably replaces a damaged store with an empty one. Staged files stay.
+    /// Durably replaces a damaged store with an empty one, when the log holds all that it did. Staged files stay.
     fn wipe(&mut self) -> Result<(), StoreError>;
 
     /// Durably keeps a copy of the store and these log entries, for an operator to read. Neither `install` nor `wipe`
