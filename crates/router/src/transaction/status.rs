@@ -1,8 +1,8 @@
 //! The outcome of a transaction that this router did not run.
 //!
-//! Invariant: "aborted" is said only when the ID can commit nowhere. With a token, one named group's refusal shows
-//! that. Without, every group must refuse, including those that do not exist yet: the ID is written to the catalog
-//! before the list of groups is read, and a new group is listed before it is given those IDs.
+//! Invariant: a status is "aborted" only when the ID can commit nowhere. So every group must refuse it, including those
+//! that do not exist yet: the ID is written to the catalog before the list of groups is read, and a new group is listed
+//! before it is given those IDs.
 //! Such a *fence* lasts as long as the promise, which is for good. So it is one bit, as in the groups' own ledgers.
 
 use std::collections::VecDeque;
@@ -22,7 +22,6 @@ use crate::{RecoveryToken, Result, Worker};
 
 /// Long enough for most elections to end.
 const PENDING_AFTER: Duration = Duration::from_millis(1500);
-const SPREADING_TIME_MAX: Duration = Duration::from_millis(200);
 const FENCES_PER_DOCUMENT: u64 = i64::BITS as u64;
 const FENCES_IN_FLIGHT_MAX: usize = 1000;
 
@@ -45,12 +44,10 @@ impl Worker {
             }
             self.abort_session(session, "its status was asked for");
         }
-        let has_token = token.is_some();
-        let mut inquiry = pin!(self.inquire(id, token));
+        let mut inquiry = pin!(self.settle_id(id, token));
         loop {
             match self.until(self.now().instant + PENDING_AFTER, inquiry.as_mut()).await {
                 Some(Ok(true)) => return Ok(Status::Committed),
-                Some(Ok(false)) if has_token => return Ok(self.spread_refusal(id).await),
                 Some(Ok(false)) => return Ok(Status::Aborted),
                 Some(Err(cause)) if is_outage(cause.code) => return Ok(Status::Pending),
                 Some(Err(cause)) => return Err(cause.into()),
@@ -60,13 +57,9 @@ impl Worker {
         }
     }
 
-    /// A token speaks of one attempt. The groups that it does not name refuse any other too, if they answer in time.
-    async fn spread_refusal(&self, id: TransactionId) -> Status {
-        let groups = self.process().directory.groups();
-        match self.until(self.now().instant + SPREADING_TIME_MAX, pin!(self.canvass(id, &groups, false))).await {
-            Some(Ok(true)) => Status::Committed,
-            _ => Status::Aborted,
-        }
+    /// A token finds a commit with fewer groups. But it speaks of one attempt, and "aborted" speaks of the ID.
+    async fn settle_id(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
+        Ok(token.is_some() && self.inquire(id, token).await? || self.inquire(id, None).await?)
     }
 
     /// Whether it committed. If not, it never will.

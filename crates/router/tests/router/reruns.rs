@@ -132,3 +132,19 @@ fn a_status_that_a_token_settles_is_told_to_the_other_groups() {
     assert_eq!(status.unwrap(), Status::Aborted);
     assert_eq!(run(&mut cluster, 1, id(1), vec![add(1, 1)]), Err(Code::NoSuchTransaction));
 }
+
+#[test]
+fn a_status_is_pending_with_a_token_too_until_every_group_has_refused() {
+    let mut cluster = Cluster::with_stock();
+    let token = cluster.write_in(0, id(1), vec![add(0, 1)]).unwrap();
+    let ask = |cluster: &mut Cluster| {
+        let token = Some(token.clone());
+        cluster.run(0, async |client| client.worker.transaction_status(id(1), token).await).unwrap()
+    };
+    cluster.lose_primary(G1);
+    assert_eq!(ask(&mut cluster), Status::Pending);
+    cluster.elect(G1);
+    cluster.pass(1000);
+    assert_eq!(ask(&mut cluster), Status::Aborted);
+    assert_eq!(run(&mut cluster, 1, id(1), vec![add(1, 1)]), Err(Code::NoSuchTransaction));
+}
