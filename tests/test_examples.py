@@ -30,9 +30,9 @@ def run(directory, command, home):
 
 
 @pytest.mark.parametrize("language", MOVES)
-def test_a_pallet_moves_and_its_transaction_is_committed(cluster, client, language, tmp_path):
+def test_a_pallet_moves_and_each_transaction_has_its_own_status(cluster, client, language, tmp_path):
     output = run(*MOVES[language](cluster.uri), tmp_path)
-    assert output.splitlines() == ["status: committed", "oslo: 0 crates", "riga: 40 crates"]
+    assert output.splitlines() == ["status: committed", "status: aborted", "oslo: 0 crates", "riga: 40 crates"]
     example = client.pallet_example
     assert (example.pallets.find_one()["warehouse"], example.invoices.find_one()["cents"]) == ("riga", 12_500)
     client.drop_database(example)

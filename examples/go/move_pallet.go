@@ -55,21 +55,27 @@ func main() {
 
 	session := must(client.StartSession())
 	defer session.EndSession(ctx)
-	id := must(session.WithTransaction(ctx, func(ctx context.Context) (any, error) {
+	moveWithID := func(ctx context.Context) (any, error) {
 		id := transactionID{session: session.ID()}
 		err := move(context.WithValue(ctx, idKey{}, &id), db)
 		// An application that must learn the outcome after a crash saves the ID here, before the commit is sent.
 		return id, err
-	})).(transactionID)
+	}
+	moved := must(session.WithTransaction(ctx, moveWithID)).(transactionID)
+	check(session.StartTransaction())
+	givenUp := must(moveWithID(mongo.NewSessionContext(ctx, session))).(transactionID)
+	check(session.AbortTransaction(ctx))
 
 	// Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
-	question := bson.D{
-		{Key: "transactionStatus", Value: 1},
-		{Key: "sessionId", Value: id.session},
-		{Key: "transactionNumber", Value: id.number},
+	for _, id := range []transactionID{moved, givenUp} {
+		question := bson.D{
+			{Key: "transactionStatus", Value: 1},
+			{Key: "sessionId", Value: id.session},
+			{Key: "transactionNumber", Value: id.number},
+		}
+		answer := must(client.Database("admin").RunCommand(ctx, question).Raw())
+		fmt.Println("status:", answer.Lookup("status").StringValue())
 	}
-	answer := must(client.Database("admin").RunCommand(ctx, question).Raw())
-	fmt.Println("status:", answer.Lookup("status").StringValue())
 
 	var stocks []stock
 	cursor := must(db.Collection("stock").Find(ctx, bson.M{}, options.Find().SetSort(bson.M{"_id": 1})))

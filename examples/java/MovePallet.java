@@ -26,13 +26,18 @@ public class MovePallet {
             var admin = client.getDatabase("admin");
             setUp(db, admin);
 
-            var id = session.withTransaction(() -> move(db, session));
+            var moved = session.withTransaction(() -> move(db, session));
+            session.startTransaction();
+            var givenUp = move(db, session);
+            session.abortTransaction();
 
             // Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
-            var question = new Document("transactionStatus", 1)
-                    .append("sessionId", id.session())
-                    .append("transactionNumber", id.number());
-            System.out.println("status: " + admin.runCommand(question).getString("status"));
+            for (var id : List.of(moved, givenUp)) {
+                var question = new Document("transactionStatus", 1)
+                        .append("sessionId", id.session())
+                        .append("transactionNumber", id.number());
+                System.out.println("status: " + admin.runCommand(question).getString("status"));
+            }
             for (var stock : db.getCollection("stock").find().sort(ascending("_id"))) {
                 System.out.println(stock.get("_id") + ": " + stock.get("crates") + " crates");
             }
@@ -52,13 +57,14 @@ public class MovePallet {
     }
 
     static TransactionId move(MongoDatabase db, ClientSession session) {
+        // An application that must learn the outcome after a crash saves the ID, before the commit is sent.
+        var server = session.getServerSession();
+        var id = new TransactionId(server.getIdentifier(), server.getTransactionNumber());
         var pallet = db.getCollection("pallets").findOneAndUpdate(session, eq("P-7"), set("warehouse", "riga"));
         int crates = pallet.getInteger("crates");
         db.getCollection("stock").updateOne(session, eq(pallet.get("warehouse")), inc("crates", -crates));
         db.getCollection("stock").updateOne(session, eq("riga"), inc("crates", crates));
         db.getCollection("invoices").updateOne(session, eq("INV-1"), inc("cents", 12_500));
-        // An application that must learn the outcome after a crash saves the ID here, before the commit is sent.
-        var server = session.getServerSession();
-        return new TransactionId(server.getIdentifier(), server.getTransactionNumber());
+        return id;
     }
 }

@@ -16,20 +16,33 @@ await pallets.insertOne({ _id: "P-7", warehouse: "oslo", crates: 40 });
 await stock.insertMany([{ _id: "oslo", crates: 40 }, { _id: "riga", crates: 0 }]);
 await invoices.insertOne({ _id: "INV-1", cents: 0 });
 
+// A transaction's ID is its session's ID and a number. The driver keeps the number in two parts until it sends a command.
+function idOf(session) {
+  const number = session.serverSession.txnNumber + session.txnNumberIncrement;
+  return { sessionId: session.id, transactionNumber: Long.fromNumber(number) };
+}
+
 async function move(session) {
+  // An application that must learn the outcome after a crash saves the ID, before the commit is sent.
+  const transactionId = idOf(session);
   const pallet = await pallets.findOneAndUpdate({ _id: "P-7" }, { $set: { warehouse: "riga" } }, { session });
   await stock.updateOne({ _id: pallet.warehouse }, { $inc: { crates: -pallet.crates } }, { session });
   await stock.updateOne({ _id: "riga" }, { $inc: { crates: pallet.crates } }, { session });
   await invoices.updateOne({ _id: "INV-1" }, { $inc: { cents: 12_500 } }, { session });
-  // A transaction's ID is its session's ID and a number. An application that must learn the outcome after a crash
-  // saves the ID here, before the commit is sent.
-  return { sessionId: session.id, transactionNumber: Long.fromNumber(session.serverSession.txnNumber) };
+  return transactionId;
 }
 
-const transactionId = await client.withSession((session) => session.withTransaction(move));
+const session = client.startSession();
+const moved = await session.withTransaction(move);
+session.startTransaction();
+const givenUp = await move(session);
+await session.abortTransaction();
+await session.endSession();
 
 // Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
-console.log("status:", (await admin.command({ transactionStatus: 1, ...transactionId })).status);
+for (const transactionId of [moved, givenUp]) {
+  console.log("status:", (await admin.command({ transactionStatus: 1, ...transactionId })).status);
+}
 for await (const { _id, crates } of stock.find().sort({ _id: 1 })) {
   console.log(`${_id}: ${crates} crates`);
 }

@@ -22,19 +22,34 @@ await Pallet.create({ _id: "P-7", warehouse: "oslo", crates: 40 });
 await Stock.insertMany([{ _id: "oslo", crates: 40 }, { _id: "riga", crates: 0 }]);
 await Invoice.create({ _id: "INV-1" });
 
-const transactionId = await connection.transaction(async (session) => {
+// A transaction's ID is its session's ID and a number. The driver keeps the number in two parts until it sends a command.
+function idOf(session) {
+  const number = session.serverSession.txnNumber + session.txnNumberIncrement;
+  return { sessionId: session.id, transactionNumber: mongoose.mongo.Long.fromNumber(number) };
+}
+
+async function move(session) {
+  // An application that must learn the outcome after a crash saves the ID, before the commit is sent.
+  const transactionId = idOf(session);
   const pallet = await Pallet.findById("P-7").populate("warehouse").session(session);
   await pallet.warehouse.$inc("crates", -pallet.crates).save();
   await Stock.updateOne({ _id: "riga" }, { $inc: { crates: pallet.crates } }, { session });
   await pallet.set("warehouse", "riga").save();
   await Invoice.updateOne({ _id: "INV-1" }, { $inc: { cents: 12_500 } }, { session });
-  // A transaction's ID is its session's ID and a number. An application that must learn the outcome after a crash
-  // saves the ID here, before the commit is sent.
-  return { sessionId: session.id, transactionNumber: mongoose.mongo.Long.fromNumber(session.serverSession.txnNumber) };
-});
+  return transactionId;
+}
+
+const moved = await connection.transaction(move);
+const session = await connection.startSession();
+session.startTransaction();
+const givenUp = await move(session);
+await session.abortTransaction();
+await session.endSession();
 
 // Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
-console.log("status:", (await admin.command({ transactionStatus: 1, ...transactionId })).status);
+for (const transactionId of [moved, givenUp]) {
+  console.log("status:", (await admin.command({ transactionStatus: 1, ...transactionId })).status);
+}
 for (const { _id, crates } of await Stock.find().sort("_id")) {
   console.log(`${_id}: ${crates} crates`);
 }

@@ -13,15 +13,23 @@ example.pallets.insertOne({ _id: "P-7", warehouse: "oslo", crates: 40 });
 example.stock.insertMany([{ _id: "oslo", crates: 40 }, { _id: "riga", crates: 0 }]);
 example.invoices.insertOne({ _id: "INV-1", cents: 0 });
 
-const transactionId = session.withTransaction(() => {
+function move() {
+  // A transaction's ID is its session's ID and a number, which the shell keeps in the driver's session inside its own.
+  const number = session._session.serverSession.txnNumber + session._session.txnNumberIncrement;
   const pallet = example.pallets.findOneAndUpdate({ _id: "P-7" }, { $set: { warehouse: "riga" } });
   example.stock.updateOne({ _id: pallet.warehouse }, { $inc: { crates: -pallet.crates } });
   example.stock.updateOne({ _id: "riga" }, { $inc: { crates: pallet.crates } });
   example.invoices.updateOne({ _id: "INV-1" }, { $inc: { cents: 12_500 } });
-  // A transaction's ID is its session's ID and a number, which the shell keeps in the driver's session inside its own.
-  return { sessionId: session.id, transactionNumber: Long(session._session.serverSession.txnNumber) };
-});
+  return { sessionId: session.id, transactionNumber: Long(number) };
+}
+
+const moved = session.withTransaction(move);
+session.startTransaction();
+const givenUp = move();
+session.abortTransaction();
 
 // Any router can answer, at any later time. Asking about a transaction that is still open aborts it.
-print("status:", db.adminCommand({ transactionStatus: 1, ...transactionId }).status);
+for (const transactionId of [moved, givenUp]) {
+  print("status:", db.adminCommand({ transactionStatus: 1, ...transactionId }).status);
+}
 example.stock.find().sort({ _id: 1 }).forEach(({ _id, crates }) => print(`${_id}: ${crates} crates`));
