@@ -11,7 +11,7 @@ stages use. A first version walked the stages itself; it was dropped, since a ne
 **A session's ID is hashed with its user's name.** MongoDB stores a digest of the user beside each session. Here that
 would have widened every ID in the log and needed a check wherever one is looked up, in routers and in groups. With a
 keyed hash at the door, groups know nothing of users. The key is secret because recovery tokens show hashed IDs. The
-price is that `transactionStatus` cannot tell another user's ID from one that never ran, and calls both `aborted`.
+price was that `transactionStatus` called another user's ID `aborted`, [until that was mended](bug-status_says_aborted_to_another_user.md).
 
 **Routers poll for changes to users, four times a second.** A lease would make a change certain by the time that it is
 acknowledged, but a router would then have to refuse every command while the catalog elects, and other groups are

@@ -250,13 +250,63 @@ def test_a_transaction_belongs_to_its_user(client, db, user):
             bob.admin.command({"abortTransaction": 1, **inside}, session=forged, check=False)
             bob.admin.command("killSessions", [session.session_id])
             bob.admin.command("killSessions", [])
-            assert status(bob, identity) == "aborted"
+            with fails(UNAUTHORIZED):
+                status(bob, identity)
+            bobs_own = {**identity, "user": {"user": bob.user_name, "db": db.name}}
+            assert status(bob, bobs_own) == "aborted"
     assert db.things.count_documents({}) == 10
-    assert (status(alice, identity), status(bob, identity)) == ("committed", "aborted")
+    assert (status(alice, identity), status(bob, bobs_own)) == ("committed", "aborted")
     named = {**identity, "user": {"user": alice.user_name, "db": db.name}}
     assert status(client, named) == "committed"
     with fails(UNAUTHORIZED):
         status(bob, named)
+
+
+def bill(client, db, commits=True, session=None):
+    """The ID of one transaction, on a new session unless one is given."""
+    session = session or client.start_session()
+    session.start_transaction()
+    client[db.name].invoices.insert_one({}, session=session)
+    (session.commit_transaction if commits else session.abort_transaction)()
+    return transaction_id(session)
+
+
+def test_another_users_commit_is_never_called_aborted(client, db, user):
+    alice, bob = user("readWrite"), user("readWrite")
+    session = alice.start_session()
+    committed, aborted = bill(alice, db, session=session), bill(alice, db, commits=False, session=session)
+    for identity in (committed, aborted):
+        with fails(UNAUTHORIZED, mentioning="another user's"):
+            status(bob, identity)
+    for asker in (alice, client):
+        assert (status(asker, committed), status(asker, aborted)) == ("committed", "aborted")
+
+    # A session's first transaction is known to no group until it writes.
+    with alice.start_session() as session, session.start_transaction():
+        with fails(UNAUTHORIZED, mentioning="another user's"):
+            status(client, transaction_id(session))
+        alice[db.name].invoices.insert_one({}, session=session)
+
+    db.command("dropUser", alice.user_name)
+    assert status(client, committed) == "committed"
+
+
+def test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off(db):
+    def restart(auth):
+        cluster.run("down")
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=ADMIN_PASSWORD):
+            cluster.run("up", "--detach", f"--set=auth={auth}")
+
+    with Cluster.running(groups=2) as cluster:
+        with cluster.router(0) as anyone:
+            without = bill(anyone, db)
+        restart("true")
+        with cluster.router(0, username="admin", password=ADMIN_PASSWORD) as admin:
+            assert status(admin, without) == "committed"
+            logged_in = bill(admin, db)
+        restart("false")
+        with cluster.router(1) as anyone:
+            assert (status(anyone, without), status(anyone, logged_in)) == ("committed", "committed")
 
 
 def test_a_cursor_belongs_to_its_user(db, user):

@@ -56,6 +56,25 @@ impl IndexId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 16]);
 
+/// With logins, an ID is a *stem*, made from what its client sent, and then a *tag* that stands for its user.
+/// Sessions with one stem are *namesakes*.
+impl SessionId {
+    pub const TAG_BITS: u32 = 40;
+    pub const TAG_MAX: u64 = (1 << Self::TAG_BITS) - 1;
+
+    pub fn tag(self) -> u64 {
+        u128::from_be_bytes(self.0) as u64 & Self::TAG_MAX
+    }
+
+    pub fn with_tag(self, tag: u64) -> Self {
+        Self((u128::from_be_bytes(self.0) ^ u128::from(self.tag() ^ (tag & Self::TAG_MAX))).to_be_bytes())
+    }
+
+    pub fn is_namesake_of(self, other: Self) -> bool {
+        self.with_tag(0) == other.with_tag(0)
+    }
+}
+
 /// Names a transaction or a retryable write: drivers number both from one counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {

@@ -7,8 +7,8 @@ use waybill_document::Error;
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
     Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post, Read, RequestId,
-    Roster, RouterId, Seal, SessionCursor, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term,
-    Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Roster, RouterId, Seal, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult,
+    Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +61,9 @@ pub enum Request {
     /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is
     /// reported as a refusal. Answered with `Vote`.
     Poll { id: TransactionId, attempt: Option<Attempt> },
+    /// Which sessions of this one's stem have committed anything here, or have a transaction under way. Changes nothing.
+    /// Answered with `Namesakes`.
+    Namesakes(SessionId),
     /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once.
     Decide { attempt: Attempt, decision: Decision },
     /// Drops an attempt that was never sealed, and its locks. Its snapshot will never pass `floor`. Answered with `Done`.
@@ -173,6 +176,8 @@ pub enum Reply {
     Page(Page),
     Written(Written),
     Vote(Vote),
+    /// Each as its tag's difference from the one that was asked about, which `SessionId::kept_for` does not change.
+    Namesakes(Vec<u64>),
     Receipt(Option<StatementResult>),
     Sessions(SessionPage),
     Placement(Placement),

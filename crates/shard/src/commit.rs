@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, NameFilter, Receipt, Rule, Seal, StatementResult, Timestamp,
-    TransactionId, Vote,
+    Attempt, Ballot, CollectionRef, Decision, Failure, NameFilter, Receipt, Rule, Seal, SessionId, StatementResult,
+    Timestamp, TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -21,10 +21,11 @@ use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
 use crate::sealed::Unsealed;
-use crate::sessions::Fate;
+use crate::sessions::{Fate, committed_namesakes};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
+const SESSIONS_COMPARED_PER_ROW: usize = 256;
 const FENCED: &str = "its status was asked for, it was settled without its router, or its session has moved on";
 
 fn refused(reason: &str) -> Vote {
@@ -126,6 +127,15 @@ impl Shard {
             Some(vote) => Ok(vote),
             None => Ok(self.refuse(store, id, FENCED)?),
         }
+    }
+
+    pub(crate) fn namesakes(&mut self, store: &dyn Store, of: SessionId) -> Result<Vec<u64>> {
+        let mut found = committed_namesakes(self.overlay.view(store), of)?;
+        let open = self.open.iter().map(|(_, open)| open.id.session);
+        let under_way = open.chain(self.sealed.iter().map(|sealed| sealed.ballot.id.session));
+        found.extend(under_way.filter(|session| session.is_namesake_of(of)));
+        self.effort += (self.open.len() + self.sealed.prepared() + self.sealed.outcomes()) / SESSIONS_COMPARED_PER_ROW;
+        Ok(found.into_iter().map(|session| session.tag() ^ of.tag()).collect())
     }
 
     fn vote_cast(

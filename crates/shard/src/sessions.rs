@@ -6,7 +6,7 @@
 //! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
 //! nothing of a transaction that is prepared, so callers look for one of those first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId};
@@ -481,6 +481,24 @@ impl Session {
         self.earlier_bytes = self.earlier_bytes.and(results(&receipts));
         self.earlier_receipts.extend(receipts);
     }
+}
+
+/// Those that have committed a number here. A refusal does not count, since anyone who asks for a status leaves one.
+pub(crate) fn committed_namesakes(view: View<'_>, of: SessionId) -> Result<BTreeSet<SessionId>, StoreError> {
+    let mut found = BTreeSet::new();
+    for key_of in [keys::session, keys::idle_session] {
+        let (start, mut end) = (key_of(of.with_tag(0)), key_of(of.with_tag(SessionId::TAG_MAX)));
+        end.push(0);
+        let mut rows =
+            view.scan(Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false });
+        while rows.advance()? {
+            let head: Head = decode_row(rows.value())?;
+            if head.highest > 0 || head.block.committed.contains(0) {
+                found.insert(keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?);
+            }
+        }
+    }
+    Ok(found)
 }
 
 /// When the session whose row this is was last used, and for which names.

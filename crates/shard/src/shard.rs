@@ -456,6 +456,9 @@ impl Shard {
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
             }
             Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
+            Request::Namesakes(session) => {
+                (Reply::Namesakes(self.namesakes(store, *session)?), self.confirmed_if(true, self.gate_on_all()))
+            }
             Request::Decide { attempt, decision } => {
                 let known = self.decide(store, *attempt, *decision, progress)?;
                 (Reply::Done, self.confirmed_if(!known, Gate { patient: true, ..self.gate_on_all() }))

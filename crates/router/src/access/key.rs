@@ -27,6 +27,7 @@ pub(crate) struct ClusterKey {
     secret: Vec<u8>,
     pub(crate) times: Signer,
     pub(crate) tokens: Signer,
+    pub(super) stems: Signer,
 }
 
 /// SipHash: a keyed function made for short messages, at a tenth of HMAC's cost. Every reply uses it.
@@ -36,7 +37,7 @@ pub(crate) struct Signer(SipHasher24);
 impl ClusterKey {
     fn new(secret: &[u8]) -> Self {
         let signer = |purpose: &[u8]| Signer::new(&sign(secret, purpose));
-        Self { secret: secret.to_vec(), times: signer(b"times"), tokens: signer(b"tokens") }
+        Self { secret: secret.to_vec(), times: signer(b"times"), tokens: signer(b"tokens"), stems: signer(b"stems") }
     }
 
     /// A secret of its own for each purpose and name.

@@ -9,7 +9,7 @@ mod users;
 pub use accounts::Account;
 pub(crate) use accounts::Accounts;
 pub(crate) use key::Secrets;
-pub use owner::Owner;
+pub use owner::{Asker, Owner};
 pub use times::Signature;
 
 pub use waybill_catalog::OPERATOR;

@@ -1,50 +1,103 @@
 //! Whose a session is.
 //!
-//! A client chooses its sessions' IDs, so the cluster never uses one as it came: it uses a keyed hash of the ID and the
-//! user's name. Two users who send one ID get two unrelated sessions, and so everything that is found by session
+//! A client chooses its sessions' IDs, so the cluster never uses one as it came: it uses a keyed hash of the ID, and a
+//! secret tag for the user's name. Two users who send one ID get two sessions, and so everything that is found by session
 //! (transactions, receipts, status, cursors) is private with no check on the way, and with nothing more in the log.
+//!
+//! Invariant: a status is not "aborted" merely because the ID was another user's, or is from when logins were off or on.
 
+use std::collections::BTreeSet;
+
+use bson::rawdoc;
 use waybill_catalog::UserName;
-use waybill_protocol::SessionId;
+use waybill_document::Code;
+use waybill_protocol::{Reply, Request, SessionId, TransactionId};
 
 use super::key::{ClusterKey, Signer};
-use crate::{Result, Worker};
-
-/// Each of a user's sessions begins with the same few bytes, so that all can be found. The rest keep them apart.
-const TAG_BYTES: usize = 5;
+use crate::error::{Cause, unexpected_reply};
+use crate::{RecoveryToken, Result, Status, Worker};
 
 #[derive(Clone, Copy)]
 pub struct Owner {
-    tag: [u8; TAG_BYTES],
-    signer: Signer,
+    tag: u64,
+    stems: Signer,
+}
+
+/// Who asks for the status of an ID without saying whose it is.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    /// Absent without logins.
+    pub owner: Option<Owner>,
+    pub may_ask_of_others: bool,
 }
 
 impl Owner {
     pub(super) fn new(key: &ClusterKey, name: &UserName) -> Self {
         let secret = key.derive("sessions", &name.key());
-        Self { tag: *secret.last_chunk().expect("a key is longer than a tag"), signer: Signer::new(&secret) }
+        let tag = u64::from_be_bytes(*secret.last_chunk().expect("a key is longer than a tag")) & SessionId::TAG_MAX;
+        Self { tag, stems: key.stems }
     }
 
     /// The session that this user means by `given`.
     pub fn session(&self, given: SessionId) -> SessionId {
-        let mut id = self.signer.sign(&given.0);
-        id[..TAG_BYTES].copy_from_slice(&self.tag);
-        SessionId(id)
+        SessionId(self.stems.sign(&given.0)).with_tag(self.tag)
     }
 
     pub fn owns(&self, session: SessionId) -> bool {
-        session.0.starts_with(&self.tag)
+        session.tag() == self.tag
     }
 
     /// Tells users apart.
     pub(crate) fn number(&self) -> u64 {
-        self.tag.iter().fold(0, |number, &byte| number << 8 | u64::from(byte))
+        self.tag
     }
 }
 
 impl Worker {
-    /// The user need not exist any more: a transaction's status outlives its user.
     pub async fn owner(&self, name: &UserName) -> Result<Owner> {
         Ok(Owner::new(self.load_key().await?, name))
+    }
+
+    /// The status of an ID as its client gave it. That is the asker's own, unless the session turns out to be another's.
+    pub async fn status_for(&self, asker: Asker, given: TransactionId, token: Option<RecoveryToken>) -> Result<Status> {
+        let own = asker.owner.map_or(given.session, |owner| owner.session(given.session));
+        let id = |session| TransactionId { session, ..given };
+        let is_proven_own = token.as_ref().is_some_and(|token| token.proves(self, id(own)));
+        let status = self.transaction_status(id(own), token).await?;
+        if status != Status::Aborted || is_proven_own {
+            return Ok(status);
+        }
+        let Some(used) = self.unless_electing(self.used_as(given.session)).await? else {
+            return Ok(Status::Pending);
+        };
+        let is_own = match used[..] {
+            [only] if only != own && asker.may_ask_of_others => return self.transaction_status(id(only), None).await,
+            // It may be another user's first transaction, which has yet to write. An operator is likely to mean that.
+            [] if asker.may_ask_of_others && asker.owner.is_some() => self.read_users(rawdoc! {}).await?.len() <= 1,
+            [] => true,
+            _ => used == [own],
+        };
+        if is_own {
+            return Ok(Status::Aborted);
+        }
+        let message = "this session may be another user's, or be from when logins were off. Say whose it is, with \
+                       `user: {user, db}`, or with `asStored: true` for one that had no user";
+        Err(Cause::new(Code::Unauthorized, message).into())
+    }
+
+    /// The sessions that clients have written in under this ID, as any user or as none.
+    async fn used_as(&self, given: SessionId) -> Result<Vec<SessionId>, Cause> {
+        let stem = SessionId(self.load_key().await?.stems.sign(&given.0));
+        let groups = self.process().directory.groups();
+        let mut used = BTreeSet::new();
+        for asked in [stem, given] {
+            let mut answers = self.call_each(&groups, |_| Request::Namesakes(asked));
+            while let Some((_, answer)) = answers.next().await {
+                let Reply::Namesakes(differences) = answer.reply()? else { return Err(unexpected_reply()) };
+                let found = differences.into_iter().map(|difference| asked.with_tag(asked.tag() ^ difference));
+                used.extend(found.filter(|&session| asked == stem || session == given));
+            }
+        }
+        Ok(used.into_iter().collect())
     }
 }

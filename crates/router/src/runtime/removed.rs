@@ -25,6 +25,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
     StandIn::Answer(match request {
         Request::Poll { id, .. } => return poll(*id),
         Request::Seal(seal) => return poll(seal.participation.id),
+        Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
         // It may have closed while a transaction that had only read was open there.
         Request::Read(_) | Request::Install(_) | Request::Release { .. } if still_running => return StandIn::Itself,
         Request::Read(_) | Request::Write(_) | Request::Recall { .. } | Request::Post(_) | Request::LookUp(_) => {

@@ -44,14 +44,24 @@ impl Worker {
             }
             self.abort_session(session, "its status was asked for");
         }
-        let mut inquiry = pin!(self.settle_id(id, token));
+        Ok(match self.unless_electing(self.settle_id(id, token)).await? {
+            Some(true) => Status::Committed,
+            Some(false) => Status::Aborted,
+            None => Status::Pending,
+        })
+    }
+
+    /// Gives up on an inquiry that is waiting for a group without a primary.
+    pub(crate) async fn unless_electing<T>(
+        &self,
+        inquiry: impl Future<Output = Result<T, Cause>>,
+    ) -> Result<Option<T>, Cause> {
+        let mut inquiry = pin!(inquiry);
         loop {
             match self.until(self.now().instant + PENDING_AFTER, inquiry.as_mut()).await {
-                Some(Ok(true)) => return Ok(Status::Committed),
-                Some(Ok(false)) => return Ok(Status::Aborted),
-                Some(Err(cause)) if is_outage(cause.code) => return Ok(Status::Pending),
-                Some(Err(cause)) => return Err(cause.into()),
-                None if self.0.links.borrow().any_troubled() => return Ok(Status::Pending),
+                Some(Err(cause)) if is_outage(cause.code) => return Ok(None),
+                Some(answer) => return answer.map(Some),
+                None if self.0.links.borrow().any_troubled() => return Ok(None),
                 None => {}
             }
         }
@@ -65,7 +75,7 @@ impl Worker {
     /// Whether it committed. If not, it never will.
     pub(super) async fn inquire(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
         self.load_key().await?;
-        if let Some(token) = token.filter(|token| token.id == id && !token.groups.is_empty() && token.is_genuine(self))
+        if let Some(token) = token.filter(|token| !token.groups.is_empty() && token.proves(self, id))
             && self.find_groups(&token.groups).await?
         {
             return self.canvass(id, &token.groups, true).await;

@@ -37,8 +37,9 @@ impl RecoveryToken {
         Self { signature: self.due_signature(worker).unwrap_or_default(), ..self }
     }
 
-    pub(super) fn is_genuine(&self, worker: &Worker) -> bool {
-        self.due_signature(worker).is_some_and(|due| waybill_scram::is_same(&due, &self.signature))
+    /// Whether a router gave it for a statement of `id`.
+    pub(crate) fn proves(&self, worker: &Worker, id: TransactionId) -> bool {
+        self.id == id && self.due_signature(worker).is_some_and(|due| waybill_scram::is_same(&due, &self.signature))
     }
 
     fn due_signature(&self, worker: &Worker) -> Option<[u8; 16]> {

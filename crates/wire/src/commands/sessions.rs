@@ -6,7 +6,7 @@ use bson::{RawArray, RawBsonRef, Uuid, rawdoc};
 use waybill_catalog::{Action, UserName};
 use waybill_document::{Code, Error};
 use waybill_protocol::{SessionId, TransactionId};
-use waybill_router::{Owner, Result, Status};
+use waybill_router::{Asker, Owner, Result, Status};
 
 use super::operations::{Reach, kill_sessions_where, sessions_listed_as};
 use crate::call::Call;
@@ -25,25 +25,32 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
     call.worker().abort_transaction(id, call.options.recovery_token(), call.options.time_limit).await
 }
 
-/// Of the caller's own session, unless `user` names another's.
+/// Of the session that `user` or `asStored` points to, or else of whoever has used its ID.
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let given = call.arguments.required("sessionId")?;
-    let session = match call.arguments.optional("user")? {
+    let named = match call.arguments.optional("user")? {
         // As `clusterStatus` shows it. That may be anyone's, and cannot be turned back into the ID that its client used.
         None if call.arguments.optional("asStored")? == Some(true) => {
             call.require(|user| user.may_on_cluster(Action::ManageHosts))?;
-            given
+            Some(given)
         }
-        None => call.connection.own_session(given),
+        None => None,
         Some(user) => match &owners(call, user).await?[..] {
-            [owner] => owner.session(given),
+            [owner] => Some(owner.session(given)),
             _ => return Err(Error::new(Code::BadValue, "name one user").into()),
         },
     };
-    let id = TransactionId { session, number: call.arguments.required("transactionNumber")? };
+    let id = TransactionId { session: named.unwrap_or(given), number: call.arguments.required("transactionNumber")? };
     call.finish_arguments()?;
     pace_inquiry(call, None).await?;
-    let status = match call.worker().transaction_status(id, call.options.recovery_token()).await? {
+    let (worker, token) = (call.worker(), call.options.recovery_token());
+    let status = if named.is_some() {
+        worker.transaction_status(id, token).await?
+    } else {
+        let may_ask_of_others = call.user_may(|user| user.may_on_cluster(Action::ManageHosts));
+        Box::pin(worker.status_for(Asker { owner: call.connection.owner(), may_ask_of_others }, id, token)).await?
+    };
+    let status = match status {
         Status::Committed => "committed",
         Status::Aborted => "aborted",
         Status::Pending => "pending",

@@ -1,0 +1,23 @@
+# A committed transaction was `aborted` to every other user
+
+**How it showed.** With logins on, an operator who was handed an ID, `root` included, was told `aborted` of a commit. So was
+anyone after logins were turned on or off.
+
+**Cause.** A session's ID was hashed with its user's name, so the question was about a session that had never existed, and
+nothing could find the one that had.
+
+**Fix.** A stored ID is now a *stem*, hashed from the client's ID alone, and then a secret *tag* for the user. So one short
+scan finds everyone's sessions under an ID, a dropped user's too. Before a router says `aborted` to a caller who named no
+user and brought no token, it asks every group who has written under that ID, with a user or without (`Request::Namesakes`,
+which fences nothing). If that is somebody else, `hostManager` gets their status and anyone else a refusal. If it is nobody,
+`hostManager` is refused too, unless it is the only user.
+
+**What is left.** An ordinary user who asks about another's session before that has ever written is told `aborted`. No group
+can tell that from the user's own transaction whose first statement was lost, and that question must have its answer.
+
+**Tests.** `test_another_users_commit_is_never_called_aborted` and `test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off`.
+`test_a_transaction_belongs_to_its_user` had expected the wrong answer. It now expects the refusal, and still `aborted`
+when the forger names himself.
+
+**Cost.** Such an `aborted` takes two more rounds to every group, which log nothing. A new message, and stored IDs of users'
+sessions have a new meaning. Not measured.
