@@ -151,3 +151,71 @@ def test_an_import_carries_on_when_another_revokes_its_permit(own, client, tmp_p
     with relay(own, revoke_once) as uri:
         waybill("import", "--uri", uri, "--from", tmp_path, "--drop")
     assert state(client) == before
+
+
+def stop_while_publishing(cluster, *restore):
+    """Runs a restore until it has given one collection its real name."""
+    fault = {"failCommands": ["renameCollection"], "errorCode": 8}
+    with cluster.router(0) as router:
+        router.admin.command("configureFailPoint", "failCommand", mode={"skip": 2}, data=fault)
+        try:
+            assert "UNFINISHED" in waybill(*restore, "--uri", f"mongodb://127.0.0.1:{cluster.ports[0]}", succeeds=False)
+        finally:
+            router.admin.command("configureFailPoint", "failCommand", mode="off")
+
+
+def last_part(client):
+    return client[STAGING][max(name for name in client[STAGING].list_collection_names() if name.startswith("part."))]
+
+
+HARMS = {
+    "a part is dropped": lambda client: last_part(client).drop(),
+    "a part loses a document": lambda client: last_part(client).delete_one({}),
+    "a part loses its index": lambda client: last_part(client).drop_indexes(),
+    "one in place is dropped": lambda client: client.shop.a.drop(),
+    "one in place is replaced": lambda client: client.shop.b.aggregate([{"$out": "a"}]),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_restore_is_carried_on_only_if_all_that_it_loaded_is_there(own, client, tmp_path, harm):
+    for name in "ab":
+        client.shop[name].create_index("n", unique=True)
+        client.shop[name].insert_many({"n": number} for number in range(3))
+    waybill("backup", "--uri", own.uri, "--out", tmp_path)
+    before, restore = state(client), ["restore", "--from", tmp_path, "--drop"]
+    client.shop.b.insert_one({"n": "since the backup"})
+    stop_while_publishing(own, *restore)
+    HARMS[harm](client)
+    waybill(*restore, "--uri", own.uri)
+    assert state(client) == before
+
+
+@pytest.mark.parametrize(
+    ("moment", "harm"), [("insert", "a part loses its index"), ("insert", "a part is dropped"), ("collMod", "one in place is replaced")]
+)
+def test_a_restore_compares_its_result_with_the_backup(own, client, tmp_path, moment, harm):
+    client.shop.a.create_index("at", **{"expireAfterSeconds": 60} if moment == "collMod" else {})
+    client.shop.a.insert_one({})
+    waybill("backup", "--uri", own.uri, "--out", tmp_path)
+    with relay(own, lambda name, *_: name == moment and HARMS[harm](client) and False) as uri:
+        assert "UNFINISHED" in waybill("restore", "--uri", uri, "--from", tmp_path, "--drop", succeeds=False)
+
+
+def test_a_replaced_user_keeps_nothing_that_the_backup_lacks(own, client, tmp_path):
+    client.shop.command("createUser", "ada", pwd="secret", roles=["read"])
+    waybill("backup", "--uri", own.uri, "--out", tmp_path)
+    before = state(client)
+    client.shop.command("updateUser", "ada", customData={"approves": True})
+    waybill("restore", "--uri", own.uri, "--from", tmp_path, "--replace-users")
+    assert state(client) == before
+
+
+def test_a_collection_sharded_on_its_ttl_field_is_imported_with_its_ttl(own, client, tmp_path):
+    client.shop.scans.create_index("at", expireAfterSeconds=60)
+    client.admin.command("shardCollection", "shop.scans", key={"at": 1})
+    client.shop.scans.insert_one({"at": "never"})
+    before = state(client)
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
+    assert state(client) == before

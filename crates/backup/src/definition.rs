@@ -1,5 +1,7 @@
 //! All of a collection but its documents: reading that from one cluster, and making it in another.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
 use bson::{Bson, Document, RawDocument, RawDocumentBuf, doc, rawdoc};
 pub(crate) use waybill_catalog::STAGING_DATABASE as STAGING;
@@ -8,7 +10,7 @@ use waybill_document::field;
 use crate::client::{ADMIN, Client, code_of, documents};
 
 const LIFETIME: &str = "expireAfterSeconds";
-const UNAUTHORIZED: i32 = 13;
+pub(crate) const UNAUTHORIZED: i32 = 13;
 const NAMESPACE_NOT_FOUND: i32 = 26;
 const INDEX_NOT_FOUND: i32 = 27;
 
@@ -25,45 +27,72 @@ pub(crate) struct Definition {
     pub(crate) shard_key: Option<Document>,
 }
 
-impl Definition {
-    /// The collections of one database, or of all but those in which a server keeps its own affairs.
-    pub(crate) fn list(client: &mut Client, database: Option<&str>, name: Option<&str>) -> Result<Vec<Self>> {
-        let databases = match database {
-            Some(database) => vec![database.to_owned()],
-            None => list_databases(client)?,
+/// Those of a whole cluster, by namespace.
+pub(crate) struct ShardKeys(BTreeMap<String, Document>);
+
+impl ShardKeys {
+    /// Absent if our roles do not allow it.
+    pub(crate) fn list(client: &mut Client) -> Result<Option<Self>> {
+        let entries = match client.all("config", &rawdoc! {"find": "collections"}) {
+            Err(error) if code_of(&error) == Some(UNAUTHORIZED) => return Ok(None),
+            entries => entries.context("cannot list the shard keys")?,
         };
-        // Whoever may take a backup may read them, so only an export goes without.
-        let keys = match client.all("config", &rawdoc! {"find": "collections"}) {
-            Err(error) if code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
-            keys => keys.context("cannot list the shard keys")?,
-        };
-        let mut definitions = Vec::new();
-        for database in databases {
-            let filter = name.map_or(rawdoc! {}, |name| rawdoc! {"name": name});
-            for entry in client.all(&database, &rawdoc! {"listCollections": 1, "filter": filter})? {
-                let (name, kind) = (entry.get_str("name")?, entry.get_str("type")?);
-                let indexes = match client.all(&database, &rawdoc! {"listIndexes": name}) {
-                    Err(error) if kind == "view" || code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Vec::new(),
-                    // Ordinary roles see only the names of these, which an export leaves out.
-                    Err(error) if name.starts_with("system.") && code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
-                    indexes => indexes?,
-                };
-                let namespace = format!("{database}.{name}");
-                let sharding = keys.iter().find(|entry| entry.get_str("_id").is_ok_and(|id| id == namespace));
-                let key = sharding.and_then(|entry| entry.get_document("key").ok());
-                definitions.push(Self {
-                    uuid: (entry.get_document("info").and_then(|info| info.get_binary("uuid")).ok())
-                        .map(|uuid| uuid.bytes.to_vec()),
-                    options: entry.get_document("options").map(ToOwned::to_owned).unwrap_or_default(),
-                    shard_key: key.map(Document::try_from).transpose()?,
-                    database: database.clone(),
-                    name: name.to_owned(),
-                    kind: kind.to_owned(),
-                    indexes,
-                });
+        let mut keys = BTreeMap::new();
+        for entry in entries {
+            if let (Ok(namespace), Ok(key)) = (entry.get_str("_id"), entry.get_document("key")) {
+                keys.insert(namespace.to_owned(), key.try_into()?);
             }
         }
+        Ok(Some(Self(keys)))
+    }
+
+    pub(crate) fn of(&self, collection: &Definition) -> Option<Document> {
+        self.0.get(&collection.namespace()).cloned()
+    }
+}
+
+impl Definition {
+    /// A database's collections and views, or the one of this name. Their shard keys are left out.
+    pub(crate) fn list(client: &mut Client, database: &str, name: Option<&str>) -> Result<Vec<Self>> {
+        let filter = name.map_or(rawdoc! {}, |name| rawdoc! {"name": name});
+        let mut definitions = Vec::new();
+        for entry in client.all(database, &rawdoc! {"listCollections": 1, "filter": filter})? {
+            let (name, kind) = (entry.get_str("name")?, entry.get_str("type")?);
+            let indexes = match client.all(database, &rawdoc! {"listIndexes": name}) {
+                Err(error) if kind == "view" || code_of(&error) == Some(NAMESPACE_NOT_FOUND) => Vec::new(),
+                // Ordinary roles see only the names of these.
+                Err(error) if name.starts_with("system.") && code_of(&error) == Some(UNAUTHORIZED) => Vec::new(),
+                indexes => indexes?,
+            };
+            definitions.push(Self {
+                uuid: (entry.get_document("info").and_then(|info| info.get_binary("uuid")).ok())
+                    .map(|uuid| uuid.bytes.to_vec()),
+                options: entry.get_document("options").map(ToOwned::to_owned).unwrap_or_default(),
+                shard_key: None,
+                database: database.to_owned(),
+                name: name.to_owned(),
+                kind: kind.to_owned(),
+                indexes,
+            });
+        }
         Ok(definitions)
+    }
+
+    /// What the cluster has under this one's name.
+    pub(crate) fn look_up(&self, client: &mut Client) -> Result<Option<Self>> {
+        Ok(Self::list(client, &self.database, Some(&self.name))?.pop())
+    }
+
+    /// Exactly. Whoever may not read a collection may still be allowed to validate it, which takes longer.
+    pub(crate) fn count(&self, client: &mut Client) -> Result<u64> {
+        let name = self.name.as_str();
+        let (reply, field) = match client.run(&self.database, &rawdoc! {"count": name}) {
+            Err(error) if code_of(&error) == Some(UNAUTHORIZED) => {
+                (client.run(&self.database, &rawdoc! {"validate": name})?, "nrecords")
+            }
+            reply => (reply?, "n"),
+        };
+        Ok(reply.get_i64(field).or(reply.get_i32(field).map(i64::from))?.try_into()?)
     }
 
     pub(crate) fn namespace(&self) -> String {
@@ -99,9 +128,9 @@ impl Definition {
         client.change(&self.database, &command)
     }
 
-    /// A TTL index expires nothing until `start_expiry`.
-    pub(crate) fn create_index_without_expiry(&self, client: &mut Client, index: &RawDocument) -> Result<()> {
-        self.create_index(client, &without(index, LIFETIME))
+    /// Made from this, a collection expires nothing until `start_expiry`.
+    pub(crate) fn without_expiry(&self) -> Self {
+        Self { indexes: self.indexes.iter().map(|index| without(index, LIFETIME)).collect(), ..self.clone() }
     }
 
     pub(crate) fn start_expiry(&self, client: &mut Client) -> Result<()> {
@@ -176,6 +205,7 @@ fn without(document: &RawDocument, unwanted: &str) -> RawDocumentBuf {
     document.iter().flatten().filter(|(name, _)| name.as_str() != unwanted).collect()
 }
 
+/// All but the one in which a server describes itself.
 pub(crate) fn list_databases(client: &mut Client) -> Result<Vec<String>> {
     // Without `authorizedDatabases: false`, a user with too few rights would be shown some of them, and no error.
     let listing = client.run(ADMIN, &rawdoc! {"listDatabases": 1, "nameOnly": true, "authorizedDatabases": false})?;

@@ -104,6 +104,10 @@ impl Collection {
         Self { database, name, options, indexes, shard_key, boundaries: extend(boundaries), files: Vec::new() }
     }
 
+    pub(super) fn documents(&self) -> u64 {
+        self.files.iter().map(|file| file.documents).sum()
+    }
+
     pub(super) fn definition(&self) -> Definition {
         Definition {
             database: self.database.clone(),

@@ -7,10 +7,12 @@
 //! ```
 
 mod checksums;
+mod comparison;
 mod manifest;
 mod rehearsal;
 mod restore;
 mod take;
+mod users;
 mod verify;
 
 pub use restore::RestoreArgs;

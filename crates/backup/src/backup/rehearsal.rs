@@ -44,9 +44,8 @@ pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs:
     let progress = Progress::new(manifest.bytes(), None);
     let rehearse_one = |collection: &Collection| {
         let rules = Rules::of(&collection.definition())?;
-        let documents: u64 = collection.files.iter().map(|file| file.documents).sum();
         let unique_indexes = 1 + rules.indexes.iter().filter(|index| index.is_unique()).count() as u64;
-        let passes = documents.saturating_mul(unique_indexes).div_ceil(KEYS_PER_PASS).max(1);
+        let passes = collection.documents().saturating_mul(unique_indexes).div_ceil(KEYS_PER_PASS).max(1);
         (0..passes).try_for_each(|pass| {
             let seen = Seen { digests: Mutex::default(), pass, passes };
             let check = |_: &mut (), file: &DataFile, failure: &Failure| {

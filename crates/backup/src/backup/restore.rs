@@ -3,22 +3,27 @@
 //! Invariant: no collection has its real name until every collection is whole, and the staging database is there from
 //! the first change to the last. An empty collection in it names the stage:
 //!
-//! 1. `loading.RUN`. Documents go into collections of the staging database. Another run drops them and starts afresh.
-//! 2. `publishing.BACKUP`. They take their real names, users are added, and expiry starts. Another run carries on.
+//! 1. `loading.RUN`. Documents go into collections of the staging database, its *parts*. Another run starts afresh.
+//! 2. `publishing.BACKUP.RUN.IDS`. They take their real names, users are added, and expiry starts. IDS is a digest of
+//!    the parts' ids, which a rename keeps. Another run carries on if it finds every one of them, under either name.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use bson::raw::CStr;
-use bson::{RawDocument, RawDocumentBuf, cstr, doc, rawdoc};
+use aws_lc_rs::digest::{self, SHA256};
+use bson::rawdoc;
 use waybill_bench::Deployment;
 
 use super::checksums::Sums;
-use super::manifest::{DataFile, MANIFEST, Manifest, plain};
+use super::comparison::Holdings;
+use super::manifest::{Collection, DataFile, MANIFEST, Manifest, plain};
 use super::rehearsal::rehearse;
+use super::users::{replace_user, restore_users};
 use super::verify::read_file;
-use crate::client::{ADMIN, Batch, Client, InsertMode, Target, code_of, documents};
-use crate::definition::{Definition, STAGING, change, list_names};
+use crate::client::{ADMIN, Batch, Client, InsertMode, Target};
+use crate::definition::{Definition, STAGING, list_names};
+use crate::hex;
 use crate::local_path::local_path;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
@@ -47,8 +52,7 @@ pub struct RestoreArgs {
     mib_per_s: Option<f64>,
 }
 
-const PUBLISHING: &str = "publishing.";
-const USER_EXISTS: i32 = 51003;
+const PUBLISHING: &str = "publishing";
 /// A document that was stored may break a validator that came later, or share its `_id` with one from another group.
 const AS_STORED: InsertMode = InsertMode { ordered: false, validated: false, restores: true };
 
@@ -56,8 +60,23 @@ struct Restore<'a> {
     args: &'a RestoreArgs,
     deployment: Deployment,
     client: Client,
-    manifest: Manifest,
+    manifest: &'a Manifest,
     sums: Sums,
+}
+
+/// A run that has loaded every part, as its marker names it.
+#[derive(PartialEq)]
+struct Loaded {
+    backup: String,
+    run: String,
+    ids: String,
+}
+
+/// One collection of the backup.
+struct Part<'a> {
+    real: Definition,
+    staged: Definition,
+    collection: &'a Collection,
 }
 
 impl RestoreArgs {
@@ -72,31 +91,42 @@ impl RestoreArgs {
             return Ok(());
         }
         let deployment = self.target.connect()?;
-        Restore { args: &self, client: Client::new(&deployment, 0)?, deployment, manifest, sums }.run()?;
+        Restore { args: &self, client: Client::new(&deployment, 0)?, deployment, manifest: &manifest, sums }.run()?;
         println!("Restored {summary}");
         Ok(())
     }
 }
 
-impl Restore<'_> {
+impl<'a> Restore<'a> {
     fn run(mut self) -> Result<()> {
-        self.client.begin_changes(STAGING).context("nothing was changed")?;
-        let backup = &self.sums.0[MANIFEST][..16];
-        let (staged, backup) = (list_names(&mut self.client, STAGING)?, backup.to_owned());
-        let resumed = staged.iter().find_map(|name| name.strip_prefix(PUBLISHING)?.strip_prefix(&backup));
         let unfinished = "the restore is UNFINISHED; run it again to finish it";
-        let run_name = match resumed {
-            Some(run_name) => run_name.trim_start_matches('.').to_owned(),
+        self.client.begin_changes(STAGING).context("nothing was changed")?;
+        let loaded = match self.find_loaded().context("nothing was changed")? {
+            Some(loaded) => loaded,
             None => {
                 self.check_room().context("nothing was changed")?;
-                let run_name = bson::oid::ObjectId::new().to_hex();
-                self.load(&run_name).context(unfinished)?;
-                let (from, to) = (format!("loading.{run_name}"), format!("{PUBLISHING}{backup}.{run_name}"));
-                self.rename(&from, STAGING, &to).context("another restore may have begun").context(unfinished)?;
-                run_name
+                self.load().context(unfinished)?
             }
         };
-        self.publish(&run_name).context(unfinished)
+        self.publish(&loaded).context(unfinished)
+    }
+
+    /// What an earlier run has loaded of this backup, if all of that is still there.
+    fn find_loaded(&mut self) -> Result<Option<Loaded>> {
+        let staged = list_names(&mut self.client, STAGING)?;
+        let Some(marked) = staged.iter().filter_map(|name| Loaded::read(name)).find(|it| it.backup == self.backup())
+        else {
+            return Ok(None);
+        };
+        let holdings = self.holdings()?;
+        let found = self.check_parts(&marked.run, &holdings);
+        match found.and_then(|found| (found == marked).then_some(found).context("a collection has been replaced")) {
+            Ok(loaded) => Ok(Some(loaded)),
+            Err(error) => {
+                eprintln!("The unfinished restore cannot be carried on, and must start afresh: {error:#}");
+                Ok(None)
+            }
+        }
     }
 
     fn check_room(&mut self) -> Result<()> {
@@ -111,28 +141,32 @@ impl Restore<'_> {
         Ok(())
     }
 
-    fn load(&mut self, run_name: &str) -> Result<()> {
-        change(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
-        change(&mut self.client, STAGING, doc! {"create": format!("loading.{run_name}")})?;
+    fn load(&mut self) -> Result<Loaded> {
+        let run = bson::oid::ObjectId::new().to_hex();
+        let (marker, leftovers) = (in_staging(format!("loading.{run}")), list_names(&mut self.client, STAGING)?);
+        marker.create(&mut self.client)?;
+        leftovers.into_iter().try_for_each(|name| in_staging(name).drop(&mut self.client))?;
         let mut files = Vec::new();
-        for (place, collection) in self.manifest.collections.iter().enumerate() {
-            let real = collection.definition();
-            if real.is_view() {
-                continue;
-            }
-            let staged = Definition { database: STAGING.into(), name: staged_name(run_name, place), ..real.clone() };
+        for Part { real, staged, collection } in self.parts(&run) {
             let client = &mut self.client;
             (staged.create(client))
                 .and_then(|()| staged.shard_without_index(client))
-                .and_then(|()| {
-                    staged.secondary_indexes().try_for_each(|index| staged.create_index_without_expiry(client, index))
-                })
+                .and_then(|()| staged.secondary_indexes().try_for_each(|index| staged.create_index(client, index)))
                 .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
                 .with_context(|| format!("cannot create {}", real.namespace()))?;
             files.extend(collection.files.iter().map(|file| (real.namespace(), staged.name.clone(), file)));
         }
+        self.load_files(&files)?;
+        let staged = Holdings::list(&mut self.client, [STAGING])?;
+        let loaded = self.check_parts(&run, &staged)?;
+        self.rename(&staged, &marker, &loaded.marker()).context("another restore may have begun")?;
+        Ok(loaded)
+    }
+
+    /// Each comes with its collection's real namespace, and its part's name.
+    fn load_files(&self, files: &[(String, String, &DataFile)]) -> Result<()> {
         let progress = Progress::new(self.manifest.bytes(), self.args.mib_per_s);
-        let Self { args, deployment, sums, .. } = &*self;
+        let Self { args, deployment, sums, .. } = self;
         let load = |client: &mut Client, (namespace, name, file): &(String, String, &DataFile), failure: &Failure| {
             let mut batch = Batch::default();
             let mut send = |batch: Batch| {
@@ -152,80 +186,100 @@ impl Restore<'_> {
             let mut client = Client::new(deployment, number)?;
             client.join_changes(STAGING).map(|()| client)
         };
-        progress.show_during("Restoring", || share(&files, args.jobs, connect, load)).map(drop)
+        progress.show_during("Restoring", || share(files, args.jobs, connect, load)).map(drop)
     }
 
-    fn publish(&mut self, run_name: &str) -> Result<()> {
-        let (definitions, staged) = (self.definitions(), list_names(&mut self.client, STAGING)?);
-        for (place, definition) in definitions.iter().enumerate() {
-            let name = staged_name(run_name, place);
-            if staged.contains(&name) {
-                let what = || format!("cannot put {} in place", definition.namespace());
-                if self.args.drop {
-                    definition.drop_if_view(&mut self.client).with_context(what)?;
-                }
-                self.rename(&name, &definition.database, &definition.name).with_context(what)?;
+    /// Fails unless each part is there as the backup has it, under one name or the other.
+    fn check_parts(&mut self, run: &str, holdings: &Holdings) -> Result<Loaded> {
+        let mut ids = digest::Context::new(&SHA256);
+        for Part { real, staged, collection } in self.parts(run) {
+            let mut check = || {
+                let Some(found) = holdings.get(&staged) else {
+                    // It has its real name, so its documents may have begun to expire.
+                    return holdings.check_but_for_expiry(&real);
+                };
+                let (count, wanted) = (found.count(&mut self.client)?, collection.documents());
+                ensure!(count == wanted, "it has {count} documents, not {wanted}");
+                holdings.check(&staged)
+            };
+            let found = check().with_context(|| format!("{} is not as in the backup", real.namespace()))?;
+            ids.update(found.uuid.as_deref().context("a collection is listed without its id")?);
+        }
+        Ok(Loaded { backup: self.backup().to_owned(), run: run.to_owned(), ids: hex(&ids.finish().as_ref()[..16]) })
+    }
+
+    fn publish(&mut self, loaded: &Loaded) -> Result<()> {
+        let (definitions, staging) = (self.definitions(), Holdings::list(&mut self.client, [STAGING])?);
+        for Part { real, staged, .. } in self.parts(&loaded.run).filter(|part| staging.get(&part.staged).is_some()) {
+            let what = || format!("cannot put {} in place", real.namespace());
+            if self.args.drop {
+                real.drop_if_view(&mut self.client).with_context(what)?;
             }
+            self.rename(&staging, &staged, &real).with_context(what)?;
         }
         let views = || definitions.iter().filter(|definition| definition.is_view());
         views().filter(|_| self.args.drop).try_for_each(|view| view.drop(&mut self.client))?;
         views().try_for_each(|view| view.create_view_as_it_was(&mut self.client))?;
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
-        let own_account = self.restore_users()?;
-        let marker = staged.iter().find(|name| name.starts_with(PUBLISHING) && name.ends_with(run_name));
-        ensure!(marker.is_some(), "another restore has begun");
-        change(&mut self.client, STAGING, doc! {"dropDatabase": 1})?;
-        own_account.map_or(Ok(()), |user| send_user(&mut self.client, cstr!("updateUser"), &user))
-    }
+        let own_account = restore_users(&mut self.client, plain(&self.manifest.users), self.args.replace_users)?;
 
-    /// Returns our own user, if that is to be replaced. It must come last, since it may end our rights.
-    fn restore_users(&mut self) -> Result<Option<RawDocumentBuf>> {
-        let status = self.client.run(ADMIN, &rawdoc! {"connectionStatus": 1})?;
-        let own = documents(status.get_document("authInfo")?, "authenticatedUsers")?.pop();
-        let mut own_account = None;
-        for user in plain(&self.manifest.users) {
-            let (name, database) = (user.get_str("user")?, user.get_str("db")?);
-            let is_own = own
-                .is_some_and(|own| (own.get_str("user").ok(), own.get_str("db").ok()) == (Some(name), Some(database)));
-            match send_user(&mut self.client, cstr!("createUser"), &user) {
-                Err(error) if code_of(&error) != Some(USER_EXISTS) => return Err(error),
-                Err(_) if !self.args.replace_users => {
-                    eprintln!("The cluster already has {name}@{database}, who is kept.")
-                }
-                Err(_) if is_own => own_account = Some(user),
-                Err(_) => send_user(&mut self.client, cstr!("updateUser"), &user)?,
-                Ok(()) => {}
-            }
+        let holdings = self.holdings()?;
+        for wanted in &definitions {
+            holdings.check(wanted).with_context(|| format!("{} is not as in the backup", wanted.namespace()))?;
         }
-        Ok(own_account)
+        ensure!(self.check_parts(&loaded.run, &holdings)? == *loaded, "a collection has been replaced meanwhile");
+        let (marker, mut leftovers) = (loaded.marker(), list_names(&mut self.client, STAGING)?);
+        ensure!(leftovers.contains(&marker.name), "another restore has begun");
+        leftovers.sort_by_key(|name| *name == marker.name);
+        leftovers.into_iter().try_for_each(|name| in_staging(name).drop(&mut self.client))?;
+        own_account.map_or(Ok(()), |user| replace_user(&mut self.client, &user))
     }
 
-    /// A rename whose reply was lost fails when it is repeated, and is then told from the names.
-    fn rename(&mut self, name: &str, database: &str, to: &str) -> Result<()> {
-        let (from, target) = (format!("{STAGING}.{name}"), format!("{database}.{to}"));
-        let command = rawdoc! {"renameCollection": from, "to": target, "dropTarget": self.args.drop};
-        self.client.change(ADMIN, &command).or_else(|error| {
-            let staged = list_names(&mut self.client, STAGING)?;
-            let is_done = staged.iter().any(|it| it.starts_with(PUBLISHING))
-                && !staged.iter().any(|it| it == name)
-                && list_names(&mut self.client, database)?.iter().any(|it| it == to);
-            if is_done { Ok(()) } else { Err(error) }
+    /// A rename whose reply was lost fails when it is repeated, and is then told by the collection's id.
+    fn rename(&mut self, staging: &Holdings, from: &Definition, to: &Definition) -> Result<()> {
+        let id = &staging.get(from).context("it is missing")?.uuid;
+        let command =
+            rawdoc! {"renameCollection": from.namespace(), "to": to.namespace(), "dropTarget": self.args.drop};
+        self.client.change(ADMIN, &command).or_else(|error| match to.look_up(&mut self.client)? {
+            Some(found) if found.uuid == *id => Ok(()),
+            _ => Err(error),
         })
+    }
+
+    /// Of the staging database, and of every database in the backup.
+    fn holdings(&mut self) -> Result<Holdings> {
+        let definitions = self.definitions();
+        let databases = BTreeSet::from_iter(definitions.iter().map(|definition| definition.database.as_str()));
+        Holdings::list(&mut self.client, [STAGING].into_iter().chain(databases))
+    }
+
+    fn parts(&self, run: &str) -> impl Iterator<Item = Part<'a>> + use<'a> {
+        let run = run.to_owned();
+        let parts = self.manifest.collections.iter().enumerate().map(move |(place, collection)| {
+            let (real, name) = (collection.definition(), format!("part.{run}.{place}"));
+            Part { staged: Definition { database: STAGING.into(), name, ..real.without_expiry() }, real, collection }
+        });
+        parts.filter(|part| !part.real.is_view())
     }
 
     fn definitions(&self) -> Vec<Definition> {
         self.manifest.collections.iter().map(|collection| collection.definition()).collect()
     }
+
+    fn backup(&self) -> &str {
+        &self.sums.0[MANIFEST][..16]
+    }
 }
 
-fn send_user(client: &mut Client, verb: &CStr, user: &RawDocument) -> Result<()> {
-    let (name, database) = (user.get_str("user")?, user.get_str("db")?);
-    let mut command = RawDocumentBuf::new();
-    command.append(verb, name);
-    let kept =
-        user.iter().flatten().filter(|(field, _)| matches!(field.as_str(), "credentials" | "roles" | "customData"));
-    kept.for_each(|(field, value)| command.append(field, value));
-    client.change(database, &command).with_context(|| format!("cannot restore the user {name}@{database}"))
+impl Loaded {
+    fn read(marker: &str) -> Option<Self> {
+        let [PUBLISHING, backup, run, ids] = marker.split('.').collect::<Vec<_>>()[..] else { return None };
+        Some(Self { backup: backup.to_owned(), run: run.to_owned(), ids: ids.to_owned() })
+    }
+
+    fn marker(&self) -> Definition {
+        in_staging(format!("{PUBLISHING}.{}.{}.{}", self.backup, self.run, self.ids))
+    }
 }
 
 fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
@@ -236,6 +290,6 @@ fn insert(client: &mut Client, collection: &str, batch: &Batch) -> Result<()> {
     refusals.into_iter().next().map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
 }
 
-fn staged_name(run_name: &str, place: usize) -> String {
-    format!("part.{run_name}.{place}")
+fn in_staging(name: String) -> Definition {
+    Definition { database: STAGING.into(), name, ..Definition::default() }
 }

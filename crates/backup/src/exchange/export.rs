@@ -12,7 +12,7 @@ use flate2::write::GzEncoder;
 use super::Problems;
 use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write_metadata};
 use crate::client::{Client, Target};
-use crate::definition::{Definition, STAGING};
+use crate::definition::{Definition, STAGING, ShardKeys, list_databases};
 use crate::json;
 use crate::local_path::local_path;
 use crate::progress::Progress;
@@ -62,7 +62,7 @@ impl ExportArgs {
         ensure!(!is_single || self.collection.is_some(), "one file holds one collection: give --db and --collection");
         let deployment = self.target.connect()?;
         let mut client = Client::new(&deployment, 0)?;
-        let mut definitions = Definition::list(&mut client, self.db.as_deref(), self.collection.as_deref())?;
+        let mut definitions = self.list(&mut client)?;
         definitions.retain(|it| self.collection.is_some() || !is_internal(it) && it.database != STAGING);
         ensure!(!definitions.is_empty() || self.db.is_none(), "there is no such database or collection");
 
@@ -85,6 +85,19 @@ impl ExportArgs {
         let connect = |number| Client::new(&deployment, number);
         export.progress.show_during("Exporting", || share(&definitions, self.jobs, connect, work))?;
         export.problems.verdict()
+    }
+
+    fn list(&self, client: &mut Client) -> Result<Vec<Definition>> {
+        let mut definitions = Vec::new();
+        for database in self.db.clone().map_or_else(|| list_databases(client), |database| Ok(vec![database]))? {
+            definitions.extend(Definition::list(client, &database, self.collection.as_deref())?);
+        }
+        match ShardKeys::list(client)? {
+            Some(keys) => definitions.iter_mut().for_each(|definition| definition.shard_key = keys.of(definition)),
+            None if client.is_sharded => eprintln!("warning: this user may not see shard keys, so they are left out"),
+            None => {}
+        }
+        Ok(definitions)
     }
 }
 

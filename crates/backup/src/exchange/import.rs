@@ -146,12 +146,11 @@ impl Import<'_> {
             if !self.attempt(&definition, "the whole collection", definition.create(client))? {
                 return Ok(());
             }
-            // The key's own index comes first, lest sharding make one under another name.
+            // The key's own index comes first, lest sharding make one under another name, or without its lifetime.
             let key = definition.shard_key.as_ref();
             let key_of = |index: &bson::RawDocument| bson::Document::try_from(index.get_document("key").ok()?).ok();
             for index in definition.secondary_indexes().filter(|index| key_of(index).as_ref() == key) {
-                let made = definition.create_index_without_expiry(client, index);
-                made.or_else(|error| code_of(&error).map(drop).ok_or(error))?;
+                definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
             }
             self.attempt(&definition, "the shard key", definition.shard(client))?;
         }

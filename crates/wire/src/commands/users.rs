@@ -28,8 +28,10 @@ pub(super) async fn create_user(call: &mut Call<'_>, operation: &mut Operation) 
 pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let name = managed_user(call)?;
     let (roles, custom_data, verifier) = (granted_roles(call)?, custom_data(call)?, verifier(call)?);
+    // Our own, for a restore: MongoDB can only empty it.
+    let sets_custom_data = call.arguments.flag("unsetCustomData")? || custom_data.is_some();
     call.finish_arguments()?;
-    if roles.is_none() && custom_data.is_none() && verifier.is_none() {
+    if roles.is_none() && !sets_custom_data && verifier.is_none() {
         return Err(bad_value("Must specify at least one field to update in updateUser").into());
     }
     let change = |user: &mut User| {
@@ -38,7 +40,9 @@ pub(super) async fn update_user(call: &mut Call<'_>, operation: &mut Operation) 
         }
         roles.iter().for_each(|roles| user.roles.clone_from(roles));
         verifier.iter().for_each(|verifier| user.verifier.clone_from(verifier));
-        user.custom_data = custom_data.clone().or(user.custom_data.take());
+        if sets_custom_data {
+            user.custom_data.clone_from(&custom_data);
+        }
         Ok(())
     };
     operation.change_user(&name, change).await

@@ -1,0 +1,62 @@
+//! Comparing what a cluster holds with what a backup says. The role `restore` may not read, so documents are counted.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
+use waybill_document::IndexSpec;
+
+use crate::client::Client;
+use crate::definition::{Definition, ShardKeys};
+
+/// The collections and views of some databases, as they were listed.
+pub(super) struct Holdings {
+    by_namespace: BTreeMap<String, Definition>,
+    shard_keys: Option<ShardKeys>,
+}
+
+impl Holdings {
+    pub(super) fn list<'a>(client: &mut Client, databases: impl IntoIterator<Item = &'a str>) -> Result<Self> {
+        let mut by_namespace = BTreeMap::new();
+        for database in databases {
+            by_namespace.extend(Definition::list(client, database, None)?.into_iter().map(|it| (it.namespace(), it)));
+        }
+        Ok(Self { by_namespace, shard_keys: ShardKeys::list(client)? })
+    }
+
+    /// What has that one's name.
+    pub(super) fn get(&self, wanted: &Definition) -> Option<&Definition> {
+        self.by_namespace.get(&wanted.namespace())
+    }
+
+    /// Fails unless it is there, with these options, this shard key and at least these indexes.
+    pub(super) fn check(&self, wanted: &Definition) -> Result<&Definition> {
+        let found = self.get(wanted).context("it is missing")?;
+        self.compare(found, wanted).map(|()| found)
+    }
+
+    pub(super) fn check_but_for_expiry(&self, wanted: &Definition) -> Result<&Definition> {
+        let found = self.get(wanted).context("it is missing")?;
+        self.compare(&found.without_expiry(), &wanted.without_expiry()).map(|()| found)
+    }
+
+    fn compare(&self, found: &Definition, wanted: &Definition) -> Result<()> {
+        ensure!(fields(&found.options) == fields(&wanted.options), "it has other options");
+        ensure!(self.shard_keys.as_ref().is_none_or(|it| it.of(found) == wanted.shard_key), "it has another shard key");
+        let present = found.secondary_indexes().map(|index| spelled_out(index)).collect::<Result<Vec<_>>>()?;
+        for index in wanted.secondary_indexes() {
+            let (name, index) = (index.get_str("name").unwrap_or_default(), spelled_out(index)?);
+            ensure!(present.contains(&index), "its index {name} is missing, or is another");
+        }
+        Ok(())
+    }
+}
+
+fn fields(options: &RawDocument) -> BTreeMap<&str, RawBsonRef<'_>> {
+    options.iter().flatten().map(|(name, value)| (name.as_str(), value)).collect()
+}
+
+/// The same for every way of writing one index.
+fn spelled_out(index: &RawDocument) -> Result<RawDocumentBuf> {
+    Ok(IndexSpec::parse(index)?.to_document())
+}

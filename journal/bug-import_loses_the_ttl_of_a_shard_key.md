@@ -1,0 +1,11 @@
+# An import left a collection without the TTL on its shard key
+
+**How it showed.** Importing a collection that was sharded on its TTL field failed, and left the index without its lifetime.
+
+**Cause.** The shard key's index was made first, without its lifetime, and making it again with one is a conflict.
+
+**Fix.** That index is made once, as it is.
+
+**Test.** `test_a_collection_sharded_on_its_ttl_field_is_imported_with_its_ttl` in `tests/test_tools_lose_nothing.py`.
+
+**Cost.** Documents of such a collection whose time is up expire during the import, and not just after it.
