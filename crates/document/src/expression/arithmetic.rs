@@ -78,6 +78,11 @@ fn subtract(call: &Call) -> Result<ValueBuf> {
     Ok(match (a.date(), b.date(), a.number(), b.number()) {
         (Some(a), Some(b), ..) => a.checked_sub(b).ok_or_else(overflow)?.into(),
         (Some(date), .., Some(millis)) => {
+            // MongoDB rounds a decimal here, and cuts a double off.
+            let millis = match millis {
+                Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)),
+                other => other,
+            };
             ValueBuf::date(millis.truncated().and_then(|millis| date.checked_sub(millis)).ok_or_else(overflow)?)
         }
         (.., Some(a), Some(b)) => match a.widen(b) {

@@ -4,9 +4,9 @@
 use std::sync::LazyLock;
 
 use jiff::{
-    Timestamp, ZonedDateTime,
+    SignedDuration, Timestamp,
     civil::DateTime,
-    tz::{Offset, TimeZone, TimeZoneDatabase},
+    tz::{AmbiguousOffset, Offset, TimeZone, TimeZoneDatabase},
 };
 
 use super::Call;
@@ -31,7 +31,7 @@ impl Call<'_> {
         }
     }
 
-    pub(super) fn zoned(&self, date: Value, zone: TimeZone, code: i32) -> Result<ZonedDateTime> {
+    pub(super) fn zoned(&self, date: Value, zone: TimeZone, code: i32) -> Result<Zoned> {
         zoned(self.expect(instant(date), "a date", date, code)?, zone)
     }
 }
@@ -45,14 +45,38 @@ pub(super) fn instant(value: Value) -> Option<i64> {
     }
 }
 
-pub(super) fn zoned(millis: i64, zone: TimeZone) -> Result<ZonedDateTime> {
+/// An instant as a zone's clocks show it. The library's own type stops more than a day short of the end of 9999.
+pub(super) struct Zoned {
+    pub(super) millis: i64,
+    pub(super) local: DateTime,
+    pub(super) offset: Offset,
+    pub(super) zone: TimeZone,
+}
+
+const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
+
+pub(super) fn zoned(millis: i64, zone: TimeZone) -> Result<Zoned> {
     work::charge(8 * work::STEP_WORK);
-    Ok(Timestamp::from_millisecond(millis).map_err(out_of_range)?.to_zoned_datetime(zone))
+    // No zone changes its offset in the hours at either end that a `Timestamp` cannot reach.
+    let nearest = if millis < 0 { Timestamp::MIN } else { Timestamp::MAX };
+    let offset = zone.to_offset(Timestamp::from_second(millis.div_euclid(1000)).unwrap_or(nearest));
+    let since_epoch = SignedDuration::from_millis(millis) + SignedDuration::from_secs(offset.seconds().into());
+    Ok(Zoned { millis, local: EPOCH.checked_add(since_epoch).map_err(out_of_range)?, offset, zone })
 }
 
 /// The instant at which a zone's clocks show that time. If they show it twice, MongoDB takes the second.
-pub(super) fn millis(time: DateTime, zone: &TimeZone) -> Result<i64> {
-    Ok(zone.to_ambiguous_timestamp(time).later().map_err(out_of_range)?.as_millisecond())
+pub(super) fn millis(time: DateTime, zone: &TimeZone) -> i64 {
+    millis_keeping(time, zone, None)
+}
+
+/// The same, but the first of the two if that has the offset `kept`.
+pub(super) fn millis_keeping(time: DateTime, zone: &TimeZone, kept: Option<Offset>) -> i64 {
+    let offset = match zone.to_ambiguous_timestamp(time).offset() {
+        AmbiguousOffset::Unambiguous { offset } | AmbiguousOffset::Gap { before: offset, .. } => offset,
+        AmbiguousOffset::Fold { before, .. } if kept == Some(before) => before,
+        AmbiguousOffset::Fold { after, .. } => after,
+    };
+    time.duration_since(EPOCH).as_millis() as i64 - i64::from(offset.seconds()) * 1000
 }
 
 pub(super) fn out_of_range(_: jiff::Error) -> Error {

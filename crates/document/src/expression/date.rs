@@ -1,8 +1,8 @@
 //! Dates into their parts, and back.
 
 use jiff::{
-    SignedDuration, Span, ZonedDateTime,
-    civil::{Date, ISOWeekDate, Time, Weekday},
+    SignedDuration, Span,
+    civil::{Date, DateTime, ISOWeekDate, Time, Weekday},
 };
 
 use super::{
@@ -44,7 +44,7 @@ pub(super) const OPERATORS: &[Operator] = &[
 /// The code for a value that is no date.
 pub(super) const NOT_A_DATE: i32 = 16006;
 
-pub(super) fn part_of(date: &ZonedDateTime, name: &str) -> i32 {
+pub(super) fn part_of(date: DateTime, name: &str) -> i32 {
     let from_sunday = i32::from(date.weekday().to_sunday_zero_offset());
     match name {
         "year" => date.year().into(),
@@ -80,7 +80,7 @@ fn parse_part(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
 fn part(call: &Call) -> Result<ValueBuf> {
     let date = or_null!(call.non_null(0)?);
     let zone = or_null!(call.zone_or(1, 40533)?);
-    let part = part_of(&call.zoned(date.view(), zone, NOT_A_DATE)?, &call.name[1..]);
+    let part = part_of(call.zoned(date.view(), zone, NOT_A_DATE)?.local, &call.name[1..]);
     Ok(if call.name == "$isoWeekYear" { i64::from(part).into() } else { part.into() })
 }
 
@@ -92,7 +92,7 @@ fn to_parts(call: &Call) -> Result<ValueBuf> {
     let iso = or_null!(call.non_null_or(2, false)?);
     let iso = call.expect(iso.view().boolean(), "a bool for iso8601", iso.view(), 40521)?;
     let date = call.zoned(or_null!(date).view(), zone, NOT_A_DATE)?;
-    let parts = if iso { ISO_PARTS } else { PARTS }.map(|name| (name, ValueBuf::from(part_of(&date, name))));
+    let parts = if iso { ISO_PARTS } else { PARTS }.map(|name| (name, ValueBuf::from(part_of(date.local, name))));
     Ok(ValueBuf::document(parts.iter().map(|(name, value)| (*name, value.view()))))
 }
 
@@ -156,7 +156,7 @@ fn from_parts(call: &Call) -> Result<ValueBuf> {
             .saturating_add(SignedDuration::from_millis(millisecond));
         start.to_datetime(Time::midnight()).checked_add(rest)
     };
-    calendar::millis(time().map_err(out_of_range)?, &zone).map(ValueBuf::date)
+    Ok(ValueBuf::date(calendar::millis(time().map_err(out_of_range)?, &zone)))
 }
 
 fn timestamp_half(call: &Call, shift: u32, code: i32) -> Result<ValueBuf> {

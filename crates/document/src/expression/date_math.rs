@@ -2,7 +2,7 @@
 //! fixed lengths of time.
 
 use jiff::{
-    Span, ZonedDateTime,
+    Span,
     civil::{Date, Time, date},
     tz::TimeZone,
 };
@@ -11,7 +11,7 @@ use super::{
     Call,
     Form::Named,
     Names, OPTIONAL, Operator,
-    calendar::{self, out_of_range},
+    calendar::{self, Zoned, out_of_range},
 };
 use crate::{Result, value::ValueBuf};
 
@@ -109,19 +109,19 @@ impl Grid {
     }
 
     /// Which unit a date falls in, counted from the origin.
-    fn index(&self, date: &ZonedDateTime) -> Result<i64> {
+    fn index(&self, date: &Zoned) -> Result<i64> {
         Ok(match self.unit {
-            Unit::Months(months) => {
-                (i64::from(date.year() - REFERENCE.year()) * 12 + i64::from(date.month() - 1)).div_euclid(months)
-            }
-            Unit::Days(days) => (date.date().duration_since(self.origin).as_hours() / 24).div_euclid(days),
-            Unit::Millis(millis) => (date.timestamp().as_millisecond() - self.start(0)?).div_euclid(millis),
+            Unit::Months(months) => (i64::from(date.local.year() - REFERENCE.year()) * 12
+                + i64::from(date.local.month() - 1))
+            .div_euclid(months),
+            Unit::Days(days) => (date.local.date().duration_since(self.origin).as_hours() / 24).div_euclid(days),
+            Unit::Millis(millis) => (date.millis - self.start(0)?).div_euclid(millis),
         })
     }
 
     fn start(&self, index: i64) -> Result<i64> {
         let day = self.unit.after(self.origin, index).map_err(out_of_range)?;
-        let midnight = calendar::millis(day.to_datetime(Time::midnight()), &self.zone)?;
+        let midnight = calendar::millis(day.to_datetime(Time::midnight()), &self.zone);
         match self.unit {
             Unit::Millis(millis) => index
                 .checked_mul(millis)
@@ -143,13 +143,11 @@ fn add(call: &Call, sign: i64) -> Result<ValueBuf> {
         5166405,
     )?;
     let millis = match unit {
-        Unit::Millis(millis) => {
-            amount.checked_mul(millis).and_then(|added| added.checked_add(start.timestamp().as_millisecond()))
+        Unit::Millis(millis) => amount.checked_mul(millis).and_then(|added| added.checked_add(start.millis)),
+        _ => {
+            let day = unit.after(start.local.date(), amount).map_err(out_of_range)?;
+            Some(calendar::millis_keeping(day.to_datetime(start.local.time()), &start.zone, Some(start.offset)))
         }
-        _ => Some(calendar::millis(
-            unit.after(start.date(), amount).map_err(out_of_range)?.to_datetime(start.time()),
-            start.time_zone(),
-        )?),
     };
     millis.map(ValueBuf::date).ok_or_else(|| error!(5166406, "{} overflowed", call.name))
 }
@@ -158,8 +156,13 @@ fn add(call: &Call, sign: i64) -> Result<ValueBuf> {
 fn difference(call: &Call) -> Result<ValueBuf> {
     let [start, end, unit] = or_null!(call.all_non_null()?);
     let grid = or_null!(Grid::new(call, &unit)?);
-    let index = |date: &ValueBuf| grid.index(&call.zoned(date.view(), grid.zone.clone(), 5166307)?);
-    Ok((-index(&start)? + index(&end)?).into())
+    let zoned = |date: &ValueBuf| call.zoned(date.view(), grid.zone.clone(), 5166307);
+    let (start, end) = (zoned(&start)?, zoned(&end)?);
+    let Unit::Millis(unit) = grid.unit else { return Ok((grid.index(&end)? - grid.index(&start)?).into()) };
+    // The boundaries are those of the zone's clocks, less the whole units that the clocks were moved by.
+    let offset = |date: &Zoned| i64::from(date.offset.seconds()) * 1000;
+    let index = |date: &Zoned| (date.millis + offset(date)).div_euclid(unit);
+    Ok((index(&end) - index(&start) - (offset(&end) - offset(&start)) / unit).into())
 }
 
 fn truncate(call: &Call) -> Result<ValueBuf> {

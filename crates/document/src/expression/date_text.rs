@@ -1,21 +1,25 @@
-//! Dates as text. Without a format, only ISO 8601 and its close relatives are read; MongoDB also guesses at phrases
-//! such as "June 5th", which fail here.
+//! Dates as text. Without a format, only ISO 8601's calendar dates and their close relatives are read. MongoDB reads many
+//! more forms, such as "June 5th 2024".
+//!
+//! Invariant: text is a `ConversionFailure` only if MongoDB cannot read it either, since `onError` would put something else
+//! in the place of a good date. Any other that is not read is a missing feature, which `onError` lets through.
 
 use std::fmt::Write;
 
 use jiff::{
-    ZonedDateTime,
+    Span,
     civil::{Date, ISOWeekDate, Time, Weekday},
-    tz::TimeZone,
+    tz::{Offset, TimeZone},
 };
 
 use super::{
     Call,
     Form::Named,
-    Names, OPTIONAL, Operator, calendar,
+    Names, OPTIONAL, Operator,
+    calendar::{self, Zoned},
     date::{NOT_A_DATE, part_of},
 };
-use crate::{Code, Result, value::ValueBuf, work};
+use crate::{Code, Error, Result, value::ValueBuf, work};
 
 pub(super) const OPERATORS: &[Operator] = &[
     Operator::new("$dateToString", Named(TO_STRING), to_string),
@@ -82,15 +86,15 @@ pub(super) fn iso(millis: i64) -> Result<String> {
     format(&calendar::zoned(millis, TimeZone::UTC)?, &pieces(ISO, SPECIFIERS.len())?)
 }
 
-fn format(date: &ZonedDateTime, pieces: &[Piece]) -> Result<String> {
+fn format(date: &Zoned, pieces: &[Piece]) -> Result<String> {
     let mut text = String::new();
-    let minutes = date.offset().seconds() / 60;
+    let minutes = date.offset.seconds() / 60;
     for piece in pieces {
         let written = match *piece {
             Piece::Literal(character) => text.write_char(character),
             Piece::Number(position) => {
                 let (_, name, width) = SPECIFIERS[position];
-                let part = part_of(date, name);
+                let part = part_of(date.local, name);
                 ensure!(
                     part >= 0,
                     18537,
@@ -135,10 +139,7 @@ fn from_string(call: &Call) -> Result<ValueBuf> {
         let zone = Some(or_null!(zone)).filter(|_| call.is_given(2));
         match given {
             None => parse(text, zone),
-            Some(pieces) => Reader::new(text)
-                .by_format(&or_null!(pieces))
-                .and_then(|reader| reader.instant(zone))
-                .ok_or_else(|| unreadable(text)),
+            Some(pieces) => parse_by_format(text, &or_null!(pieces), zone),
         }
         .map(ValueBuf::date)
     };
@@ -149,15 +150,61 @@ fn from_string(call: &Call) -> Result<ValueBuf> {
 }
 
 pub(super) fn parse(text: &str, zone: Option<TimeZone>) -> Result<i64> {
-    work::charge(2 * work::ENTRY_WORK);
-    Reader::new(text.trim()).by_iso().and_then(|reader| reader.instant(zone)).ok_or_else(|| unreadable(text))
+    work::charge(2 * work::ENTRY_WORK + 16 * text.len());
+    let mut reader = Reader::new(text.trim_ascii());
+    match reader.by_iso() {
+        Some(()) if reader.rest.is_empty() => reader.instant(zone).ok_or_else(|| no_date(text)),
+        _ if may_be_a_date(text) => Err(unknown_form(text)),
+        _ => Err(no_date(text)),
+    }
 }
 
-fn unreadable(text: &str) -> crate::Error {
+fn parse_by_format(text: &str, pieces: &[Piece], zone: Option<TimeZone>) -> Result<i64> {
+    let (mut reader, mut may_be_readable) = (Reader::new(text), false);
+    let read = pieces.iter().try_for_each(|piece| {
+        // MongoDB reads more forms of zone, and skips whatever comes before a part of an ISO week date.
+        may_be_readable |= match piece {
+            Piece::Offset | Piece::OffsetMinutes => !reader.rest.is_empty(),
+            Piece::Number(ISO_WEEK_YEAR..) => reader.rest.starts_with(|next: char| !next.is_ascii_digit()),
+            _ => false,
+        };
+        reader.piece(piece)
+    });
+    match read {
+        Some(()) if reader.rest.is_empty() => reader.instant(zone).ok_or_else(|| no_date(text)),
+        _ if may_be_readable => Err(unknown_form(text)),
+        _ => Err(no_date(text)),
+    }
+}
+
+/// Whether the text has what MongoDB needs in any form, which is a year and a month, and nothing that is in none.
+fn may_be_a_date(text: &str) -> bool {
+    const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+    // Between slashes the month comes first.
+    if let [a, b, b'/', c, d, b'/', e, f, g, h] = *text.as_bytes()
+        && [a, b, c, d, e, f, g, h].iter().all(u8::is_ascii_digit)
+    {
+        return [a, b] <= *b"12";
+    }
+    let numbers = text.split(|character: char| !character.is_ascii_digit()).filter(|digits| !digits.is_empty());
+    let (count, digits) = numbers.fold((0, 0), |(count, digits), number| (count + 1, digits + number.len()));
+    let lowered = text.to_ascii_lowercase();
+    let names_month = MONTHS.iter().any(|month| lowered.contains(month)) || text.contains(['I', 'V', 'X']);
+    let is_known = |byte: u8| byte.is_ascii_alphanumeric() || b" \t\n\x0b\x0c\r\0+-/.,:@()_".contains(&byte);
+    count > 0 && (count >= 3 || digits >= 5 || names_month || text.contains('@')) && text.bytes().all(is_known)
+}
+
+fn no_date(text: &str) -> Error {
     error!(
         ConversionFailure,
         "Error parsing date string '{text}': it must follow the format, or else ISO 8601, and have at most one time zone"
     )
+}
+
+fn unknown_form(text: &str) -> Error {
+    Error::unsupported(format_args!(
+        "dates in the form of '{text}'; use ISO 8601 or a format, and give a time zone as an offset"
+    ))
 }
 
 struct Reader<'a> {
@@ -167,50 +214,76 @@ struct Reader<'a> {
     zone: Option<TimeZone>,
 }
 
+const YEAR: usize = 0;
+const MONTH: usize = 1;
+const DAY: usize = 2;
+const HOUR: usize = 3;
+const MINUTE: usize = 4;
+const SECOND: usize = 5;
 const MILLISECOND: usize = 6;
+const ISO_WEEK_YEAR: usize = 7;
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Self {
         Self { rest: text, parts: [None; READABLE], zone: None }
     }
 
-    fn by_format(mut self, pieces: &[Piece]) -> Option<Self> {
-        for piece in pieces {
-            match *piece {
-                Piece::Literal(character) => self.skip(&[character])?,
-                Piece::Number(position) => self.number(position)?,
-                Piece::Offset => self.offset()?,
-                Piece::OffsetMinutes => {
-                    let minutes: i16 = self.signed().parse().ok()?;
-                    self.zone = Some(TimeZone::fixed(jiff::tz::Offset::from_seconds(i32::from(minutes) * 60).ok()?));
-                }
+    fn piece(&mut self, piece: &Piece) -> Option<()> {
+        match *piece {
+            Piece::Literal(character) => self.skip(&[character]),
+            Piece::Number(MINUTE | SECOND) if self.digits_ahead() < 2 => None,
+            Piece::Number(position) => self.number(position),
+            Piece::Offset => self.offset(),
+            Piece::OffsetMinutes => {
+                let minutes: i16 = Some(self.signed()).filter(|text| text.starts_with(['+', '-']))?.parse().ok()?;
+                self.zone = Some(TimeZone::fixed(Offset::from_seconds(i32::from(minutes) * 60).ok()?));
+                Some(())
             }
         }
-        Some(self)
     }
 
-    fn by_iso(mut self) -> Option<Self> {
-        self.rest.get(..4)?.parse::<u16>().ok()?;
-        for position in 0..3 {
-            self.number(position)?;
-            if position < 2 {
-                self.skip(&['-', '/']);
+    fn by_iso(&mut self) -> Option<()> {
+        match self.digits_ahead() {
+            8 => [YEAR, MONTH, DAY].into_iter().try_for_each(|position| self.number(position))?,
+            4 => {
+                self.number(YEAR)?;
+                let separator = self.rest.chars().next().filter(|separator| matches!(separator, '-' | '/'))?;
+                for position in [MONTH, DAY] {
+                    self.skip(&[separator])?;
+                    self.number(position)?;
+                }
             }
+            _ => return None,
         }
-        if self.skip(&['T', 't', ' ']).is_some() && self.number(3).is_some() {
-            self.skip(&[':']);
-            self.number(4)?;
-            self.skip(&[':']);
-            if self.number(5).is_some() && self.skip(&['.']).is_some() {
+        if let Some(time) = self.rest.strip_prefix(['T', 't', ' '])
+            && time.starts_with(|first: char| first.is_ascii_digit())
+        {
+            self.rest = time;
+            self.iso_time()?;
+        }
+        self.rest = self.rest.trim_ascii_start();
+        if self.rest.is_empty() { Some(()) } else { self.offset() }
+    }
+
+    fn iso_time(&mut self) -> Option<()> {
+        if let digits @ (4 | 6) = self.digits_ahead() {
+            return [HOUR, MINUTE, SECOND][..digits / 2].iter().try_for_each(|&position| self.number(position));
+        }
+        self.number(HOUR)?;
+        self.skip(&[':'])?;
+        self.number(MINUTE)?;
+        if self.skip(&[':']).is_some() {
+            self.number(SECOND)?;
+            if self.skip(&['.']).is_some() {
                 self.number(MILLISECOND)?;
-                self.rest = self.rest.trim_start_matches(|c: char| c.is_ascii_digit());
+                self.rest = &self.rest[self.digits_ahead()..];
             }
         }
-        self.rest = self.rest.trim_start();
-        if !self.rest.is_empty() {
-            self.offset()?;
-        }
-        Some(self)
+        Some(())
+    }
+
+    fn digits_ahead(&self) -> usize {
+        self.rest.bytes().take_while(u8::is_ascii_digit).count()
     }
 
     fn skip(&mut self, any_of: &[char]) -> Option<()> {
@@ -234,17 +307,19 @@ impl<'a> Reader<'a> {
     }
 
     fn offset(&mut self) -> Option<()> {
-        let named = ["Z", "z", "UTC", "GMT"].iter().find_map(|name| self.rest.strip_prefix(name));
-        self.rest = named.unwrap_or(self.rest);
-        self.zone = Some(match self.signed() {
-            "" => named.map(|_| TimeZone::UTC)?,
-            offset => calendar::offset(offset)?,
+        let name = ["Z", "z", "UTC", "GMT"].into_iter().find(|name| self.rest.starts_with(name));
+        self.rest = &self.rest[name.map_or(0, str::len)..];
+        self.zone = Some(match (name, self.signed()) {
+            (Some(_), "") => TimeZone::UTC,
+            (_, offset) if offset.len() > 3 && offset[offset.len() - 2..] >= *"60" => return None,
+            (None | Some("GMT"), offset) => calendar::offset(offset)?,
+            _ => return None,
         });
         Some(())
     }
 
     fn instant(self, given_zone: Option<TimeZone>) -> Option<i64> {
-        if !self.rest.is_empty() || self.zone.is_some() && given_zone.is_some() {
+        if self.zone.is_some() && given_zone.is_some() {
             return None;
         }
         let small = |position: usize, default| self.parts[position].map_or(default, |part| part as i8);
@@ -252,13 +327,15 @@ impl<'a> Reader<'a> {
             [Some(year), Some(month), Some(day), .., None, None, None] => {
                 Date::new(year, month as i8, day as i8).ok()?
             }
-            [None, None, None, .., Some(year), _, _] => {
-                ISOWeekDate::new(year, small(8, 1), Weekday::from_monday_one_offset(small(9, 1)).ok()?).ok()?.date()
+            // A 53rd week may be the next year's first.
+            [None, None, None, .., Some(year), None | Some(1..=53), _] => {
+                let first = ISOWeekDate::new(year, 1, Weekday::from_monday_one_offset(small(9, 1)).ok()?).ok()?;
+                first.date().checked_add(Span::new().weeks(small(8, 1) - 1)).ok()?
             }
             _ => return None,
         };
         let nanos = i32::from(self.parts[MILLISECOND].unwrap_or(0)) * 1_000_000;
-        let time = Time::new(small(3, 0), small(4, 0), small(5, 0), nanos).ok()?;
-        calendar::millis(date.to_datetime(time), &self.zone.or(given_zone).unwrap_or(TimeZone::UTC)).ok()
+        let time = Time::new(small(HOUR, 0), small(MINUTE, 0), small(SECOND, 0), nanos).ok()?;
+        Some(calendar::millis(date.to_datetime(time), &self.zone.or(given_zone).unwrap_or(TimeZone::UTC)))
     }
 }

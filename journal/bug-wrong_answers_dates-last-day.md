@@ -1,0 +1,12 @@
+# The calendar ended before 9999-12-31
+
+**How it showed.** 9999-12-31, the usual "valid for ever", went to `onError` as bad text, and other date operators
+refused it.
+
+**Cause.** The calendar library's instants end on the 30th, so that any offset can be applied to them.
+
+**Fix.** `calendar::Zoned` holds the milliseconds, the offset and the local time, which reaches the end of the year.
+
+**Test.** Cases in `tests/differential/cases/found.jsonl`.
+
+**Cost.** None.
