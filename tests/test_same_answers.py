@@ -3,10 +3,16 @@
 With WAYBILL_TEST_URI they run against MongoDB too.
 """
 
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 
+import bson
 import pytest
+from bson import Int64, ObjectId
+from bson.raw_bson import RawBSONDocument
+from harness import shard
+from pymongo import UpdateOne
 from pymongo.errors import OperationFailure
+from raw import Connection, new_session
 
 UNSUPPORTED = 238
 
@@ -37,3 +43,38 @@ def test_on_error_never_takes_the_place_of_a_good_date(db, text, format, date):
     migration = [{"$set": {"at": {"$dateFromString": read}}}]
     answer_or_refusal(lambda: db.things.update_many({}, migration).modified_count, 1)
     assert db.things.find_one()["at"] in (text, date)
+
+
+def test_an_id_that_the_server_makes_has_the_present_time(collection):
+    for number in range(20):
+        collection.insert_one(RawBSONDocument(bson.encode({"number": number})))
+    day = timedelta(days=1)
+    earliest, latest = (ObjectId.from_datetime(datetime.now(UTC) + span) for span in (-day, day))
+    assert collection.count_documents({"_id": {"$gt": earliest, "$lt": latest}}) == 20
+
+
+@pytest.mark.parametrize("key", [None, {"_id": "hashed"}, {"number": "hashed"}, {"depot": 1, "_id": "hashed"}], ids=str)
+def test_a_retry_of_an_insert_without_ids_adds_nothing(cluster, db, key):
+    things = shard(db.things, key) if key else db.things
+    things.create_index("depot")
+    documents = [{"number": number, "depot": 1} | ({"_id": number} if number % 3 == 0 else {}) for number in range(12)]
+    insert = {"insert": "things", "documents": documents, "lsid": new_session(), "txnNumber": Int64(1)}
+    for port in [*cluster.ports, cluster.ports[0]]:
+        with Connection(port) as router:
+            reply = router.command(db.name, insert)
+        assert (reply["n"], reply.get("writeErrors")) == (12, None)
+    assert sorted(thing["number"] for thing in things.find()) == list(range(12))
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_no_two_documents_get_the_same_timestamp(db, in_transaction):
+    stamp = {"$currentDate": {"at": {"$type": "timestamp"}}}
+    db.things.insert_many({"_id": number} for number in range(60))
+
+    def stamp_all(session=None):
+        db.things.update_many({"_id": {"$lt": 40}}, stamp, session=session)
+        db.things.bulk_write([UpdateOne({"_id": n}, stamp, upsert=True) for n in range(40, 80)], session=session)
+
+    with db.client.start_session() as session:
+        session.with_transaction(stamp_all) if in_transaction else stamp_all()
+    assert len(db.things.distinct("at")) == 80

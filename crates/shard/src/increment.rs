@@ -69,6 +69,8 @@ impl Increment {
             for (name, value) in elements(fields.as_document()?) {
                 match operator {
                     _ if name.contains(['.', '$']) => return None,
+                    // A timestamp must be unique, and `wall` is not.
+                    "$currentDate" if value.as_document().is_some_and(is_timestamp) => return None,
                     "$inc" => terms.of(roles.cast(name, Role::Counter)?).added = integer(value)?,
                     "$set" | "$currentDate" => drop(roles.cast(name, Role::Assigned)?),
                     "$setOnInsert" => {}
@@ -99,6 +101,10 @@ impl Increment {
         };
         Ok(update.apply(trusted(body), &filter, &context)?.into_bytes().into())
     }
+}
+
+fn is_timestamp(operand: &bson::RawDocument) -> bool {
+    field(operand, "$type").and_then(|kind| kind.as_str()) == Some("timestamp")
 }
 
 impl Roles {

@@ -139,8 +139,9 @@ impl Shard {
             (Located::Found(key, old), Change::Update { image, .. }, Some(update)) => {
                 let before = self.claim(context, &key)?;
                 meter.check()?;
-                let new =
-                    Document::from(update.apply(trusted(&old), &search.filter, &self.update_context())?.into_bytes());
+                let new = Document::from(
+                    update.apply(trusted(&old), &search.filter, &self.update_context(&update))?.into_bytes(),
+                );
                 meter.check()?;
                 let modified = new != old;
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
@@ -164,7 +165,8 @@ impl Shard {
                 (done(true, true, image), Some(self.checked_edit(context, key, before, None)?))
             }
             (Located::Nothing, Change::Update { upsert: Some(new_id), image, .. }, Some(update)) => {
-                let new = update.upsert(&search.filter, &self.update_context(), ObjectId::from_bytes(*new_id))?;
+                let new =
+                    update.upsert(&search.filter, &self.update_context(&update), ObjectId::from_bytes(*new_id))?;
                 let new = Document::from(new.into_bytes());
                 let image = (*image == Some(Image::After)).then(|| new.clone());
                 let result =
@@ -180,8 +182,8 @@ impl Shard {
         Ok(Executed { result, edit, unchanged })
     }
 
-    fn update_context(&self) -> UpdateContext {
-        let time = self.timeline.clock().max(self.now.wall);
+    fn update_context(&mut self, update: &Update) -> UpdateContext {
+        let time = if update.stores_timestamp() { self.tick() } else { self.timeline.clock().max(self.now.wall) };
         UpdateContext {
             now: bson::DateTime::from_millis(self.now.wall.to_unix().as_millis() as i64),
             timestamp: bson::Timestamp { time: time.seconds(), increment: time.increment() },

@@ -4,7 +4,7 @@ use bson::{RawDocument, RawDocumentBuf};
 
 use super::{Reshape, namespaces::named_by, stages::Spec};
 use crate::{
-    Code, Result, path,
+    Code, Result, Update, UpdateContext, path,
     value::{Value, ValueBuf, Writer},
     variables::Definitions,
 };
@@ -91,15 +91,14 @@ impl Merge {
     }
 
     /// What is inserted for a result that matched nothing. Where MongoDB sets its fields one by one, they are in order
-    /// of their names.
-    pub fn insertion(&self, result: &RawDocument) -> RawDocumentBuf {
-        let mut elements: Vec<_> = Value::from(result).elements().collect();
-        if matches!(self.matched, Matched::Keep | Matched::Merge) {
-            elements.sort_by_key(|element| element.name);
+    /// of their names, and a name is a path.
+    pub fn insertion(&self, result: &RawDocument, context: &UpdateContext) -> Result<RawDocumentBuf> {
+        if !matches!(self.matched, Matched::Keep | Matched::Merge) {
+            return Ok(result.to_owned());
         }
-        let mut document = Writer::new();
-        elements.iter().for_each(|element| document.raw(element.raw));
-        document.finish()
+        let mut statement = Writer::new();
+        statement.field("u", ValueBuf::document([("$set", result.into())]).view());
+        Update::parse(&statement.finish())?.apply_to_nothing(context)
     }
 
     fn parse(namespace: String, operand: Value) -> Result<Self> {

@@ -66,6 +66,24 @@ impl Update {
         matches!(self.0, Form::Replacement(_))
     }
 
+    /// Whether it stores the time as a timestamp, which must differ from one document to the next.
+    pub fn stores_timestamp(&self) -> bool {
+        matches!(&self.0, Form::Operators(modifications) if modifications.stores_timestamp())
+    }
+
+    /// An upsert's filter may have no `$expr`: it would insert whenever that is false of the document that was meant.
+    pub fn check_upsert_filter(filter: &RawDocument) -> Result<()> {
+        fn has_expression(filter: Value) -> bool {
+            filter.elements().any(|element| match element.name {
+                b"$and" | b"$or" | b"$nor" => element.value.items().any(has_expression),
+                name => name == b"$expr",
+            })
+        }
+        let is_legal = work::bounded(|| Ok(!has_expression(filter.into())))?;
+        ensure!(is_legal, QueryFeatureNotAllowed, "$expr is not allowed in the query predicate for an upsert");
+        Ok(())
+    }
+
     /// The filter is the one that the document matched, which the positional operator consults.
     pub fn apply(&self, document: &RawDocument, filter: &Filter, context: &UpdateContext) -> Result<RawDocumentBuf> {
         work::bounded(|| {
@@ -88,6 +106,11 @@ impl Update {
             check_id(id)?;
             check_size(with_id(id, (&created).into()))
         })
+    }
+
+    /// As `upsert` with an empty filter, but it gives the document no `_id`.
+    pub(crate) fn apply_to_nothing(&self, context: &UpdateContext) -> Result<RawDocumentBuf> {
+        work::bounded(|| self.run(Value::EMPTY_DOCUMENT, None, context))
     }
 
     /// There is no filter when inserting.

@@ -56,6 +56,10 @@ impl Modifications {
         Ok(Self { list, array_filters })
     }
 
+    pub(super) fn stores_timestamp(&self) -> bool {
+        self.list.iter().any(|(_, operation)| matches!(operation, Operation::CurrentTimestamp))
+    }
+
     /// The document that an upsert starts from.
     pub(super) fn seed<'a>(
         equalities: impl Iterator<Item = (&'a str, &'a ValueBuf)>,

@@ -4,10 +4,8 @@
 //! so do a transaction's, where a failure undoes them all and nobody can see the order.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use rustc_hash::FxBuildHasher;
 use waybill_catalog::{Route, Standing};
 use waybill_document::{Code, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
@@ -176,15 +174,18 @@ impl Operation {
                 transaction.watched_reads.note_write(route.entry().id, query);
             }
             let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
-            if filled.is_ok()
+            let checked = filled.and_then(|()| write.check_upsert());
+            if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
             {
                 batch.take(index);
                 batch.record(index, Ok(applied))?;
                 continue;
             }
-            let path = filled.and_then(|()| {
-                if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.new_id(number)) }
+            // A retry would be given another `_id`, and so might not find its receipt in the document's group.
+            let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
+            let path = checked.and_then(|()| {
+                if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.worker.object_id()) }
             });
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
@@ -281,16 +282,6 @@ impl Operation {
             Scope::Retryable(id) => Some(id),
             _ => None,
         }
-    }
-
-    /// An `_id` may be the shard key, so a retry must be given the same one, or it could go to another group.
-    fn new_id(&self, number: u32) -> [u8; 12] {
-        let Some(id) = self.retryable_id() else { return self.worker.object_id() };
-        let serial = FxBuildHasher.hash_one((id.session.0, id.number)).wrapping_add(number.into());
-        let mut bytes = [0; 12];
-        bytes[..4].copy_from_slice(&id.session.0[..4]);
-        bytes[4..].copy_from_slice(&serial.to_be_bytes());
-        bytes
     }
 }
 

@@ -30,7 +30,9 @@ impl Operation {
         }
         drop(copies);
         let old = copy.body.clone();
-        let new = Update::parse(trusted(update)).ok()?.apply(trusted(&old), &filter, &self.time()).ok()?;
+        // Only its group can give a timestamp that no other document there has.
+        let update = Update::parse(trusted(update)).ok().filter(|update| !update.stores_timestamp())?;
+        let new = update.apply(trusted(&old), &filter, &self.time()).ok()?;
         let new = Document::from(new.into_bytes());
         if !transaction.copies.has_room_for(&new) || !self.is_sure_to_succeed(route, &old, &new)? {
             return None;

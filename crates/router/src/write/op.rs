@@ -107,6 +107,20 @@ impl WriteOp {
         Ok(())
     }
 
+    /// What must be refused whether or not anything matches, and that no group refuses.
+    pub(super) fn check_upsert(&self) -> Result<(), Cause> {
+        match self {
+            WriteOp::Update { query, upsert: true, .. } => Update::check_upsert_filter(trusted(&query.filter)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether it is an insert whose group depends on an `_id` that has yet to be made.
+    pub(super) fn is_placed_by_new_id(&self, route: &Route) -> bool {
+        matches!(self, WriteOp::Insert(document) if field(trusted(document), "_id").is_none())
+            && route.shard_key().is_some_and(|key| key.paths().any(|path| path == "_id"))
+    }
+
     /// For when no group will look at it: a malformed write is an error even if nothing matches.
     pub(super) fn check(&self) -> Result<(), Cause> {
         self.query().map(|query| Filter::parse(trusted(&query.filter))).transpose()?;
@@ -147,14 +161,19 @@ impl WriteOp {
         Ok(group.map_or(Path::Search, Path::Direct))
     }
 
-    /// If this is an upsert, the document that it makes when nothing matches, and the result to give for that.
+    /// If this is an insert or an upsert, the document that it makes when nothing matches, and the result to give for that.
     ///
     /// The router makes it, since its shard key may come from the clock, and a group's copy could then belong elsewhere.
-    pub(super) fn upsert(&self, worker: &Worker) -> Result<Option<(Document, StatementResult)>, Cause> {
+    pub(super) fn new_document(&self, worker: &Worker) -> Result<Option<(Document, StatementResult)>, Cause> {
+        if let WriteOp::Insert(document) = self {
+            let document = storable(trusted(document), || ObjectId::from_bytes(worker.object_id()))?.into_owned();
+            let inserted = StatementResult::Done { matched: true, modified: true, upserted_id: None, image: None };
+            return Ok(Some((document.into_bytes().into(), inserted)));
+        }
         let WriteOp::Update { query, update, upsert: true, image, .. } = self else { return Ok(None) };
         let (filter, update) = (Filter::parse(trusted(&query.filter))?, Update::parse(trusted(update))?);
-        let wall = worker.now().wall;
-        let timestamp = bson::Timestamp { time: wall.seconds(), increment: wall.increment() };
+        let time = worker.tick();
+        let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
         let context = UpdateContext { now: worker.date(), timestamp };
         let document = update.upsert(&filter, &context, ObjectId::from_bytes(worker.object_id()))?;
         let document = Document::from(document.into_bytes());

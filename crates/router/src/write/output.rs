@@ -109,8 +109,13 @@ impl Operation {
                 }
                 Unmatched::Insert => batch = Vec::new(),
             }
-            let inserts =
-                unmatched.iter().map(|result| WriteOp::Insert(shared(merge.insertion(trusted(result))))).collect();
+            let (mut inserts, mut pacer) = (Vec::new(), self.worker.pacer());
+            for result in &unmatched {
+                inserts.push(WriteOp::Insert(shared(merge.insertion(trusted(result), &self.time())?)));
+                if pacer.is_due() {
+                    pacer.pause().await;
+                }
+            }
             for outcome in self.write(&merge.namespace, inserts, false).await? {
                 match outcome.result {
                     Err(cause) if cause.code == Code::DuplicateKey && may_match && tries < MERGE_TRIES => {

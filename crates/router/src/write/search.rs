@@ -1,4 +1,5 @@
 //! A write to one document that must be found first: it could be in several groups, or its group would take too long.
+//! Also a retryable insert whose group is chosen by a new `_id`, which runs as an upsert that matches nothing would.
 //!
 //! Invariant: a retryable one applies once, even if a retry races the original through another router and finds a
 //! different document. Each runs as a transaction of the router's own that also stores the client's receipt, in a
@@ -78,7 +79,7 @@ impl Operation {
         id: Option<TransactionId>,
         number: u32,
     ) -> Result<StatementResult, Fault> {
-        let owner = route.pinned_owner(trusted(&write.query().ok_or_else(unexpected_reply)?.filter))?;
+        let owner = write.query().map(|query| route.pinned_owner(trusted(&query.filter))).transpose()?.flatten();
         // Even a write that its client will not retry has a rival, if a late copy of its direct request can still run.
         let home = id.filter(|_| self.retryable_id().is_some() || owner.is_some()).map(|id| Home {
             // A write that has an owner may also be sent there directly, and then leaves its receipt there.
@@ -160,11 +161,11 @@ impl Operation {
         age: Timestamp,
     ) -> Result<Option<StatementResult>, Fault> {
         let found = match known {
-            Some(known) => {
+            None if write.query().is_some() => self.search(route, write).await?,
+            known => {
                 self.read_time = self.worker.tick();
-                Some(known.clone())
+                known.cloned()
             }
-            None => self.search(route, write).await?,
         };
         let lent = self.worker.lend_id();
         let mut transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
@@ -244,7 +245,7 @@ impl Operation {
             return Ok((result != StatementResult::NO_MATCH).then_some(result));
         }
         write.check()?;
-        let Some((document, upserted)) = write.upsert(&self.worker)? else {
+        let Some((document, upserted)) = write.new_document(&self.worker)? else {
             return Ok(Some(StatementResult::NO_MATCH));
         };
         let group = route.owner(trusted(&document))?;
