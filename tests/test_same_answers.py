@@ -9,7 +9,7 @@ import bson
 import pytest
 from bson import Int64, ObjectId
 from bson.raw_bson import RawBSONDocument
-from harness import shard
+from harness import fails, shard
 from pymongo import UpdateOne
 from pymongo.errors import OperationFailure
 from raw import Connection, new_session
@@ -78,3 +78,36 @@ def test_no_two_documents_get_the_same_timestamp(db, in_transaction):
     with db.client.start_session() as session:
         session.with_transaction(stamp_all) if in_transaction else stamp_all()
     assert len(db.things.distinct("at")) == 80
+
+
+def test_a_hint_whose_pattern_two_indexes_have_is_refused(db):
+    db.things.insert_many({"_id": number, "customer": "ann", "open": number == 0} for number in range(2))
+    db.things.create_index("customer", name="open", partialFilterExpression={"open": True})
+    db.things.create_index("customer", name="all")
+    with fails(27):
+        db.things.find_one({"customer": "ann"}, hint=[("customer", 1)])
+    with fails(27):
+        db.things.update_many({"customer": "ann"}, {"$set": {"held": True}}, hint=[("customer", 1)])
+    assert db.things.count_documents({"customer": "ann"}, hint="all") == 2
+
+
+@pytest.mark.waybill_only
+def test_it_is_refused_though_a_global_one_of_them_points_to_no_group(sharded):
+    sharded.insert_many({"_id": number, "customer": "ann"} for number in range(20))
+    sharded.create_index("customer", name="all", **{"global": False})
+    sharded.create_index("customer", name="open", partialFilterExpression={"open": True}, **{"global": True})
+    with fails(27):
+        list(sharded.find({"customer": "ann"}, hint=[("customer", 1)]))
+
+
+@pytest.mark.waybill_only
+def test_null_in_a_list_of_shard_keys_finds_undefined_in_another_group(db):
+    admin, name = db.client.admin, db.things.full_name
+    admin.command("shardCollection", name, key={"depot": 1})
+    for middle in (None, 0):
+        admin.command("split", name, middle={"depot": middle})
+    for key, group in ((bson.MinKey(), "g0"), (None, "g1"), (0, "g0")):
+        admin.command("moveChunk", name, find={"depot": key}, to=group)
+    undefined = bson.encode({"_id": 1, "depot": None}).replace(b"\x0adepot", b"\x06depot")
+    db.things.insert_many([RawBSONDocument(undefined), {"_id": 2}, {"_id": 3, "depot": 7}])
+    assert db.things.count_documents({"depot": {"$in": [None, 7]}}) == 3

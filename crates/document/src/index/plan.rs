@@ -194,13 +194,20 @@ impl Hint {
             _ if is_it(IndexSpec::primary()) => Some(Self::Id),
             index => index.map(Self::Index),
         };
+        let find_only = |pattern: KeyPattern| {
+            let mut names = candidates.iter().filter(|c| *c.spec.pattern() == pattern).map(|c| c.spec.name());
+            if let (Some(a), Some(b)) = (names.next(), names.next()) {
+                bail!(IndexNotFound, "Hint matched multiple indexes, must hint by index name. Matched: {a} and {b}");
+            }
+            Ok(find(&|spec| *spec.pattern() == pattern))
+        };
         let found = match hint {
             RawBsonRef::String(name) => find(&|spec| spec.name() == name),
             RawBsonRef::Document(pattern) if pattern.is_empty() => return Ok(None),
             RawBsonRef::Document(pattern) => match Value::from(pattern).get("$natural").integer() {
                 Some(1) => Some(Self::Natural(Order::Ascending)),
                 Some(-1) => Some(Self::Natural(Order::Descending)),
-                _ => KeyPattern::parse(pattern).ok().and_then(|pattern| find(&|spec| *spec.pattern() == pattern)),
+                _ => KeyPattern::parse(pattern).map_or(Ok(None), find_only)?,
             },
             _ => bail!(FailedToParse, "hint must be either a string or nested object"),
         };

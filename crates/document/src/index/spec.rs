@@ -281,7 +281,7 @@ impl IndexSpec {
             .with_details(details.finish())
     }
 
-    /// Whether every document that matches is in this index.
+    /// Whether a scan of this index finds every document that matches.
     pub(super) fn holds_all(&self, condition: &Condition, multikey: bool) -> bool {
         let is_present = |path: &str| {
             let absent = [key::of(Value::NULL), key::of(Value::UNDEFINED)];
@@ -290,8 +290,18 @@ impl IndexSpec {
             });
             limited || implies(condition, &Condition::Path(path.into(), Test::Exists))
         };
-        (!self.sparse || self.pattern.paths().any(is_present))
+        let holds_present = || !(multikey && self.would_seek_absent_key(condition));
+        (!self.sparse || self.pattern.paths().any(is_present) && holds_present())
             && self.partial.as_ref().is_none_or(|(_, filter)| implies(condition, &filter.root))
+    }
+
+    /// Whether a scan would count on the key of an array's item that has none of the fields. A sparse index leaves that key
+    /// out, even if it has the same document's others.
+    fn would_seek_absent_key(&self, condition: &Condition) -> bool {
+        let mut absent = Vec::new();
+        self.pattern.fields.iter().for_each(|field| field.append(Value::MISSING, &mut absent));
+        let scan = bounds::Scan::new(&self.pattern.fields, condition, true);
+        (scan.listed > 0 || scan.bounded) && scan.ranges.iter().any(|range| range.contains(&absent))
     }
 }
 

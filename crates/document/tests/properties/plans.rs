@@ -117,6 +117,23 @@ proptest! {
     }
 }
 
+#[test]
+fn a_sparse_index_is_not_searched_for_the_items_that_it_leaves_out() {
+    let stops = [
+        rawdoc! { "_id": 1, "stops": [{ "site": "riga", "due": 5 }, { "note": "to be planned" }] },
+        rawdoc! { "_id": 2, "stops": [{ "site": null, "due": 5 }] },
+    ];
+    let filters = [
+        doc! { "stops.site": null, "stops.due": { "$lte": 5 } },
+        doc! { "stops.site": { "$exists": true, "$in": [null, ""] } },
+        doc! { "stops": { "$elemMatch": { "site": null } }, "stops.site": { "$type": "string" } },
+    ];
+    for key in [doc! { "stops.site": 1 }, doc! { "stops.site": -1, "stops.due": 1 }] {
+        let queries = filters.iter().map(|filter| (filter.clone(), None, false)).collect();
+        check_plans(stops.to_vec(), &[doc! { "key": key, "sparse": true }], queries).unwrap();
+    }
+}
+
 /// A scan of everything would pass the tests above, so this one asks for good plans.
 #[test]
 fn plans_are_selective() {

@@ -83,6 +83,13 @@ impl Narrowing {
         let candidates: Vec<_> = usable.iter().map(|it| Candidate { spec: &it.spec, multikey: false }).collect();
         let plan = plan(&filter, sort.as_ref(), hint, &candidates).ok()?;
         let global = usable[plan.index?];
+        // The groups look for a hinted pattern among all the indexes, and may find another.
+        if hint.is_some_and(|hint| hint.as_document().is_some()) {
+            let indexes = &route.constraints()?.indexes;
+            if indexes.iter().filter(|index| index.pattern() == global.spec.pattern()).count() > 1 {
+                return None;
+            }
+        }
 
         let values = global.spec.pattern().leading_values_in(&filter)?;
         if values.is_empty() || values.len() > targets.len().div_ceil(GROUPS_PER_VALUE) {
