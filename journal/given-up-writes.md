@@ -29,6 +29,6 @@ If the disk has no room for that, it cuts nothing.
 not do: they hold deltas, and numbers in place of collections' names. If neither log reaches back to the parting, the
 checkpoint is all there is, and `waybill given-up` prints every document in it with its time.
 
-**What is left.** Two old disks with no vouching are outside the fault model, and begin no era. A second vouching, for a
-disk older than the first and with no peer answering, begins the same era again. Changes to collections and indexes show only
+**What is left.** Two old disks with no vouching are outside the fault model, and begin no era. Eras have since been placed
+[by the clock and by chance](bug-second_vouching_reuses_terms.md), in place of multiples of a billion. Changes to collections and indexes show only
 as the catalog's documents. The checkpoint is made on the node's thread, so that backup is silent while its store flushes.

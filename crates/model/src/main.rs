@@ -27,7 +27,8 @@ fn main() {
     report(group::Group { term_max: 2, restarts_max: 3, disk_losses_max: 1, without: None });
     report(group::Group { term_max: 3, restarts_max: 1, disk_losses_max: 1, without: None });
     report(group::Group { term_max: 2, restarts_max: 1, disk_losses_max: 2, without: None });
-    report(replacement::Replacement { term_max: 2, restarts_max: 1, without: None });
+    report(replacement::Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: None });
+    report(replacement::Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: None });
 }
 
 fn report<M: Checkable>(model: M) {

@@ -5,6 +5,10 @@
 //!
 //! A node that stays may lose its disk. While the newcomer is catching up that makes two lost disks, so the model
 //! keeps the lost disk's log and term, and forgets only its roster: what is checked is that the predecessor stays out.
+//!
+//! A newcomer that takes its predecessor's name has no roster. Its admission stands in for one: the others hear of it
+//! only from the newcomer, or in an answer at the gate, and heed each other regardless. Here a second disk is lost only
+//! after the newcomer has passed the gate.
 
 use stateright::{Model, Property};
 
@@ -14,6 +18,7 @@ const NEW: usize = 3;
 
 #[derive(Debug)]
 pub(crate) struct Replacement {
+    pub(crate) takes_name: bool,
     pub(crate) term_max: u8,
     pub(crate) restarts_max: u8,
     pub(crate) without: Option<Rule>,
@@ -27,6 +32,7 @@ pub(crate) enum Rule {
     AskAgain,
     AdoptTerm,
     CatchUpBeforeVoting,
+    PassOnAdmissions,
 }
 
 /// Bit `t` is set if the log has the entry of term `t`.
@@ -94,8 +100,11 @@ impl Replacement {
     }
 
     fn send(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
+        if self.takes_name {
+            self.compare_admissions(state, from, to)?;
+        }
         let (mut sender, mut receiver) = (state.nodes[from], state.nodes[to]);
-        if sender.knows_roster != receiver.knows_roster && self.holds(Rule::SameRoster) {
+        if !self.takes_name && sender.knows_roster != receiver.knows_roster && self.holds(Rule::SameRoster) {
             // The exchange of rosters that follows; the predecessor is deaf to it.
             let behind = if sender.knows_roster { to } else { from };
             return (behind != OLD).then(|| state.nodes[behind].hear_of_roster());
@@ -119,6 +128,22 @@ impl Replacement {
             }
         }
         (state.nodes[from], state.nodes[to]) = (sender, receiver);
+        Some(())
+    }
+
+    /// Nothing if the two do not heed each other.
+    fn compare_admissions(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
+        let (lower, higher) = (from.min(to), from.max(to));
+        let is_told = state.nodes[from].role == Role::AtGate && state.nodes[to].knows_roster;
+        let hearer = match higher {
+            OLD => return (!state.nodes[lower].knows_roster || !self.holds(Rule::SameRoster)).then_some(()),
+            NEW => lower,
+            _ if is_told && self.holds(Rule::PassOnAdmissions) => from,
+            _ => return Some(()),
+        };
+        if !std::mem::replace(&mut state.nodes[hearer].knows_roster, true) {
+            state.nodes[hearer].reports[OLD] = None;
+        }
         Some(())
     }
 
@@ -156,7 +181,7 @@ impl Model for Replacement {
 
     fn init_states(&self) -> Vec<State> {
         let mut nodes = [Node::default(); NODES];
-        let must_ask_again = self.holds(Rule::AskAgain);
+        let must_ask_again = !self.takes_name && self.holds(Rule::AskAgain);
         nodes[NEW] = Node { role: Role::AtGate, knows_roster: true, must_ask_again, ..Node::default() };
         let (restarts, has_lost_disk, terms_with_primary, acknowledged, two_primaries) = Default::default();
         vec![State { nodes, restarts, has_lost_disk, terms_with_primary, acknowledged, two_primaries }]
@@ -175,9 +200,10 @@ impl Model for Replacement {
                 actions.push(Action::Campaign(index));
             }
             if index < OLD {
-                actions.extend((!node.knows_roster).then_some(Action::HearOfRoster(index)));
+                actions.extend((!node.knows_roster && !self.takes_name).then_some(Action::HearOfRoster(index)));
                 actions.extend((state.restarts < self.restarts_max).then_some(Action::Restart(index)));
-                actions.extend((!state.has_lost_disk).then_some(Action::LoseRoster(index)));
+                let is_too_soon = self.takes_name && state.nodes[NEW].role == Role::AtGate;
+                actions.extend((!state.has_lost_disk && !is_too_soon).then_some(Action::LoseRoster(index)));
             }
         }
     }
@@ -235,13 +261,21 @@ impl Model for Replacement {
 
 #[test]
 fn a_replacement_loses_nothing() {
-    crate::report(Replacement { term_max: 2, restarts_max: 1, without: None });
+    crate::report(Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: None });
+}
+
+#[test]
+fn nor_does_a_machine_that_takes_a_name() {
+    crate::report(Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: None });
 }
 
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
     for rule in [SameRoster, SyncRosterBeforeAnswering, HearBoth, AskAgain, AdoptTerm, CatchUpBeforeVoting] {
-        crate::assert_breaks(Replacement { term_max: 2, restarts_max: 1, without: Some(rule) });
+        crate::assert_breaks(Replacement { takes_name: false, term_max: 2, restarts_max: 1, without: Some(rule) });
+    }
+    for rule in [SameRoster, SyncRosterBeforeAnswering, HearBoth, PassOnAdmissions] {
+        crate::assert_breaks(Replacement { takes_name: true, term_max: 2, restarts_max: 1, without: Some(rule) });
     }
 }

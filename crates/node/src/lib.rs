@@ -195,9 +195,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     /// An operator declares this disk fit to vote with, although the restart gate cannot prove it. If it is in fact
-    /// old, acknowledged writes may be lost. Returns false, and does nothing, if the gate was not holding it back.
+    /// old, acknowledged writes may be lost. Returns false, and does nothing, if the gate was not holding it back,
+    /// or if the disk is empty and no peer has told it which founding of the group to be part of.
     pub fn vouch(&mut self, now: Now) -> bool {
-        self.replica.vouch(now.instant)
+        self.replica.vouch(now)
     }
 
     /// Prepares to exit: a primary lets its transactions finish and hands over, and the node never stands for election

@@ -34,8 +34,8 @@ pub use global::{
     PostingDigest,
 };
 pub use ids::{
-    Attempt, CollectionId, GroupId, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId, SessionId, Term,
-    TransactionId,
+    Attempt, CollectionId, Founding, GroupId, IndexId, LinkId, LogIndex, MemberId, MoveId, RequestId, RouterId,
+    SessionId, Term, TransactionId,
 };
 pub use message::{Failure, NodeMessage, Reply, Request, RouterMessage};
 pub use ownership::{Handovers, KeySpan, MovesBegun, Ownership, PastMove};

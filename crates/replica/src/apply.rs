@@ -90,10 +90,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.apply_at() == Some(self.now)
             && !self.has_stopped()
             && let first = LogIndex(self.applied().0 + 1)
-            && let Ok(entries) = self.log().read(first, self.majority_committed(), SLICE_BYTES)
+            && let Ok(mut entries) = self.log().read(first, self.majority_committed(), SLICE_BYTES)
         {
             let index = LogIndex(self.applied().0 + entries.len() as u64);
             let through = LogPosition { term: self.log().term(index).expect("it was just read"), index };
+            if first == LogIndex(1) {
+                entries[0] = self.founding_entry();
+            }
             let changes_roster = entries.iter().any(|entry| is_roster_entry(entry));
             self.applier.applying = Some(Applying { through, changes_roster });
             self.store.start_apply(entries, through);

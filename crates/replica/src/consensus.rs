@@ -11,6 +11,7 @@ use raft::{GetEntriesContext, Raft, RaftState, StateRole, Storage, StorageError}
 use waybill_protocol::{LogIndex, MemberId, Rule, Term};
 use waybill_storage::{Log, LogFiles, LogPosition, MarkFile, ReplicaStore, Standing};
 
+use crate::given_up::ERA_BY_CLOCK_MAX;
 use crate::message::{Append, Body, Campaign};
 use crate::{Fatal, Replica, ReplicaConfig};
 
@@ -72,7 +73,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// One message with the highest term that decodes would otherwise leave the group unable ever to elect again.
     pub(crate) fn is_believable(&self, term: Term) -> bool {
-        term.0.saturating_sub(self.raft.term) <= TERM_LEAP_MAX
+        term.0.saturating_sub(self.raft.term.max(ERA_BY_CLOCK_MAX)) <= TERM_LEAP_MAX
     }
 
     /// Moves new entries and promises into the log, and then the messages that may rest on them to the outbox.

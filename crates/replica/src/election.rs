@@ -40,6 +40,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn handle_peer_lost(&mut self, now: Instant, member: MemberId) {
         self.now = now;
         self.suspect_primary(member);
+        self.peers.iter_mut().filter(|peer| peer.member == member).for_each(|peer| peer.active_at = None);
         for backup in self.leading.iter_mut().flat_map(|leading| &mut leading.backups) {
             backup.health.caught_up &= backup.member != member;
         }

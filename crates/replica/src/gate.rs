@@ -7,12 +7,14 @@
 //! 1. Its mark names a sync that the disk holds. Every promise followed a mark, so none is forgotten.
 //! 2. Every peer answers a fresh probe. A forgotten vote or acknowledgement went to one of them, so it is covered by
 //!    their highest term, in which this member then never votes, and by their latest log end, its *floor*.
+//!    No other disk of this member makes a promise afterwards; see `admission`.
 //! 3. An operator vouches for it. That may give up acknowledged entries; see `given_up`.
 
-use waybill_protocol::{Instant, MemberId, Rule};
+use rand::Rng;
+use waybill_protocol::{MemberId, Now, Rule};
 use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, ReplicaStore, Standing};
 
-use crate::given_up::first_of_next_era;
+use crate::given_up::first_of_new_era;
 use crate::message::Report;
 use crate::{Fatal, Replica};
 
@@ -97,7 +99,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // rests on it could never be reached. It answers as it would after a restart: as one that has lost its log.
         let unreadable = self.log().damaged_through().is_some_and(|index| index > self.majority_committed());
         let end = if unreadable { LogPosition::default() } else { self.log().end() };
-        Report { term: self.term(), end, floor, lost: self.gate.is_lost() || unreadable }
+        Report { founding: self.founding(), term: self.term(), end, floor, lost: self.gate.is_lost() || unreadable }
     }
 
     /// Whether it still has a use for its peers' answers.
@@ -113,6 +115,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if std::mem::take(&mut self.membership.must_ask_again) {
             return self.discard_reports();
         }
+        if self.is_outranked() || !self.settle_founding(self.config.members.first() == Some(&self.config.member)) {
+            return;
+        }
         // A learner's floor counts: it may be all that is left to say that entries are missing.
         let claims = self.reports().chain([self.report()]).flat_map(|report| [Some(report.end), report.floor]);
         let end = claims.flatten().max().unwrap_or_default();
@@ -127,17 +132,22 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    /// An operator declares this disk fit to vote with. Returns false if nothing was holding it back.
-    pub fn vouch(&mut self, now: Instant) -> bool {
-        self.now = now;
+    /// An operator declares this disk fit to vote with. Returns false if nothing was holding it back, or if it is
+    /// empty and its peers have not told it which founding to be part of.
+    pub fn vouch(&mut self, now: Now) -> bool {
+        self.now = now.instant;
         let closed = self.gate.is_closed();
-        if !closed && self.floor().is_none() || !self.is_member() {
+        if !closed && self.floor().is_none() || !self.is_member() || !self.settle_founding(true) {
             return false;
         }
         tracing::warn!("an operator vouched for this member's disk");
         self.counters.proven_by_operator += 1;
-        self.become_follower(first_of_next_era(self.reports().map(|report| report.term).fold(self.term(), Ord::max)));
+        let latest = self.reports().map(|report| report.term).fold(self.term(), Ord::max);
+        let term = first_of_new_era(latest, now.wall, self.random.random());
+        self.become_follower(term);
         if closed {
+            // A silent peer may know of admissions that this disk has forgotten, as it may of terms.
+            self.claim_above(term.0);
             // Peers that have answered are still heeded, so that no more is lost than has to be.
             let end = self.reports().map(|report| report.end).max().unwrap_or_default();
             self.membership.must_ask_again = false;
@@ -154,6 +164,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         // A vote for itself, with no campaign, is a vote that nobody can have.
         self.raft.vote = self.config.member.0;
         self.absorb();
+        self.take_admission();
         self.record_proof(None, Some(floor).filter(|floor| floor.end > self.log().end() && Rule::VoteFloor.holds()));
     }
 
@@ -209,7 +220,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn gate_waits_for(&self) -> Option<String> {
-        if let Some(wait) = self.membership_waits_for() {
+        if let Some(wait) = self.membership_waits_for().or_else(|| self.admission_waits_for()) {
             return Some(wait);
         }
         let lost = match &self.gate {
@@ -230,7 +241,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             None if self.term().0 == 0 => "the group is being formed".to_owned(),
             None => "it has no mark (as after a reboot) to prove its disk current".to_owned(),
         };
-        Some(if silent.is_empty() {
+        Some(if silent.is_empty() && self.lost_members().len() <= self.peers_needed() {
+            format!("the other members, because {disk}")
+        } else if silent.is_empty() {
             format!(
                 "an operator: {} have lost their disks, so acknowledged writes may be gone; restore one of the disks, \
                  or vouch for one to go on with what is left",

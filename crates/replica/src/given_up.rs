@@ -7,22 +7,31 @@
 //! *era* of terms, and an entry is in doubt exactly when a primary of a later era replaces it. That takes no message
 //! or record of its own, and reaches a member that was away for any number of elections. It also keeps the group from
 //! using a term a second time, which the old disk has forgotten: two different entries would then look the same.
+//!
+//! The disk may have forgotten an earlier vouching too, and then no member that answers can tell of that era. So an
+//! era is also placed by the wall clock, which puts it above the earlier one, and by chance, which keeps the two apart
+//! if the clock reads the same.
 
 use bytes::Bytes;
-use waybill_protocol::{LogIndex, Term};
+use waybill_protocol::{LogIndex, Term, Timestamp};
 use waybill_storage::{GivenUp, Log, LogFiles, LogPosition, MarkFile, ReplicaStore, TermHistory};
 
 use crate::Replica;
 
-/// More elections than a group will ever hold.
-const TERMS_PER_ERA: u64 = 1_000_000_000;
+/// More elections than a member will miss. Should it miss more, it only sets aside what it need not.
+const ERA_GAP: u64 = 100_000;
+/// With the gap, less than a second's worth, so that vouchings a second apart are in order.
+const ERA_SCATTER: u64 = 800_000;
+/// No wall clock begins an era above this: it has 32 bits of seconds.
+pub(crate) const ERA_BY_CLOCK_MAX: u64 = (1 << 32) * 1_000_000 + ERA_GAP + ERA_SCATTER;
 
-pub(crate) fn first_of_next_era(term: Term) -> Term {
-    Term((term.0 / TERMS_PER_ERA + 1) * TERMS_PER_ERA)
+/// One term stands for one microsecond, so that terms stay exact as floating-point numbers, in metrics.
+pub(crate) fn first_of_new_era(latest: Term, wall: Timestamp, draw: u64) -> Term {
+    Term(latest.0.max(wall.to_unix().as_micros() as u64) + ERA_GAP + draw % ERA_SCATTER)
 }
 
 pub(crate) fn was_vouched_between(earlier: Term, later: Term) -> bool {
-    first_of_next_era(earlier) <= later
+    earlier.0 + ERA_GAP <= later.0
 }
 
 /// Where a member's history parts from the group's.

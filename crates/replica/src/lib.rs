@@ -7,6 +7,7 @@
 //! disk, the messages' encoding and all that follows a restart are ours. Nothing here looks inside an entry, beyond
 //! its count of operations and whether it is a roster.
 
+mod admission;
 mod apply;
 mod config;
 mod confirm;
@@ -15,6 +16,7 @@ mod donor;
 mod echo;
 mod election;
 mod events;
+mod founding;
 mod gate;
 mod given_up;
 mod handover;
@@ -33,6 +35,7 @@ mod sync;
 
 pub use config::ReplicaConfig;
 pub use events::{Event, EventKind};
+pub use founding::FOUNDING_KEY;
 pub use handover::RouterLinks;
 pub use membership::ROSTER_KEY;
 pub use message::PeerMessage;

@@ -98,9 +98,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         tracing::info!(members = self.addresses().join(","), "a member has been replaced");
         self.discard_reports();
         for member in changed.into_iter().filter(|member| *member != own) {
-            self.peer_mut(member).forget_run();
-            self.forget_progress(member);
-            self.suspect_primary(member);
+            self.forget_run(member);
         }
         self.send_to_all(&Body::Roster(self.roster().clone()));
     }

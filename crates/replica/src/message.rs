@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, LogIndex, MemberId, Place, Roster, Term};
-use waybill_storage::{CheckpointFile, LogPosition, TermHistory};
+use waybill_protocol::{Founding, GroupId, LogIndex, MemberId, Place, Roster, Term};
+use waybill_storage::{Admission, Admissions, CheckpointFile, LogPosition, TermHistory};
 
 use crate::Tunnel;
 
@@ -13,6 +13,10 @@ pub struct PeerMessage {
     pub from: MemberId,
     pub to: MemberId,
     pub(crate) group: GroupId,
+    /// Absent from an empty disk at the gate.
+    pub(crate) founding: Option<Founding>,
+    /// The one that the sender holds or, at the gate, asks for.
+    pub(crate) admission: Admission,
     /// Of the sender's roster.
     pub(crate) roster_version: u32,
     pub(crate) sender: Incarnation,
@@ -33,7 +37,13 @@ pub(crate) enum Body {
     Report {
         nonce: u64,
         report: Report,
+        admissions: Admissions,
         /// Where the sender believes each member to be.
+        addresses: Vec<String>,
+    },
+    /// The answer to anything from a node whose admission is not the latest.
+    Outranked {
+        rival: Rival,
         addresses: Vec<String>,
     },
 
@@ -147,9 +157,18 @@ pub(crate) struct Application {
     pub(crate) address: String,
 }
 
+/// Another run that has been the addressee's member, or has asked to be.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Rival {
+    pub(crate) admission: Admission,
+    /// It was running a moment ago.
+    pub(crate) is_active: bool,
+}
+
 /// A member's word on its own disk. All of it is durable before it is sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
+    pub(crate) founding: Option<Founding>,
     pub(crate) term: Term,
     pub(crate) end: LogPosition,
     /// Its floor, if it is a learner.

@@ -21,6 +21,12 @@ pub(crate) struct Peer {
     probed: Option<Incarnation>,
     /// It has been sent this member's roster in this tick.
     told_roster: bool,
+    /// The run that has already been told in this tick that it is outranked.
+    told_outranked: Option<Incarnation>,
+    /// When the run with its latest admission was last heard of.
+    pub(crate) active_at: Option<Instant>,
+    /// Its latest message was from another founding of the group.
+    pub(crate) is_foreign: bool,
     /// Its latest answer to a probe from this run.
     pub(crate) report: Option<Report>,
     /// It is resyncing, and needs the entries after this one until then.
@@ -29,11 +35,23 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub(crate) fn new(member: MemberId, nonce: u64) -> Self {
-        Self { member, incarnation: None, nonce, probed: None, told_roster: false, report: None, pin: None }
+        Self {
+            member,
+            incarnation: None,
+            nonce,
+            probed: None,
+            told_roster: false,
+            told_outranked: None,
+            active_at: None,
+            is_foreign: false,
+            report: None,
+            pin: None,
+        }
     }
 
-    pub(crate) fn forget_run(&mut self) {
-        (self.incarnation, self.probed, self.pin) = (None, None, None);
+    /// Asks a run that is not known to prove itself, once in each tick.
+    fn probe_for(&mut self, run: Incarnation) -> Option<Body> {
+        (self.probed.replace(run) != Some(run)).then_some(Body::Probe { nonce: self.nonce })
     }
 }
 
@@ -63,7 +81,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.has_stopped() || (message.group, message.to) != (self.config.group, self.config.member) {
             return None;
         }
+        let is_foreign = self.is_foreign(message.founding);
         let peer = self.peers.iter_mut().find(|peer| peer.member == message.from)?;
+        if !std::mem::replace(&mut peer.is_foreign, is_foreign) && is_foreign && peer.active_at.is_none() {
+            tracing::warn!(member = message.from.0, "that member's disk is from another founding of the group");
+        }
+        if is_foreign {
+            // So that it can tell its own operator.
+            let probe = peer.probe_for(message.sender)?;
+            self.send(message.from, probe);
+            return None;
+        }
         let is_in_step = message.roster_version == self.membership.version || !Rule::ShutOutPredecessor.holds();
         if !is_in_step && !std::mem::replace(&mut peer.told_roster, true) {
             // Whichever is behind learns from the exchange that this starts.
@@ -76,19 +104,37 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return None;
         }
         let addressed = message.addressee == Some(self.incarnation);
-        let is_open = self.gate.is_open();
+        // Two that are both outranked must be able to tell each other.
+        if matches!(message.body, Body::Outranked { .. }) {
+            return addressed.then_some(message.from);
+        }
+        if !self.note_admission(message.from, message.admission) {
+            if self.peer_mut(message.from).told_outranked.replace(message.sender) != Some(message.sender) {
+                self.tell_outranked(message.from, message.sender);
+            }
+            return None;
+        }
+        let (is_open, now) = (self.gate.is_open(), self.now);
         let peer = self.peer_mut(message.from);
+        peer.active_at = Some(now);
         let known = peer.incarnation == Some(message.sender);
         let (admitted, stranger) = match message.body {
             Body::Probe { .. } => (true, !known),
             Body::Report { .. } => (true, false),
             _ => (known && addressed && is_open, !(known && addressed)),
         };
-        if stranger && peer.probed.replace(message.sender) != Some(message.sender) {
-            let nonce = peer.nonce;
-            self.send(message.from, Body::Probe { nonce });
+        if stranger && let Some(probe) = peer.probe_for(message.sender) {
+            self.send(message.from, probe);
         }
         admitted.then_some(message.from)
+    }
+
+    /// Another node has taken that member's place, or is about to.
+    pub(crate) fn forget_run(&mut self, member: MemberId) {
+        let peer = self.peer_mut(member);
+        (peer.incarnation, peer.probed, peer.active_at, peer.report, peer.pin) = (None, None, None, None, None);
+        self.forget_progress(member);
+        self.suspect_primary(member);
     }
 
     pub(crate) fn probe_peers(&mut self) {
@@ -96,11 +142,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if !self.is_member() {
             return self.ask_to_join_or_leave();
         }
+        self.raise_claim_if_outranked();
         let wanted = self.wants_reports();
         for place in 0..self.peers.len() {
+            let is_admitted = self.admission_of(self.peers[place].member).is_held;
             let peer = &mut self.peers[place];
-            peer.probed = None;
-            if peer.incarnation.is_none() || wanted {
+            (peer.probed, peer.told_outranked) = (None, None);
+            if peer.incarnation.is_none() || !is_admitted || wanted {
                 let (member, nonce) = (peer.member, peer.nonce);
                 self.send(member, Body::Probe { nonce });
             }
@@ -109,11 +157,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     /// Answered in every state: members that all wait at the gate must be able to let each other through.
     pub(crate) fn handle_probe(&mut self, from: MemberId, sender: Incarnation, nonce: u64) {
-        let report = Body::Report { nonce, report: self.report(), addresses: self.addresses() };
+        let (admissions, addresses) = (self.log().admissions().clone(), self.addresses());
+        let report = Body::Report { nonce, report: self.report(), admissions, addresses };
         let message = PeerMessage { addressee: Some(sender), ..self.envelope(from, report) };
-        // At the gate only the roster changes. A lost disk is not written to, but then its word proves nothing either.
-        let is_at_rest = self.gate.is_lost() || self.gate.is_closed() && self.membership.version == 0;
-        if is_at_rest { self.outbox.ready.push_back(message) } else { self.hold(message) }
+        // A lost disk is not written to, but then its word proves nothing either.
+        if self.gate.is_lost() { self.outbox.ready.push_back(message) } else { self.hold(message) }
     }
 
     /// Only answers to probes that are sent from now on will count.
@@ -147,6 +195,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn send(&mut self, to: MemberId, body: Body) {
         self.outbox.ready.push_back(self.envelope(to, body));
+    }
+
+    pub(crate) fn send_to_run(&mut self, to: MemberId, run: Incarnation, body: Body) {
+        self.outbox.ready.push_back(PeerMessage { addressee: Some(run), ..self.envelope(to, body) });
     }
 
     pub(crate) fn send_to_all(&mut self, body: &Body) {
@@ -195,6 +247,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             from: self.config.member,
             to,
             group: self.config.group,
+            founding: self.founding(),
+            admission: self.admission(),
             roster_version: self.membership.version,
             sender: self.incarnation,
             addressee,

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use waybill_protocol::{Instant, LogIndex, MemberId, Term};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
+use crate::admission::Claim;
 use crate::apply::Applier;
 use crate::confirm::Confirmations;
 use crate::consensus::{RaftStorage, start_raft};
@@ -39,6 +40,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) raft: Raft<RaftStorage<F>>,
 
     pub(crate) gate: Gate,
+    pub(crate) claim: Claim,
     pub(crate) membership: Membership,
     pub(crate) peers: Vec<Peer>,
     pub(crate) outbox: Outbox,
@@ -90,6 +92,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             mark,
             raft: start_raft(&config, log)?,
             gate: Gate::Closed { lost: None },
+            claim: Claim::default(),
             membership: Membership::default(),
             echoes: Echoes::new(others.clone().copied()),
             peers: others.map(|member| Peer::new(*member, random.random())).collect(),
@@ -112,6 +115,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             config,
         };
         replica.examine_disk(found)?;
+        if stored.is_ok() {
+            replica.examine_store()?;
+        }
+        replica.claim_above(0);
         replica.recall_roster();
         replica.adopt_store(applied);
         match stored {
@@ -128,8 +135,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let mut relayed = None;
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
-            Body::Report { addresses, .. } if self.has_strayed(from, &addresses) => self.stop_straying(&addresses),
-            Body::Report { nonce, report, .. } => self.handle_report(from, message.sender, nonce, report),
+            Body::Report { addresses, .. } | Body::Outranked { addresses, .. }
+                if self.has_strayed(from, &addresses) =>
+            {
+                self.stop_straying(&addresses)
+            }
+            Body::Report { nonce, report, admissions, .. } => {
+                self.note_admissions(&admissions);
+                self.handle_report(from, message.sender, nonce, report);
+            }
+            Body::Outranked { rival, .. } => self.handle_outranked(rival),
             Body::Append(append) => self.handle_append(from, append),
             Body::Appended { term, through } => self.handle_appended(from, term, through),
             Body::Mismatch { term, rejected, hint } => self.handle_mismatch(from, term, rejected, hint),

@@ -152,6 +152,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn recovery_waits_for(&self) -> Option<String> {
+        if let Some(wait) = self.founding_waits_for() {
+            return Some(wait);
+        }
         if self.gate.is_open() && self.resync_need().is_some() {
             let reason = match &self.applier.damage {
                 Some(why) => format!("its store is damaged ({why})"),

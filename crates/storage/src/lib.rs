@@ -16,7 +16,8 @@ pub use batch::{Batch, Mutation};
 pub use format_samples::format_samples;
 pub use fs::{LogDirectory, TmpfsMark};
 pub use log::{
-    FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing, TermHistory, Unreadable,
+    Admission, Admissions, FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing,
+    TermHistory, Unreadable,
 };
 pub use mark::{Mark, MarkFile};
 pub use memory::MemoryStore;

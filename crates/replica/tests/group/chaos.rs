@@ -12,6 +12,10 @@ use crate::harness::{ALL, Group};
 
 #[test]
 fn no_committed_write_is_lost_and_the_group_recovers() {
+    for_each_seed(run);
+}
+
+pub(crate) fn for_each_seed(run: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
@@ -29,10 +33,14 @@ fn seeds_that_once_failed() {
 #[test]
 fn acknowledging_before_the_sync_is_caught() {
     Rule::switch_off(Some(Rule::SyncBeforeAcknowledging));
+    assert!(loses_writes(run));
+}
+
+pub(crate) fn loses_writes(run: fn(u64)) -> bool {
     // A stall would not show that the checks notice a loss.
     let is_loss =
         |panic: Box<dyn Any + Send>| panic.downcast_ref::<&str>().is_some_and(|it| it.contains("lost writes"));
-    assert!((0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err_and(is_loss)));
+    (0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err_and(is_loss))
 }
 
 fn run(seed: u64) {
@@ -109,7 +117,7 @@ fn lose_disk(group: &mut Group, member: usize, copy: &Image) {
     }
 }
 
-fn repair(group: &mut Group) {
+pub(crate) fn repair(group: &mut Group) {
     group.heal();
     for index in ALL {
         let member = &mut group.members[index];

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use waybill_protocol::{LogIndex, decode, encode};
+use waybill_replica::FOUNDING_KEY;
 use waybill_storage::{
     Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, Mark, MarkFile, Mutation, ReplicaStore, Rows,
     Scan, Store, StoreError, Table,
@@ -32,8 +33,9 @@ pub(crate) struct Image {
     pub(crate) is_said_damaged: bool,
 }
 
-/// The store is the list of the writes applied to it, so two histories are easy to compare.
-pub(crate) type Applied = (LogPosition, Vec<u64>);
+/// The store is the list of the writes applied to it, so two histories are easy to compare; and the row that says whose
+/// it is.
+pub(crate) type Applied = (LogPosition, Vec<u64>, Option<Vec<u8>>);
 
 pub(crate) fn entry(write: u64) -> Bytes {
     let mut batch = Batch::default();
@@ -43,9 +45,13 @@ pub(crate) fn entry(write: u64) -> Bytes {
 }
 
 fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
+    rows_in(entry).filter(|(key, _)| *key != FOUNDING_KEY).map(|(key, _)| u64::from_le_bytes(key.try_into().unwrap()))
+}
+
+fn rows_in(entry: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     Batch::mutations(entry).map(|mutation| {
-        let Ok(Mutation::Put { key, .. }) = mutation else { unreachable!() };
-        u64::from_le_bytes(key.try_into().unwrap())
+        let Ok(Mutation::Put { key, value, .. }) = mutation else { unreachable!() };
+        (key, value)
     })
 }
 
@@ -100,9 +106,9 @@ fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
 }
 
 impl Store for Disk {
-    fn get(&self, _: Table, _: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        // A replica reads only the roster, and these groups replace nobody.
-        Ok(None)
+    fn get(&self, _: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        // A replica reads only that and the roster, and these groups replace nobody.
+        Ok(self.0.borrow().store.2.clone().filter(|_| key == FOUNDING_KEY))
     }
 
     fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {
@@ -129,6 +135,9 @@ impl ReplicaStore for Disk {
         }
         assert_eq!(image.store.0.index.0 + entries.len() as u64, through.index.0, "entries are applied in order");
         image.store.1.extend(entries.iter().flat_map(|entry| writes_in(entry)));
+        if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == FOUNDING_KEY) {
+            image.store.2 = Some(row.to_vec());
+        }
         image.store.0 = through;
         Some(Ok(()))
     }
@@ -200,7 +209,7 @@ impl ReplicaStore for Disk {
         if image.full || image.has_no_room_aside {
             return Err(StoreError::Full);
         }
-        let (applied, mut writes) = image.store.clone();
+        let (applied, mut writes, _) = image.store.clone();
         for (_, entry) in entries.into_iter().filter(|(index, _)| *index > applied.index) {
             writes.extend(writes_in(&entry));
         }

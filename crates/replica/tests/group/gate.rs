@@ -7,7 +7,7 @@ use waybill_storage::ReplicaStore;
 use crate::disk::Image;
 use crate::harness::{ALL, Group};
 
-fn waits_for(group: &Group, member: usize, words: &str) {
+pub(crate) fn waits_for(group: &Group, member: usize, words: &str) {
     let status = group.status(member);
     assert_eq!(status.state, State::Recovering);
     assert!(status.waiting_for.as_ref().is_some_and(|why| why.contains(words)), "{status:?}");
@@ -160,9 +160,8 @@ fn a_group_that_lost_two_disks_stops_until_an_operator_vouches() {
     group.run(10_000);
     assert_eq!(group.primary(), None);
     waits_for(&group, first, "have lost their disks");
-    let now = group.now();
-    assert!(!group.replica(primary).vouch(now));
-    assert!(group.replica(first).vouch(now));
+    assert!(!group.vouch(primary));
+    assert!(group.vouch(first));
     group.write(10);
     group.settle();
 }

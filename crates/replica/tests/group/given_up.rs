@@ -27,8 +27,7 @@ fn vouched_for_an_old_disk(seed: u64, retention_bytes: u64, is_in_store: bool) -
     group.heal();
     group.start(old);
     group.run(1000);
-    let now = group.now();
-    assert!(group.replica(old).vouch(now));
+    assert!(group.vouch(old));
     group.members[holder].has_other_history = true;
     (group, holder, acknowledged)
 }

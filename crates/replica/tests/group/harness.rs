@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_protocol::{GroupId, Instant, MemberId, Term, decode, encode};
+use waybill_protocol::{GroupId, Instant, MemberId, Now, Term, Timestamp, decode, encode};
 use waybill_replica::{PeerMessage, Replica, ReplicaConfig, ReplicaStatus, State};
 use waybill_storage::{LogJob, LogStep};
 
 use crate::disk::{Disk, Tmpfs, entry};
 
 pub(crate) const ALL: [usize; 3] = [0, 1, 2];
+const WALL_AT_START: Duration = Duration::from_secs(1_800_000_000);
 
 pub(crate) struct Group {
     pub(crate) random: SmallRng,
     pub(crate) now_ms: u64,
     pub(crate) members: [Member; 3],
+    /// A second machine that runs as that member, and is sent all that the first is.
+    pub(crate) twin: Option<(usize, Member)>,
     pub(crate) config: ReplicaConfig,
     /// `cut[from][to]`.
     pub(crate) cut: [[bool; 3]; 3],
@@ -62,6 +65,7 @@ impl Group {
             random: SmallRng::seed_from_u64(seed),
             now_ms: 0,
             members: Default::default(),
+            twin: None,
             config,
             cut: Default::default(),
             noise: 0.0,
@@ -80,6 +84,15 @@ impl Group {
 
     pub(crate) fn now(&self) -> Instant {
         Instant(Duration::from_millis(self.now_ms))
+    }
+
+    pub(crate) fn vouch(&mut self, member: usize) -> bool {
+        self.vouch_with_clock_at(member, self.now())
+    }
+
+    pub(crate) fn vouch_with_clock_at(&mut self, member: usize, reading: Instant) -> bool {
+        let now = Now { instant: self.now(), wall: Timestamp::from_unix(WALL_AT_START + reading.0) };
+        self.replica(member).vouch(now)
     }
 
     pub(crate) fn start(&mut self, member: usize) {
@@ -111,6 +124,13 @@ impl Group {
     pub(crate) fn lose_power(&mut self, member: usize) {
         self.crash(member);
         self.members[member].mark.0.take();
+    }
+
+    /// Makes the twin the machine that the other calls speak of, and that one the twin.
+    pub(crate) fn swap_twins(&mut self) {
+        if let Some((member, twin)) = &mut self.twin {
+            std::mem::swap(&mut self.members[*member], twin);
+        }
     }
 
     pub(crate) fn isolate(&mut self, member: usize) {
@@ -186,14 +206,18 @@ impl Group {
             while let Some(due) = self.network.first_entry().filter(|first| first.key().0 <= self.now_ms) {
                 let message: PeerMessage = decode(&due.remove()).unwrap();
                 let (from, to) = (message.from.0 as usize - 1, message.to.0 as usize - 1);
-                if !self.cut[from][to] && self.members[to].replica.is_some() {
-                    self.members[to].inbox.push(message);
+                let twin = self.twin.as_mut().filter(|(member, _)| *member == to).map(|(_, twin)| twin);
+                for machine in twin.into_iter().chain([&mut self.members[to]]) {
+                    if !self.cut[from][to] && machine.replica.is_some() {
+                        machine.inbox.push(message.clone());
+                    }
                 }
             }
-            for member in ALL {
-                if self.members[member].replica.is_some() && !self.members[member].paused {
-                    self.drive(member);
-                }
+            ALL.into_iter().for_each(|member| self.drive(member));
+            if let Some((member, _)) = self.twin {
+                self.swap_twins();
+                self.drive(member);
+                self.swap_twins();
             }
         }
     }
@@ -202,7 +226,7 @@ impl Group {
         let now = self.now();
         let writing = self.write_every_ms.is_some_and(|every| self.now_ms.is_multiple_of(every));
         let member = &mut self.members[index];
-        let replica = member.replica.as_mut().unwrap();
+        let Some(replica) = member.replica.as_mut().filter(|_| !member.paused) else { return };
         let job = member.job.take_if(|(due, _)| *due <= self.now_ms);
         let called = std::mem::take(&mut member.called);
         if !called && job.is_none() && member.inbox.is_empty() && !writing && replica.poll_timeout() > now {

@@ -7,5 +7,6 @@ mod elections;
 mod gate;
 mod given_up;
 mod harness;
+mod identity;
 mod resync;
 mod unwell;

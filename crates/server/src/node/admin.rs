@@ -137,7 +137,8 @@ fn busy() -> Response {
 
 fn vouch(core: &mut Core, now: Now) -> Response {
     if !core.vouch(now) {
-        return Response::text("409 Conflict", "This node is not waiting to prove its disk, so nothing was done.");
+        let why = "This node is not waiting to prove its disk, or is empty and has yet to hear from a member with data";
+        return Response::text("409 Conflict", &format!("{why}, so nothing was done."));
     }
     tracing::warn!("an operator has vouched for this disk");
     Response::text("200 OK", "The node now trusts its disk.")

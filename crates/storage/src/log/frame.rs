@@ -14,7 +14,7 @@ use crc32c::{crc32c, crc32c_append};
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{COUNT_MAX, FORMAT_VERSION, LogIndex, Roster, Term, encode_into};
 
-use crate::{LogPosition, Standing};
+use crate::{Admissions, LogPosition, Standing};
 
 pub(super) const FRAME_HEADER_BYTES: usize = 24;
 const SUMMED_HEADER_BYTES: usize = 20;
@@ -28,6 +28,7 @@ const STATE: u8 = 1;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct State {
     pub(super) standing: Standing,
+    pub(super) admissions: Admissions,
     pub(super) roster: Roster,
     pub(super) base: LogPosition,
     /// The first sync of the oldest live segment. Files that begin earlier are spares.

@@ -15,7 +15,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use waybill_protocol::{LogIndex, Roster, Term};
+use waybill_protocol::{LogIndex, MemberId, Roster, Term};
 
 pub use self::files::{FileNumber, LogError, LogFiles, LogJob, LogStep};
 pub(crate) use self::frame::FrameBuilder;
@@ -24,7 +24,7 @@ use self::index::Index;
 pub use self::index::TermHistory;
 pub use self::recovery::Found;
 use self::segments::Segments;
-pub use self::standing::{Floor, Standing};
+pub use self::standing::{Admission, Admissions, Floor, Standing};
 use crate::LogPosition;
 
 #[derive(Debug)]
@@ -32,6 +32,7 @@ pub struct Log<F> {
     files: F,
     salt: u64,
     standing: Standing,
+    admissions: Admissions,
     roster: Roster,
     state_changed: bool,
     index: Index,
@@ -84,6 +85,7 @@ impl<F: LogFiles> Log<F> {
             files,
             salt: recovered.salt.unwrap_or(config.salt),
             standing: recovered.state.as_ref().map(|state| state.standing).unwrap_or_default(),
+            admissions: recovered.state.as_ref().map(|state| state.admissions.clone()).unwrap_or_default(),
             roster: recovered.state.map(|state| state.roster).unwrap_or_default(),
             state_changed: false,
             segments: Segments::new(config.segment_bytes, recovered.segments, &listing),
@@ -108,6 +110,15 @@ impl<F: LogFiles> Log<F> {
 
     pub fn set_standing(&mut self, standing: Standing) {
         self.state_changed |= std::mem::replace(&mut self.standing, standing) != standing;
+    }
+
+    /// Heeding no earlier ones is a promise like those in its standing.
+    pub fn admissions(&self) -> &Admissions {
+        &self.admissions
+    }
+
+    pub fn set_admission(&mut self, member: MemberId, admission: Admission) {
+        self.state_changed |= self.admissions.insert(member, admission) != Some(admission);
     }
 
     /// The latest that this member has heard of. Heeding it is a promise like those in its standing.
@@ -307,6 +318,7 @@ impl<F: LogFiles> Log<F> {
             let oldest_sync = self.segments.oldest_sync();
             frame.push_state(&State {
                 standing: self.standing,
+                admissions: self.admissions.clone(),
                 roster: self.roster.clone(),
                 base: self.base(),
                 oldest_sync,

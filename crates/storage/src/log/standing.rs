@@ -1,13 +1,17 @@
 //! The promises that a member has made, kept in the same stream as its entries so that one sync covers both.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{GroupId, MemberId, Term};
+use waybill_protocol::{Founding, GroupId, MemberId, Term};
 
 use crate::{LogPosition, Mark};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub group: GroupId,
+    /// Absent until this disk has first passed the restart gate.
+    pub founding: Option<Founding>,
     pub member: MemberId,
     pub term: Term,
     pub vote: Option<MemberId>,
@@ -17,6 +21,30 @@ pub struct Standing {
     pub proven_by: Option<Mark>,
     pub floor: Option<Floor>,
 }
+
+/// One passage of a member through the restart gate without its mark. It ends the claims of all with lower numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub number: u64,
+    /// Random, since two copies of one disk count alike.
+    pub draw: u32,
+    /// The run is known to have got through, and not only to have asked.
+    pub is_held: bool,
+}
+
+impl Admission {
+    /// Only one run can hold a number, but several may ask for it.
+    pub fn outranks(self, other: Self) -> bool {
+        (self.number, self.is_held) > (other.number, other.is_held)
+    }
+
+    pub fn is_same_as(self, other: Self) -> bool {
+        (self.number, self.draw) == (other.number, other.draw)
+    }
+}
+
+/// The latest that is known of each member.
+pub type Admissions = BTreeMap<MemberId, Admission>;
 
 /// A member that may have forgotten entries that it acknowledged acts as if its log ended here, until it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,148 @@
+//! Which disk is the member, when there is more than one that could be.
+//!
+//! Invariant: once a run has passed the gate on its peers' answers, no disk that was that member before is heeded again,
+//! until it has passed the gate in its turn.
+//!
+//! A mark proves that a disk is the last that ran on its machine, not that it is the last that ran as its member: a new
+//! machine may have taken the name meanwhile. So a run at the gate asks for a new *admission*, numbered above the last,
+//! and every message names its sender's. A peer syncs that number before it answers, and heeds no lower one afterwards.
+//! Its answer therefore covers every promise that an earlier disk will ever have made. A member that forgets the
+//! numbers is at the gate itself, where the third tells it.
+//!
+//! A run that is told of a later admission than its own may have an old disk, and goes back to the gate. There it waits for
+//! as long as its rival is running, or the two would turn each other out for ever.
+
+use rand::Rng;
+use waybill_protocol::{Instant, MemberId, Rule};
+use waybill_storage::{Admission, Admissions, LogFiles, MarkFile, ReplicaStore};
+
+use crate::Replica;
+use crate::gate::Gate;
+use crate::message::{Body, Incarnation, Rival};
+use crate::replication::Following;
+
+/// What a run at the gate asks for.
+#[derive(Default)]
+pub(crate) struct Claim {
+    admission: Admission,
+    /// The highest number that a peer has preferred to it.
+    outranked_by: Option<u64>,
+    /// Until then, a rival counts as running.
+    contested_until: Instant,
+}
+
+/// In election timeouts: a node that has been silent for longer may lose its place to another disk.
+const ACTIVE_FOR: f64 = 1.0;
+/// In heartbeats, at each of which the peers are asked again.
+const CONTESTED_FOR: u32 = 2;
+
+impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// The one that its messages name.
+    pub(crate) fn admission(&self) -> Admission {
+        let admission =
+            if self.gate.is_closed() { self.claim.admission } else { self.admission_of(self.config.member) };
+        Admission { is_held: self.gate.is_open(), ..admission }
+    }
+
+    pub(crate) fn admission_of(&self, member: MemberId) -> Admission {
+        self.log().admissions().get(&member).copied().unwrap_or_default()
+    }
+
+    /// Asks for an admission above this number, and above any that this run has held, asked for or heard of.
+    pub(crate) fn claim_above(&mut self, number: u64) {
+        let held = self.admission_of(self.config.member).number;
+        let highest = number.max(held).max(self.claim.admission.number).max(self.claim.outranked_by.unwrap_or(0));
+        let admission = Admission { number: highest.saturating_add(1), draw: self.random.random(), is_held: false };
+        self.claim = Claim { admission, ..Claim::default() };
+    }
+
+    /// As it leaves the gate.
+    pub(crate) fn take_admission(&mut self) {
+        let (member, admission) = (self.config.member, self.claim.admission);
+        self.log_mut().set_admission(member, admission);
+    }
+
+    /// Whether this is the peer's latest admission, which it has just become if it outranks the last.
+    pub(crate) fn note_admission(&mut self, peer: MemberId, admission: Admission) -> bool {
+        if !Rule::ShutOutPredecessor.holds() {
+            return true;
+        }
+        let known = self.admission_of(peer);
+        if admission.outranks(known) {
+            self.log_mut().set_admission(peer, admission);
+            if !admission.is_same_as(known) {
+                self.forget_run(peer);
+                self.peer_mut(peer).active_at = Some(self.now);
+            }
+        }
+        admission.is_same_as(self.admission_of(peer))
+    }
+
+    /// From a peer's report.
+    pub(crate) fn note_admissions(&mut self, admissions: &Admissions) {
+        for (&member, &admission) in admissions {
+            if self.peers.iter().any(|peer| peer.member == member) {
+                self.note_admission(member, admission);
+            }
+        }
+    }
+
+    pub(crate) fn tell_outranked(&mut self, peer: MemberId, run: Incarnation) {
+        let active_at = self.peer_mut(peer).active_at;
+        let is_active = active_at.is_some_and(|at| self.now - at < self.election_timeouts(ACTIVE_FOR));
+        let rival = Rival { admission: self.admission_of(peer), is_active };
+        self.send_to_run(peer, run, Body::Outranked { rival, addresses: self.addresses() });
+    }
+
+    pub(crate) fn handle_outranked(&mut self, rival: Rival) {
+        let own = self.admission();
+        if own.outranks(rival.admission) || own.is_same_as(rival.admission) {
+            return;
+        }
+        if !self.gate.is_closed() {
+            self.return_to_gate(rival.admission);
+        }
+        self.claim.outranked_by = self.claim.outranked_by.max(Some(rival.admission.number));
+        if rival.is_active {
+            self.claim.contested_until = self.now + CONTESTED_FOR * self.config.heartbeat;
+        }
+    }
+
+    /// It is a new run from here on, so that nothing which was said to the old one counts.
+    fn return_to_gate(&mut self, rival: Admission) {
+        tracing::warn!("another disk has claimed this member's place; this one will catch up before it votes again");
+        self.counters.lost_disks += u64::from(rival.is_held);
+        if let Err(error) = self.mark.store(None) {
+            self.stop(format!("erasing the mark: {error}"));
+        }
+        self.become_follower(self.term());
+        self.claim = Claim { admission: self.admission(), ..Claim::default() };
+        // A rival that only asked may have promised nothing, and then this disk is as good as any after a reboot.
+        let lost = rival.is_held.then(|| "older than another that has been this member".to_owned());
+        self.gate = Gate::Closed { lost };
+        self.incarnation = Incarnation(self.random.random());
+        (self.outbox, self.following) = (Default::default(), Following::default());
+        self.discard_reports();
+    }
+
+    /// Every tick, so that both peers have had time to object.
+    pub(crate) fn raise_claim_if_outranked(&mut self) {
+        if self.is_outranked() && !self.is_contested() {
+            self.claim_above(0);
+            self.discard_reports();
+        }
+    }
+
+    pub(crate) fn is_outranked(&self) -> bool {
+        self.claim.outranked_by.is_some()
+    }
+
+    fn is_contested(&self) -> bool {
+        self.now < self.claim.contested_until
+    }
+
+    pub(crate) fn admission_waits_for(&self) -> Option<String> {
+        let member = self.config.member;
+        self.is_contested().then(|| format!("the other node that is running as member {member} to be stopped"))
+    }
+}
