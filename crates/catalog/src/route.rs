@@ -2,15 +2,18 @@
 
 use std::sync::OnceLock;
 
-use bson::RawDocument;
+use bson::{RawBsonRef, RawDocument};
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, trusted};
+use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field, trusted};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
 
 use crate::fields::malformed;
 use crate::layout::place_of;
 use crate::lookup::{LookupFields, keeper};
 use crate::{CollectionEntry, Generation, Phase};
+
+/// A filter is searched once for each path of each unique index, which no budget counts.
+const NAMING_FILTER_BYTES_MAX: usize = 4 << 10;
 
 pub type Groups = SmallVec<[GroupId; 6]>;
 
@@ -189,9 +192,41 @@ impl Route {
         Ok(if let (true, [group]) = (pinned, &self.targets_of(&filter)[..]) { Some(*group) } else { None })
     }
 
+    /// Whether the filter gives a whole `_id`, or a whole key of an index that is unique over every document. It errs
+    /// towards no.
+    pub fn names_one_document(&self, filter: &RawDocument) -> bool {
+        let is_whole = |index: &IndexSpec| index.is_unique() && !index.is_sparse() && index.partial_filter().is_none();
+        let indexes = || self.constraints().into_iter().flat_map(|it| it.indexes.iter().zip(&self.entry.indexes));
+        let is_built = |id| !self.entry.building().contains(&id);
+        gives_value(filter, "_id")
+            || filter.as_bytes().len() <= NAMING_FILTER_BYTES_MAX
+                && indexes().any(|(spec, index)| {
+                    is_whole(spec) && spec.pattern().paths().all(|path| gives_value(filter, path)) && is_built(index.id)
+                })
+    }
+
+    /// Whether the filter gives the whole shard key, if there is one. It errs towards no.
+    pub fn names_shard_key(&self, filter: &RawDocument) -> bool {
+        self.shard_key.iter().flat_map(KeyPattern::paths).all(|path| gives_value(filter, path))
+    }
+
     /// Where a session's retryable writes leave their receipts, when they could be in more than one group.
     pub fn receipt_group(&self, session: SessionId) -> GroupId {
         let groups = &self.entry.layout.receipt_groups;
         groups[(u128::from_be_bytes(session.0) % groups.len() as u128) as usize]
     }
+}
+
+/// Null and arrays are left out, since each is equal to several keys.
+fn gives_value(filter: &RawDocument, path: &str) -> bool {
+    let value = match field(filter, path) {
+        Some(RawBsonRef::Document(operators))
+            if operators.iter().flatten().next().is_some_and(|(name, _)| name.as_str().starts_with('$')) =>
+        {
+            field(operators, "$eq")
+        }
+        value => value,
+    };
+    use RawBsonRef::{Array, Null, RegularExpression, Undefined};
+    value.is_some_and(|value| !matches!(value, Array(_) | Null | RegularExpression(_) | Undefined))
 }

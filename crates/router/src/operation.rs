@@ -27,6 +27,8 @@ pub struct Operation {
     pub(crate) statements: u32,
     /// Nothing that it has sent could have changed anything.
     pub(crate) read_only: bool,
+    /// It has run something that notes what it returns in its transaction's `Shown`.
+    pub(crate) is_noted: bool,
     /// For a write that may be repeated: a time from before any copy of it ran.
     pub(crate) sent_after: Option<Timestamp>,
     /// What it does rests on the collection's definition, so any change to that counts as `Fault::Moved`.
@@ -80,8 +82,20 @@ pub(crate) enum Scope {
 }
 
 /// Runs the body of a public method within the command's time limit, and draws the consequences of its failure.
+/// In a transaction it fixes the snapshot, since nothing says that its result would hold at another.
 macro_rules! perform {
     ($operation:ident, $body:expr) => {{
+        $operation.fix_snapshot();
+        $crate::operation::perform_noted!($operation, $body)
+    }};
+}
+pub(crate) use perform;
+
+/// As `perform`, but a transaction's snapshot may still move. Only for a body whose whole result comes from
+/// `Operation::route`, `Scan` and `send_round`; see `transaction::shown`.
+macro_rules! perform_noted {
+    ($operation:ident, $body:expr) => {{
+        $operation.is_noted = true;
         let result = match $operation.check_open() {
             Ok(()) => $operation.limit.clone().apply(std::pin::pin!($body)).await,
             Err(cause) => Err(cause),
@@ -89,7 +103,7 @@ macro_rules! perform {
         result.map_err(|cause| $operation.fail(cause))
     }};
 }
-pub(crate) use perform;
+pub(crate) use perform_noted;
 
 impl Worker {
     /// Starts one command. Inside a transaction it waits for any other statement of that transaction to end.
@@ -137,6 +151,7 @@ impl Worker {
             time: OnceCell::new(),
             statements: 0,
             read_only: true,
+            is_noted: false,
             sent_after: None,
             needs_same_definition: false,
             unvalidated: false,
@@ -154,6 +169,9 @@ impl Worker {
 impl Operation {
     /// Ends a command that will be answered `ok: 1`. Inside a transaction, gives the reply's `recoveryToken`.
     pub fn succeed(mut self) -> Option<RecoveryToken> {
+        if !self.is_noted {
+            self.fix_snapshot();
+        }
         let transaction = self.take_transaction()?;
         let token = transaction.token().signed(&self.worker);
         self.worker.check_in(transaction);
@@ -215,6 +233,13 @@ impl Operation {
         match &mut self.scope {
             Scope::Transaction(transaction) => Some(transaction),
             _ => None,
+        }
+    }
+
+    /// For a reply that could be false at a later snapshot, with no reading to say so.
+    pub(crate) fn fix_snapshot(&mut self) {
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.shown.fix_snapshot();
         }
     }
 

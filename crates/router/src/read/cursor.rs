@@ -6,7 +6,7 @@ use waybill_protocol::{Attempt, Document, Instant, SessionId};
 
 use super::results::Results;
 use crate::error::Cause;
-use crate::operation::perform;
+use crate::operation::perform_noted;
 use crate::runtime::Sharded;
 use crate::{Config, Operation, Owner, Result, Tenant, Worker};
 
@@ -124,11 +124,14 @@ impl Operation {
             return Ok(Batch { documents, cursor: None });
         }
         let results = Results::of_list(documents);
-        perform!(self, self.first_batch(namespace, results, batching))
+        if !self.is_noted {
+            self.fix_snapshot();
+        }
+        perform_noted!(self, self.first_batch(namespace, results, batching))
     }
 
     pub async fn get_more(&mut self, namespace: &str, cursor: CursorId, size: Option<u32>) -> Result<Batch> {
-        perform!(self, self.next_batch(namespace, cursor, size))
+        perform_noted!(self, self.next_batch(namespace, cursor, size))
     }
 
     pub(super) async fn first_batch(

@@ -2,11 +2,11 @@
 //!
 //! Invariant: a read has one time, across all its groups and all its pages.
 
-/// As `perform`, for a read that has shown its client nothing until it ends. If its collection is replaced meanwhile, as
+/// As `perform_noted`, for a read that has shown its client nothing until it ends. If its collection is replaced meanwhile, as
 /// by `$out`, it starts again on the new one.
 macro_rules! perform_read {
     ($operation:ident, $body:expr) => {
-        crate::operation::perform!($operation, async {
+        crate::operation::perform_noted!($operation, async {
             let mut tries = 0;
             loop {
                 match $body.await {

@@ -100,7 +100,8 @@ impl Operation {
             None => Box::pin(self.worker.fetch_route(namespace, create, |_| true)).await?,
         };
         if let Some(route) = &route {
-            check_not_view(route.entry())?;
+            // No group could be asked whether a view is the same at a later snapshot.
+            check_not_view(route.entry()).inspect_err(|_| self.fix_snapshot())?;
             self.check_history(namespace, route.entry().placed_at)?;
             if let Scope::Transaction(transaction) = &mut self.scope {
                 // It could read from before a move, but not write.
@@ -112,10 +113,8 @@ impl Operation {
         }
         let route = route.filter(|route| is_served(route));
         // The collection may exist by a later snapshot, and no group could be asked whether it does.
-        if route.is_none()
-            && let Some(transaction) = self.transaction_mut()
-        {
-            transaction.note_uncheckable_read();
+        if route.is_none() {
+            self.fix_snapshot();
         }
         Ok(route)
     }

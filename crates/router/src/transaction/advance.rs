@@ -1,6 +1,6 @@
 //! Moving a transaction's snapshot forward, in place of aborting it.
 //!
-//! Invariant: the client cannot tell. Each read that it was shown is made again at the new time, as a true read that
+//! Invariant: the client cannot tell. Each reading in `shown` is made again at the new time, as a true read that
 //! raises clocks and waits for prepared writes, and must have been the same ever since the old one.
 //! What its writes showed is protected by their locks, so those must still be held: a transaction that has lost them
 //! cannot commit, but could be shown half of the one that took them.
@@ -12,7 +12,7 @@ use futures::future::{try_join, try_join_all};
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Read, ReadTime, Request, Rule, Timestamp, Yield};
 
-use super::state::{Limit, Reading};
+use super::shown::{Limit, Reading};
 use crate::Operation;
 use crate::error::{Cause, Fault, is_transient};
 use crate::runtime::Answer;
@@ -25,7 +25,7 @@ impl Operation {
     /// that time, which shows that they still held the transaction's locks.
     pub(crate) async fn check_advance(&self, to: Timestamp, vouching: &[GroupId]) -> Result<(), Cause> {
         let Some(transaction) = self.transaction().filter(|_| Rule::ValidateAdvance.holds()) else { return Ok(()) };
-        let readings = transaction.readings.as_ref().ok_or_else(conflict)?;
+        let readings = transaction.shown.readings().ok_or_else(conflict)?;
         // An abort gives up the leases at the router's time. One that comes later than this does so at or above `to`.
         let trusts_leases = self.worker.is_still_running(transaction);
         let is_leased = |group| trusts_leases && transaction.has_lease(group, to);
@@ -36,7 +36,7 @@ impl Operation {
             let request = Request::Advance { participation: transaction.participation(group), snapshot: to };
             self.worker.call(group, request, transaction.watch(group)).map(Answer::reply)
         });
-        let unlocked = readings.iter().filter(|reading| !(reading.is_locked && is_leased(reading.parts[0].0)));
+        let unlocked = readings.iter().filter(|reading| !reading.locked_in().is_some_and(is_leased));
         let reads = unlocked.flat_map(|reading| {
             reading.parts.iter().map(move |&part| self.check(reading, part, transaction.snapshot, to))
         });

@@ -40,7 +40,7 @@ impl Worker {
         report: impl FnOnce(Outcome) + 'static,
     ) {
         let mut groups = transaction.voters();
-        let pinning = transaction.pins().filter(|_| transaction.shared).map(|(group, _)| group);
+        let pinning = transaction.shown.pinning_groups().filter(|_| transaction.shared);
         for group in pinning.chain(receipt.as_ref().map(|(home, _)| *home)) {
             if !groups.contains(&group) {
                 groups.push(group);
@@ -138,7 +138,7 @@ impl Commit {
     }
 
     fn seal(&self, group: GroupId) -> Request {
-        let pins = self.transaction.pins().filter(|(read_at, _)| self.transaction.shared && *read_at == group);
+        let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         Request::Seal(Seal {
             pins: pins.map(|(_, pin)| pin.clone()).collect(),
             participation: self.transaction.participation(group),

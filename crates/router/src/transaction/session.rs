@@ -155,7 +155,7 @@ impl Worker {
                 transaction.may_defer = !(std::mem::replace(&mut session.was_rerun, is_rerun) && is_rerun);
                 transaction.may_share = now >= session.shares_from;
                 if at.is_some() {
-                    transaction.note_uncheckable_read();
+                    transaction.shown.fix_snapshot();
                 }
                 Stage::Open(transaction)
             } else {

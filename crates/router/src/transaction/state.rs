@@ -5,22 +5,17 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use waybill_catalog::{Groups, Route};
 use waybill_protocol::{
-    Attempt, CollectionId, Document, GroupId, IndexId, Instant, Participation, Pin, Query, Request, Term, Timestamp,
-    TransactionId, WriteScope, Written,
+    Attempt, CollectionId, GroupId, Instant, Participation, Pin, Query, Request, Term, Timestamp, TransactionId,
+    WriteScope, Written,
 };
 
 use super::copies::Copies;
 use super::habits::WatchedReads;
+use super::shown::{Hold, Limit, Shown};
 use super::turnstile::Pass;
 use crate::runtime::Watch;
 use crate::worker::Chore;
 use crate::{CursorId, RecoveryToken, Worker};
-
-/// Past this, checking the reads again would cost more than running the transaction again. A read counts once,
-/// however many groups it asked, since running it again would ask them all too.
-const READINGS_MAX: usize = 64;
-/// Of their queries together, which are kept for as long as the transaction stays open.
-const READINGS_BYTES_MAX: usize = 256 << 10;
 
 pub(crate) struct Transaction {
     pub(crate) id: TransactionId,
@@ -33,9 +28,7 @@ pub(crate) struct Transaction {
     pub(super) expires: Instant,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
-    /// All that the client has been shown, other than documents that it has locked. Absent if that is not known in
-    /// full, or if the client chose the snapshot: then the snapshot cannot move.
-    pub(super) readings: Option<Vec<Reading>>,
+    pub(crate) shown: Shown,
     /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
     pub(crate) witness: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
@@ -63,33 +56,17 @@ pub(super) struct Participant {
     locked_until: Timestamp,
 }
 
-pub(super) struct Reading {
-    pub(super) route: Arc<Route>,
-    pub(super) query: Query,
-    /// Each group that was asked.
-    pub(super) parts: SmallVec<[(GroupId, Option<Limit>); 1]>,
-    /// Only if there was one.
-    pin: Option<Pin>,
-    /// The pinned document was locked as it was read.
-    pub(super) is_locked: bool,
-}
-
 /// What a write request's scope depends on, of the round that it is sent in.
 #[derive(Clone, Copy)]
 pub(crate) struct Company {
     /// The results of the statements in flight could be carried to a later snapshot.
     pub(crate) is_movable: bool,
+    /// None of them has a sort, so each is right for as long as its own document matches.
+    pub(crate) takes_any_match: bool,
     /// The round may be sent again.
     pub(crate) is_repeatable: bool,
     /// A later snapshot, to which the transaction has not moved yet.
     pub(crate) ahead_at: Option<Timestamp>,
-}
-
-/// Which documents come within a limit depends on the index that they were read by.
-#[derive(Clone, Copy)]
-pub(crate) struct Limit {
-    pub(crate) documents: u64,
-    pub(crate) index: Option<IndexId>,
 }
 
 impl Transaction {
@@ -103,7 +80,7 @@ impl Transaction {
             pass: None,
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             participants: SmallVec::new(),
-            readings: Some(Vec::new()),
+            shown: Shown::default(),
             witness: None,
             has_written: false,
             may_share: false,
@@ -123,7 +100,7 @@ impl Transaction {
 
     /// Whether the snapshot is now at `time` or later. It moves freely until something has been read or written.
     pub(crate) fn start_no_earlier_than(&mut self, time: Timestamp) -> bool {
-        let untouched = self.readings.as_ref().is_some_and(Vec::is_empty)
+        let untouched = self.shown.readings().is_some_and(<[_]>::is_empty)
             && self.participants.iter().all(|participant| participant.sequence == 0);
         if untouched {
             self.snapshot = self.snapshot.max(time);
@@ -143,6 +120,10 @@ impl Transaction {
     }
 
     pub(crate) fn enlist(&mut self, worker: &Worker, route: &Route, group: GroupId) {
+        // An open cursor's later pages may show this write, and so reach further than its limit would in committed data.
+        if !self.cursors.is_empty() {
+            self.shown.fix_snapshot();
+        }
         match self.participants.iter_mut().find(|participant| participant.group == group) {
             Some(participant) => participant.locked_until = Timestamp::ZERO,
             None => {
@@ -163,8 +144,8 @@ impl Transaction {
             may_advance,
             contended: self.has_queued,
             wants_notice: may_advance && company.is_repeatable && company.ahead_at.is_none(),
-            may_share: may_advance && self.may_share && self.is_all_pinned(),
-            pins: self.pins().filter(|(read_at, _)| *read_at == group).map(|(_, pin)| pin.clone()).collect(),
+            may_share: company.takes_any_match && self.may_advance() && self.may_share && self.is_all_pinned(),
+            pins: self.shown.pins_in(group).map(|(_, pin)| pin.clone()).collect(),
             deferred: self.copies.deferred(group),
         }
     }
@@ -179,16 +160,12 @@ impl Transaction {
     }
 
     pub(crate) fn may_advance(&self) -> bool {
-        self.readings.is_some() && self.cursors.is_empty()
+        self.shown.readings().is_some() && self.cursors.is_empty()
     }
 
     /// Whether groups could keep all that it has read from changing, as they must if it has shared a document.
     pub(super) fn is_all_pinned(&self) -> bool {
-        self.readings.as_ref().is_some_and(|readings| readings.iter().all(|reading| reading.pin.is_some()))
-    }
-
-    pub(super) fn pins(&self) -> impl Iterator<Item = (GroupId, &Pin)> {
-        self.readings.iter().flatten().filter_map(|reading| Some((reading.parts[0].0, reading.pin.as_ref()?)))
+        self.shown.is_all_pinned()
     }
 
     /// `changed` is absent if the statements only took locks.
@@ -212,35 +189,12 @@ impl Transaction {
         // The check reads committed data alone. The transaction's own writes may have changed where a limit cut in.
         let checkable = |(group, limit): (_, Option<_>)| (group, limit.filter(|_| self.writes_at(group).is_none()));
         let parts: SmallVec<[_; 1]> = parts.into_iter().map(checkable).collect();
-        let is_locked = pin.as_ref().is_some_and(|pin| self.copies.contains(parts[0].0, pin));
-        let bytes = |it: &Query| it.sort.iter().chain(&it.hint).chain([&it.filter]).map(Document::len).sum::<usize>();
-        let held: usize = self.readings.iter().flatten().map(|reading| bytes(&reading.query)).sum();
-        match &mut self.readings {
-            Some(readings) if readings.len() < READINGS_MAX && held + bytes(query) <= READINGS_BYTES_MAX => {
-                // A slice would keep the client's whole message.
-                let copy = |part: &Document| Document::copy_from_slice(part);
-                let Query { filter, sort, hint } = query;
-                let query =
-                    Query { filter: copy(filter), sort: sort.as_ref().map(copy), hint: hint.as_ref().map(copy) };
-                readings.push(Reading { route: route.clone(), query, parts, pin, is_locked });
-            }
-            readings => *readings = None,
-        }
-    }
-
-    pub(crate) fn note_uncheckable_read(&mut self) {
-        self.readings = None;
-    }
-
-    pub(crate) fn reads_noted(&self) -> usize {
-        self.readings.as_ref().map_or(0, Vec::len)
-    }
-
-    /// For reads that the client never saw.
-    pub(crate) fn forget_reads_after(&mut self, noted: usize) {
-        if let Some(readings) = &mut self.readings {
-            readings.truncate(noted);
-        }
+        let hold = match pin {
+            Some(pin) if self.copies.contains(parts[0].0, &pin) => Hold::LockedPin(pin),
+            Some(pin) => Hold::Pin(pin),
+            None => Hold::Nothing,
+        };
+        self.shown.note_query(route, query, parts, hold);
     }
 
     /// Whom to tell if a request to `group` is slow.

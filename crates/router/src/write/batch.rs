@@ -13,7 +13,7 @@ use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 use super::op::Path;
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
-use crate::operation::{Scope, perform};
+use crate::operation::{Scope, perform_noted};
 use crate::transaction::Transaction;
 use crate::{Applied, Operation, Result, WriteOp, WriteOutcome};
 
@@ -44,7 +44,7 @@ impl Operation {
     /// A command that calls this more than once, as `bulkWrite` does for each run of one namespace, must do so in the
     /// same way when it is retried: statements are numbered across the calls.
     pub async fn write(&mut self, namespace: &str, writes: Vec<WriteOp>, ordered: bool) -> Result<Vec<WriteOutcome>> {
-        perform!(self, self.write_batch(namespace, writes, ordered))
+        perform_noted!(self, self.write_batch(namespace, writes, ordered))
     }
 
     async fn write_batch(
@@ -234,7 +234,7 @@ impl Operation {
         }
         if !round.is_empty() {
             for run in self.send_round(route, round, id, batch.strict).await? {
-                self.absorb(batch, route, run)?;
+                batch.absorb(run)?;
             }
         }
         Ok(())
@@ -250,31 +250,6 @@ impl Operation {
         let meter = WorkMeter::start();
         let postings = documents.flat_map(|document| route.postings(document, &meter)).collect();
         Fault::unless_moved(self.poster.post(self, route, postings).await).map(drop)
-    }
-
-    fn absorb(&mut self, batch: &mut Batch, route: &Arc<Route>, run: RunResult) -> Result<(), Cause> {
-        if run.results.as_ref().is_some_and(Vec::is_empty) {
-            return Err(unexpected_reply());
-        }
-        let mut results = run.results.unwrap_or_default().into_iter();
-        for number in run.numbers {
-            let index = (number - batch.first_number) as usize;
-            let result = match results.next() {
-                Some(result) if result != StatementResult::SearchTooLong => Applied::from_result(result),
-                unfinished => {
-                    batch.again.insert(index, unfinished.is_some());
-                    continue;
-                }
-            };
-            // A lock protects the document that a statement found, but not the absence of one, nor its coming first.
-            if let (Some(transaction), Some(query)) = (self.transaction_mut(), batch.writes[index].query())
-                && result.as_ref().is_ok_and(|applied| applied.matched == 0 || query.sort.is_some())
-            {
-                transaction.note_read(route, query, [(run.group, None)], None);
-            }
-            batch.record(index, result)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn retryable_id(&self) -> Option<TransactionId> {
@@ -296,6 +271,25 @@ impl Batch {
         if self.again.remove(&index).is_none() {
             self.next += 1;
         }
+    }
+
+    fn absorb(&mut self, run: RunResult) -> Result<(), Cause> {
+        if run.results.as_ref().is_some_and(Vec::is_empty) {
+            return Err(unexpected_reply());
+        }
+        let mut results = run.results.unwrap_or_default().into_iter();
+        for number in run.numbers {
+            let index = (number - self.first_number) as usize;
+            let result = match results.next() {
+                Some(result) if result != StatementResult::SearchTooLong => Applied::from_result(result),
+                unfinished => {
+                    self.again.insert(index, unfinished.is_some());
+                    continue;
+                }
+            };
+            self.record(index, result)?;
+        }
+        Ok(())
     }
 
     /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and

@@ -5,7 +5,7 @@
 //! own document, is sent as usual.
 
 use waybill_catalog::Route;
-use waybill_document::{Filter, IndexSpec, Update, WorkMeter, check_stored, trusted};
+use waybill_document::{Filter, Update, WorkMeter, check_stored, trusted};
 use waybill_protocol::{Document, Image, Locked, RouterMessage};
 
 use super::send::Round;
@@ -23,7 +23,11 @@ impl Operation {
         if query.sort.is_some() || query.hint.is_some() || write.bytes() > Locked::BYTES_MAX {
             return None;
         }
-        let filter = Filter::parse(trusted(&query.filter)).ok().filter(|filter| names_one_document(route, filter))?;
+        // Any match would be a right answer, but applications expect the one that the group would have found first.
+        if !route.names_one_document(trusted(&query.filter)) {
+            return None;
+        }
+        let filter = Filter::parse(trusted(&query.filter)).ok()?;
         let (place, copy) = copies.find(|(_, copy)| filter.matches(trusted(&copy.body)) == Ok(true))?;
         if round.has(copy.group) {
             return None;
@@ -69,12 +73,4 @@ impl Operation {
         let validator = constraints.validator.as_ref().filter(|_| !self.unvalidated);
         validator.map_or(Some(true), |validator| validator.allows(Some(old), new).ok())
     }
-}
-
-/// Any match would be a right answer, but applications expect the one that the group would have found first.
-fn names_one_document(route: &Route, filter: &Filter) -> bool {
-    let unique = route.constraints().into_iter().flat_map(|it| &it.indexes).filter(|index| index.is_unique());
-    unique
-        .chain([IndexSpec::primary()])
-        .any(|index| index.pattern().paths().all(|path| filter.equality(path).is_some()))
 }

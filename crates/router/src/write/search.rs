@@ -57,13 +57,12 @@ impl Operation {
     }
 
     async fn search_in_transaction(&mut self, route: &Arc<Route>, write: &WriteOp) -> Result<StatementResult, Fault> {
-        let sorted = write.query().is_some_and(|query| query.sort.is_some());
+        let query = write.query().ok_or_else(unexpected_reply)?;
         for _ in 0..TRIES_MAX {
-            let noted = self.transaction().map_or(0, Transaction::reads_noted);
+            let noted = self.transaction().map_or(0, |transaction| transaction.shown.count());
             let found = self.search(route, write).await?;
-            // Any match will do, so the client depends on that document alone, and it is about to be locked.
-            if let Some(transaction) = self.transaction_mut().filter(|_| found.is_some() && !sorted) {
-                transaction.forget_reads_after(noted);
+            if let Some(transaction) = self.transaction_mut().filter(|_| found.is_some() && query.sort.is_none()) {
+                transaction.shown.note_found(noted, route.names_one_document(trusted(&query.filter)));
             }
             if let Some(result) = self.write_found(route, write, found).await? {
                 return Ok(result);
@@ -171,7 +170,7 @@ impl Operation {
         let mut transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
         // The search need not hold at a later time if any match will do, but it must if it found the first, or none.
         if found.is_none() || write.query().is_some_and(|query| query.sort.is_some()) {
-            transaction.note_uncheckable_read();
+            transaction.shown.fix_snapshot();
         }
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
         inner.unvalidated = self.unvalidated;

@@ -15,7 +15,7 @@ use waybill_protocol::{
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::global::inserted;
 use crate::operation::Scope;
-use crate::transaction::Company;
+use crate::transaction::{Company, rests_on_its_lock};
 use crate::{Operation, Worker};
 
 const ROUND_STATEMENTS_MAX: usize = 1000;
@@ -66,8 +66,8 @@ struct RunReply {
     notice: Option<Written>,
     /// Absent if the route was out of date.
     written: Option<Written>,
-    /// The statement, if `written` is a notice.
-    unrun: Vec<Statement>,
+    /// Those that `written` answers, in a transaction.
+    statements: Vec<Statement>,
 }
 
 /// The next number of one of the router's own sessions, which nothing else uses until this is dropped: a group takes
@@ -163,10 +163,14 @@ impl Operation {
                 return Ok(round.runs.into_iter().map(|(group, run)| RunResult::unsent(group, &run)).collect());
             }
         }
+        let is_alone = round.statements == 1;
         let company = Company {
-            // A lock protects the document that a statement found, but not its coming first.
-            is_movable: round.statements == 1 || !changes().any(is_sorted),
-            is_repeatable: (round.statements == 1 || only_locks) && postings.is_empty(),
+            // The pages that come with locks are all taken at one time; see `Scan::lock`.
+            is_movable: is_alone
+                || only_locks
+                || self.transaction().is_some() && changes().all(|change| rests_on_its_lock(route, change)),
+            takes_any_match: is_alone || !changes().any(is_sorted),
+            is_repeatable: (is_alone || only_locks) && postings.is_empty(),
             ahead_at: round.ahead.as_ref().map(|ahead| ahead.time),
         };
         let ahead = round.ahead.map(|mut ahead| {
@@ -183,19 +187,22 @@ impl Operation {
             let (collection, unvalidated) = (route.reference(group), this.unvalidated);
             let mut write = Write { collection, scope, statements, ordered, unvalidated, posted: Vec::new() };
             note_posted(&mut write, &needed);
-            let mut reply = RunReply { group, numbers, notice: None, written: None, unrun: Vec::new() };
+            let mut reply = RunReply { group, numbers, notice: None, written: None, statements: Vec::new() };
             let written = match this.ask_write(route, group, write).await {
                 Ok((write, written)) if this.transaction().is_none() && !written.unposted.is_empty() => {
                     Box::pin(this.post_and_go_on(route, group, write, written)).await
                 }
                 Ok((write, written)) if !is_notice(&written) || unanswered.get() == 1 => {
-                    reply.unrun = if is_notice(&written) { write.statements } else { Vec::new() };
+                    reply.statements = write.statements;
                     Ok(written)
                 }
                 // Its place would be gone by the time that the other groups had answered.
                 Ok((mut write, notice)) => {
                     number_after(&mut write, reply.notice.insert(notice));
-                    Box::pin(this.ask_write(route, group, write)).await.map(|(_, written)| written)
+                    Box::pin(this.ask_write(route, group, write)).await.map(|(write, written)| {
+                        reply.statements = write.statements;
+                        written
+                    })
                 }
                 Err(fault) => Err(fault),
             };
@@ -238,8 +245,9 @@ impl Operation {
                 notice.iter().chain(written).for_each(|written| transaction.note_written(*group, changed, written));
             }
         }
-        if let ([RunReply { group, unrun, .. }], false) = (&mut answers[..], only_locks)
-            && let Some(statement) = unrun.pop()
+        if let ([RunReply { group, statements, written: Some(written), .. }], false) = (&mut answers[..], only_locks)
+            && is_notice(written)
+            && let Some(statement) = statements.pop()
         {
             let time = self.worker.tick().max(self.transaction().ok_or_else(unexpected_reply)?.snapshot);
             let mut round = Round { ahead: Some(Ahead { time, answered: Groups::new() }), ..Round::default() };
@@ -261,6 +269,14 @@ impl Operation {
                     Box::pin(self.check_advance(time, &[group])).await?;
                 }
                 self.move_snapshot(time);
+            }
+        }
+        // After this round's own move, which they hold at, and before any other.
+        if let Some(transaction) = self.transaction_mut() {
+            for RunReply { group, statements, written, .. } in &answers {
+                for (statement, result) in statements.iter().zip(written.iter().flat_map(|it| &it.results)) {
+                    transaction.shown.note_result(route, *group, &statement.change, result);
+                }
             }
         }
         let run = |RunReply { group, numbers, written, .. }| RunResult {
@@ -335,7 +351,7 @@ impl Operation {
         if runs.iter().any(|run| run.results.is_none()) {
             // It may now hold a lock on a document that has changed since its snapshot, which no pin would notice.
             if is_ahead || runs.iter().any(|run| run.advanced_to.is_some()) {
-                self.transaction_mut().ok_or_else(unexpected_reply)?.note_uncheckable_read();
+                self.fix_snapshot();
             }
             return Err(Fault::Moved);
         }

@@ -83,9 +83,7 @@ impl Scan {
                 }
                 // The client has been shown nothing, so the transaction goes on where it was. But it now holds a lock on a
                 // document that has changed since its snapshot, which no pin would notice.
-                (Err(cause), _) if cause.code == Code::WriteConflict => {
-                    operation.transaction_mut().into_iter().for_each(Transaction::note_uncheckable_read);
-                }
+                (Err(cause), _) if cause.code == Code::WriteConflict => operation.fix_snapshot(),
                 (Err(cause), _) => return Err(cause.into()),
             }
         }

@@ -1,0 +1,17 @@
+# The same `findOne` gave two documents in one transaction
+
+**How it showed.** Once the router had learnt to lock such a read, a transaction's `findOne` gave one job, and after its snapshot had
+moved, another that had been inserted meanwhile. A repeated `findOneAndUpdate` or `updateOne` could do the same with no learning.
+
+**Cause.** A lock was taken as proof that the reply still held. It keeps a document unchanged, but does not keep it first among several matches.
+
+**Fix.** A lock stands for a reply only if the filter gives a whole `_id`, or a whole key of a built unique index that is neither
+sparse nor partial (`Route::names_one_document`). Any other read is checked again even under a lease, and any other write becomes a
+reading. A batch with such a write does not move the snapshot itself. Such a write can still share a counter.
+
+**Test.** `a_lock_on_any_one_match_does_not_keep_it_first` and `nor_does_a_write_to_any_one_match`, in `crates/router/tests/router/advances.rs`.
+Both fail without the fix.
+
+**Cost.** After a read or a write of any one match, a move checks that whole filter, which takes a round trip and fails if any document
+that it examines has changed. In a busy queue that is a write conflict, as in MongoDB. So is such a write without the shard key
+whose own document has changed. Statements that name their document cost what they did. Not measured.
