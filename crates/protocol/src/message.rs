@@ -54,7 +54,7 @@ pub enum Request {
     /// Answered with `Written`.
     Write(Write),
     /// Checks that a transaction still has its locks here, and so that what it wrote on is unchanged up to `snapshot`,
-    /// which counts as read at. Answered with `Done`.
+    /// which counts as read at; and that the guards of its shared increments hold then. Answered with `Done`.
     Advance { participation: Participation, snapshot: Timestamp },
     /// Answered with `Vote`.
     Seal(Seal),

@@ -15,7 +15,7 @@
 //! lately happened several times. A quiet document never pays for it.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeFrom};
 use std::sync::Arc;
 
 use waybill_document::{Code, Filter, field, trusted};
@@ -24,13 +24,14 @@ use waybill_storage::{Store, StoreError};
 
 use crate::collections::CollectionState;
 use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
+use crate::effort::rows_in;
 use crate::halt::{Halt, Result, damaged, fail};
 use crate::increment::{Increment, Roles, Terms, root};
 use crate::keys::DocumentKey;
 use crate::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
 use crate::search::{Searched, Source};
 use crate::shard::Shard;
-use crate::statement::{Context, Executed};
+use crate::statement::{Context, Executed, conflict};
 use crate::waiting::Wait;
 
 /// After this many, the first increment shares too. If it took the document to itself, the next would have to wait.
@@ -62,6 +63,8 @@ struct Share {
     increment: Increment,
     terms: Terms,
     prepared_at: Option<Timestamp>,
+    /// Its guard holds at this snapshot, and from the version that was the latest when it was admitted. It may not between.
+    holds_at: (Timestamp, RangeFrom<Timestamp>),
     /// Known, but waiting its turn.
     commits_at: Option<Timestamp>,
 }
@@ -132,7 +135,8 @@ impl Escrow {
         let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
         let terms = terms.ok_or_else(|| damaged("a prepared increment"))?;
         pool.body = body;
-        pool.shares.push(Share { attempt, increment, terms, prepared_at: Some(prepared_at), commits_at: None });
+        let (prepared_at, holds_at) = (Some(prepared_at), (prepared_at, prepared_at..));
+        pool.shares.push(Share { attempt, increment, terms, prepared_at, holds_at, commits_at: None });
         Ok(())
     }
 
@@ -185,7 +189,8 @@ impl Shard {
         {
             return Ok(false);
         }
-        let Some(body) = self.documents.latest(self.overlay.view(context.store), &key)?.body else { return Ok(false) };
+        let latest = self.documents.latest(self.overlay.view(context.store), &key)?;
+        let (Some(body), holds_at) = (latest.body, (context.snapshot, latest.time..)) else { return Ok(false) };
         // Behind a prepared write, it must hold whether or not that commits.
         let followed_body = match self.sealed.prepared_body(&key) {
             _ if self.locks.is_held_alone(&lock) && self.is_stuck(&lock) => return Ok(false),
@@ -225,7 +230,7 @@ impl Shard {
         let statement_bytes = increment.filter.len() + increment.update.len();
         let bytes = ROW_OVERHEAD_BYTES + key.bytes().len() + statement_bytes + body.len();
         (pool.roles, pool.body) = (roles, body);
-        pool.shares.push(Share { attempt, increment, terms, prepared_at: None, commits_at: None });
+        pool.shares.push(Share { attempt, increment, terms, prepared_at: None, holds_at, commits_at: None });
         self.locks.acquire(lock.clone(), Mode::Increment, attempt);
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.locks.push(lock);
@@ -233,6 +238,24 @@ impl Shard {
         open.writes.bytes += bytes;
         self.counters.shared_increments += 1;
         Ok(true)
+    }
+
+    /// Fails unless each of the transaction's shared increments would have matched at this snapshot too.
+    pub(crate) fn check_guards_at(&mut self, store: &dyn Store, attempt: Attempt, snapshot: Timestamp) -> Result<()> {
+        for key in self.open.get(attempt).into_iter().flat_map(|open| &open.writes.shares) {
+            let Share { increment, holds_at: (checked_at, since), .. } = self.escrow.share_mut(key, attempt);
+            if *checked_at == snapshot || since.contains(&snapshot) {
+                continue;
+            }
+            let body = self.documents.at(self.overlay.view(store), key, snapshot, true)?.body;
+            self.effort += 1 + rows_in(increment.filter.len() + body.as_ref().map_or(0, Document::len));
+            let filter = Filter::parse(trusted(&increment.filter))?;
+            if !body.is_some_and(|body| filter.matches(trusted(&body)) == Ok(true)) {
+                return Err(conflict());
+            }
+            *checked_at = snapshot;
+        }
+        Ok(())
     }
 
     /// An increment is prepared only once the write that it follows has been decided, since it must commit later.

@@ -445,6 +445,7 @@ impl Shard {
             Request::Advance { participation, snapshot } => {
                 self.held_for(participation).map_err(aborted)?;
                 self.timeline.read_at(&mut self.overlay, self.now, *snapshot);
+                self.check_guards_at(store, participation.attempt, *snapshot)?;
                 (Reply::Done, self.gate_on_seen())
             }
             Request::Seal(seal) => {

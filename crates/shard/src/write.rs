@@ -291,6 +291,10 @@ impl Shard {
         liberties: Liberties<'_>,
     ) -> Result<()> {
         let finished = self.open.get(attempt).map_or(0, |open| open.partial.len());
+        // The router asks no more of a group that has answered a write at the later snapshot.
+        if finished == 0 {
+            self.check_guards_at(context.store, attempt, context.snapshot)?;
+        }
         // Once a statement has run, it may have changed the same documents again.
         if finished == 0 && !self.apply_deferred(context.store, attempt, context.snapshot, liberties.deferred)? {
             return Err(fail(Code::WriteConflict, format!("Write conflict: {DEFERRED_TOO_LATE}")));
