@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, CollectionRef, DeferredWrite, GroupId, Participation, Pin, StatementResult, Timestamp, TransactionId,
+    Attempt, CollectionRef, DeferredWrite, GroupId, NameHash, Participation, Pin, StatementResult, Timestamp,
+    TransactionId,
 };
 
 /// Ends a transaction's statements and asks for a vote. Only the router that ran them sends this.
@@ -24,8 +25,8 @@ pub struct Seal {
     pub posted_at: Timestamp,
     pub receipt: Option<Receipt>,
     /// If the transaction shared a document: its reads in this group. The group refuses unless those documents are as
-    /// they were at `snapshot`, and keeps them so until the decision.
-    pub pins: Vec<Pin>,
+    /// they were at `snapshot`, and keeps them so until the decision. Each comes with the name that it was read under.
+    pub pins: Vec<(NameHash, Pin)>,
     /// It holds a busy document in some group, so others are probably waiting for every one of its votes.
     pub contended: bool,
     /// These take effect first.

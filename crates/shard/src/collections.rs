@@ -34,7 +34,7 @@ pub(crate) struct Collections {
 #[derive(Clone)]
 pub(crate) struct CollectionState {
     pub(crate) definition: Collection,
-    name: NameHash,
+    pub(crate) name: NameHash,
     pub(crate) shard_key: Option<Arc<KeyPattern>>,
     coming_shard_key: Option<Arc<KeyPattern>>,
     pub(crate) indexes: Vec<Index>,

@@ -33,7 +33,7 @@ fn refused(reason: &str) -> Vote {
 }
 
 fn pinned(seal: &Seal) -> Vec<DocumentKey> {
-    seal.pins.iter().filter_map(|pin| DocumentKey::from_row(&pin.0)).collect()
+    seal.pins.iter().filter_map(|(_, pin)| DocumentKey::from_row(&pin.0)).collect()
 }
 
 impl Shard {
@@ -101,6 +101,8 @@ impl Shard {
             return Ok(Some("the group is being removed"));
         } else if reason.is_none() && self.pins_are_astray(seal, &pinned(seal)) {
             return Ok(Some("it shared a counter with other transactions, and a range that it read has moved"));
+        } else if reason.is_none() && self.rests_on_replaced(seal) {
+            return Ok(Some("a collection that it relies on was dropped, renamed or sharded"));
         }
         if reason.is_none() && !self.apply_deferred(store, participation.attempt, seal.snapshot, &seal.deferred)? {
             return Ok(Some(DEFERRED_TOO_LATE));

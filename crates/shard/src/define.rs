@@ -35,12 +35,17 @@ impl Shard {
         }
         let is_renamed = |held: &Arc<CollectionState>| held.definition.namespace != install.collection.namespace;
         if install.collection.dropped || self.collections.known(id).is_some_and(is_renamed) {
+            self.await_pins(id)?;
             self.await_leases(id)?;
+            self.end_locks_in(id);
         }
         let collection = match &install.unless_empty {
             None => install.collection.clone(),
             Some(fallback) if !self.is_empty(store, id)? => fallback.clone(),
-            Some(_) => Collection { placed_at: self.tick(), ..install.collection.clone() },
+            Some(_) => {
+                self.await_pins(id)?;
+                Collection { placed_at: self.tick(), ..install.collection.clone() }
+            }
         };
         self.redefine(collection.clone())?;
         Ok(self.placement(collection))

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use waybill_protocol::{Attempt, CollectionId, Instant, Rule, Timestamp};
 
-use crate::locks::LockKey;
+use crate::locks::{LockKey, documents_in};
 use crate::shard::Shard;
 use crate::waiting::Wait;
 
@@ -121,5 +121,5 @@ impl Shard {
 }
 
 fn any_in(locks: &[LockKey], collection: CollectionId) -> bool {
-    locks.iter().any(|lock| matches!(lock, LockKey::Document(key) if key.collection() == collection))
+    documents_in(locks, collection).next().is_some()
 }

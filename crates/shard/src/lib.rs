@@ -53,6 +53,7 @@ mod rank;
 mod read;
 mod read_locks;
 mod receipts;
+mod replaced;
 mod rota;
 mod routers;
 mod salvage;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use waybill_protocol::{Attempt, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, CollectionId, Timestamp, TransactionId};
 
 use crate::edit::EntryChange;
 use crate::keys::{DocumentKey, EntryKey};
@@ -245,4 +245,11 @@ impl Locks {
             self.released.pop_front();
         }
     }
+}
+
+pub(crate) fn documents_in(locks: &[LockKey], collection: CollectionId) -> impl Iterator<Item = &DocumentKey> {
+    locks.iter().filter_map(move |lock| match lock {
+        LockKey::Document(key) if key.collection() == collection => Some(key),
+        _ => None,
+    })
 }

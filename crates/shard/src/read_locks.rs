@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use waybill_protocol::{
-    Attempt, Change, DeferredWrite, Document, Instant, Locked, LockedDocument, Pin, Request, Rule, Stall,
+    Attempt, Change, CollectionId, DeferredWrite, Document, Instant, Locked, LockedDocument, Pin, Request, Rule, Stall,
     StatementResult, Target, Timestamp,
 };
 use waybill_storage::{Store, StoreError};
@@ -177,6 +177,17 @@ impl Shard {
             let lock = LockKey::Document(key);
             open.locks.retain(|held| *held != lock);
             self.locks.release(vec![lock], attempt);
+        }
+    }
+
+    /// No lease on them may be outstanding.
+    pub(crate) fn lapse_read_locks_in(&mut self, attempt: Attempt, collection: CollectionId) {
+        let Some(open) = self.open.get_mut(attempt) else { return };
+        for ReadLock { key, .. } in open.read_locks.held.extract_if(.., |held| held.key.collection() == collection) {
+            let lock = LockKey::Document(key.clone());
+            open.locks.retain(|held| *held != lock);
+            self.locks.release(vec![lock], attempt);
+            open.read_locks.lapsed.push(key);
         }
     }
 

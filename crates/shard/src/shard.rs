@@ -33,6 +33,7 @@ use crate::outbox::{Gate, Outbox, Round};
 use crate::overlay::{EntryNumber, Overlay};
 use crate::prefetch::{Cached, Parks, Prefetch, PrefetchId, Prefetches};
 use crate::rank::{convoy, rank};
+use crate::replaced::Closing;
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
@@ -70,6 +71,7 @@ pub struct Shard {
     pub(crate) sealed: SealedTransactions,
     pub(crate) locks: Locks,
     pub(crate) leases: Leases,
+    pub(crate) closing: Closing,
     pub(crate) escrow: Escrow,
     /// Documents that transactions read, and then could not write.
     pub(crate) read_then_written: Contention,
@@ -182,6 +184,7 @@ impl Shard {
             sealed: SealedTransactions::default(),
             locks: Locks::default(),
             leases: Leases::default(),
+            closing: Closing::default(),
             escrow: Escrow::default(),
             read_then_written: Contention::default(),
             shared_in_vain: Contention::default(),

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use waybill_catalog::{GroupEntry, Groups};
-use waybill_protocol::{Ballot, Decision, GroupId, Receipt, Request, Rule, Seal};
+use waybill_protocol::{Ballot, Decision, GroupId, NameHash, Receipt, Request, Rule, Seal};
 
 use super::settle::Tally;
 use super::{HoldPoint, Transaction};
@@ -140,7 +140,7 @@ impl Commit {
     fn seal(&self, group: GroupId) -> Request {
         let pins = self.transaction.shown.pins_in(group).filter(|_| self.transaction.shared);
         Request::Seal(Seal {
-            pins: pins.map(|(_, pin)| pin.clone()).collect(),
+            pins: pins.map(|(route, pin)| (NameHash::of(&route.entry().namespace), pin.clone())).collect(),
             participation: self.transaction.participation(group),
             groups: self.groups.to_vec(),
             contended: self.transaction.is_contended(),

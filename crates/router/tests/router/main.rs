@@ -1,5 +1,6 @@
 //! Routers against real shards, with every message under the test's control. Replication is the simulator's to test.
 
+mod advances;
 mod bounds;
 mod catalog;
 mod client;

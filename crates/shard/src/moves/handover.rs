@@ -19,7 +19,7 @@ use crate::collections::CollectionState;
 use crate::effort::rows_in;
 use crate::halt::Result;
 use crate::keys::DocumentKey;
-use crate::locks::LockKey;
+use crate::locks::documents_in;
 use crate::shard::Shard;
 use crate::waiting::Wait;
 
@@ -162,11 +162,4 @@ impl Shard {
         }
         Ok(holders)
     }
-}
-
-fn documents_in(locks: &[LockKey], collection: CollectionId) -> impl Iterator<Item = &DocumentKey> {
-    locks.iter().filter_map(move |lock| match lock {
-        LockKey::Document(key) if key.collection() == collection => Some(key),
-        _ => None,
-    })
 }

@@ -190,7 +190,8 @@ fn an_increment_passes_a_waiting_writer_only_within_its_stretch_of_time() {
 fn sharing_a_counter_does_not_let_write_skew_through() {
     let (mut primary, [mut reader, mut writer]) = contenders();
     let read = primary.read_request(query(rawdoc! { "_id": 2 }), ReadTime::At(reader.snapshot), None);
-    let pins = vec![page(primary.call(Request::Read(read))).pin.unwrap()];
+    let pins =
+        vec![(NameHash::of(&primary.collection.namespace), page(primary.call(Request::Read(read))).pin.unwrap())];
     share(&mut primary, &mut reader, take(1));
     share(&mut primary, &mut writer, take(1));
     primary.write_in(&mut writer, delete(rawdoc! { "_id": 2 }));

@@ -1,0 +1,257 @@
+//! Replies that a transaction's snapshot must not move away from.
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_catalog::View;
+use waybill_document::Code;
+use waybill_protocol::{Document, Image};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+
+const TARIFFS: &str = "freight.tariffs";
+
+type Change = fn(&mut Cluster);
+
+const REPLACEMENTS: [Change; 3] = [
+    |cluster| drop(alone(cluster, async |it| it.drop_collection(TARIFFS).await)),
+    |cluster| alone(cluster, async |it| it.rename_collection(TARIFFS, "freight.old", false).await),
+    |cluster| {
+        alone(cluster, async |it| it.create_collection("freight.new").await);
+        alone(cluster, async |it| it.rename_collection("freight.new", TARIFFS, true).await)
+    },
+];
+
+/// Through another router than the transaction's.
+fn alone<T: 'static>(cluster: &mut Cluster, work: impl AsyncFnOnce(&mut Operation) -> Result<T> + 'static) -> T {
+    cluster.run(1, async |client| work(&mut client.begin().await?).await).unwrap()
+}
+
+fn write_alone(cluster: &mut Cluster, namespace: &'static str, writes: Vec<WriteOp>) {
+    let outcomes = alone(cluster, async move |it| it.write(namespace, writes, true).await);
+    assert!(outcomes.iter().all(|outcome| outcome.result.is_ok()));
+}
+
+fn statement<T: 'static>(
+    cluster: &mut Cluster,
+    session: u32,
+    work: impl AsyncFnOnce(&mut Operation) -> Result<T> + 'static,
+) -> Result<T> {
+    cluster.run(0, async move |client| {
+        let mut operation = client.in_transaction(id(session)).begin().await?;
+        work(&mut operation).await.inspect(|_| drop(operation.succeed()))
+    })
+}
+
+fn read(cluster: &mut Cluster, session: u32, namespace: &'static str, find: Find) -> Vec<Document> {
+    statement(cluster, session, async move |it| it.find(namespace, find, Batching::default()).await).unwrap().documents
+}
+
+fn write(cluster: &mut Cluster, session: u32, namespace: &'static str, write: WriteOp) {
+    let outcomes = statement(cluster, session, async move |it| it.write(namespace, vec![write], true).await);
+    assert_eq!(outcomes.unwrap()[0].result.as_ref().unwrap().matched, 1);
+}
+
+fn set(filter: RawDocumentBuf, fields: RawDocumentBuf) -> WriteOp {
+    update(filter, rawdoc! { "$set": fields }, false, false)
+}
+
+fn mark(site: i32) -> WriteOp {
+    set(rawdoc! { "_id": site, "site": site }, rawdoc! { "marked": true })
+}
+
+/// Has the transaction write to a document that has changed since its snapshot.
+fn advances(cluster: &mut Cluster, session: u32, site: i32) -> bool {
+    write_alone(cluster, STOCK, vec![add(site, 1)]);
+    let written = cluster.write_in(0, id(session), vec![mark(site)]);
+    written.inspect_err(|error| assert_eq!(error.advice, Advice::RerunTransaction, "{error}")).is_ok()
+}
+
+fn with_tariffs() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    write_alone(&mut cluster, TARIFFS, vec![insert(rawdoc! { "_id": 1, "cents": 100 })]);
+    cluster
+}
+
+#[test]
+fn a_write_between_a_limited_cursors_batches_loses_no_update() {
+    let mut cluster = Cluster::with_stock();
+    let orders = (0..20).map(|id| insert(rawdoc! { "_id": id, "open": true, "cents": 100 }));
+    write_alone(&mut cluster, TARIFFS, orders.collect());
+    let open = Find { limit: Some(10), ..find(rawdoc! { "open": true }) };
+    let batching = Batching { size: Some(2), ..Batching::default() };
+    let cursor = statement(&mut cluster, 1, async move |it| it.find(TARIFFS, open, batching).await).unwrap().cursor;
+    write(&mut cluster, 1, TARIFFS, set(rawdoc! { "_id": 5 }, rawdoc! { "open": false }));
+    let rest = statement(&mut cluster, 1, async move |it| it.get_more(TARIFFS, cursor.unwrap(), None).await).unwrap();
+    assert_eq!((numbers(&rest.documents, "_id").pop(), rest.cursor), (Some(10), None));
+
+    write_alone(&mut cluster, TARIFFS, vec![set(rawdoc! { "_id": 10 }, rawdoc! { "cents": 1100 })]);
+    let stale = vec![set(rawdoc! { "_id": 10 }, rawdoc! { "cents": 105 })];
+    let written = statement(&mut cluster, 1, async |it| it.write(TARIFFS, stale, true).await);
+    assert_eq!(written.unwrap_err().cause.code, Code::WriteConflict);
+}
+
+#[test]
+fn a_change_of_shard_key_checks_what_its_own_command_found() {
+    let send = |filter| set(filter, rawdoc! { "site": 1 });
+    let mut first_due = send(rawdoc! { "site": 0, "due": { "$gt": 0 } });
+    if let WriteOp::Update { query, image, .. } = &mut first_due {
+        (query.sort, *image) = (Some(bytes(rawdoc! { "due": 1 })), Some(Image::Before));
+    }
+    let misses = set(rawdoc! { "site": 0, "_id": 11 }, rawdoc! { "late": true });
+    for writes in [vec![first_due], vec![misses, send(rawdoc! { "site": 0, "_id": 10 })]] {
+        let mut cluster = Cluster::with_stock();
+        let pallets = [0, 1].map(|site| insert(rawdoc! { "_id": 10, "site": site, "due": 5 }));
+        write_alone(&mut cluster, STOCK, pallets.to_vec());
+        read(&mut cluster, 1, STOCK, find(rawdoc! { "_id": 2, "site": 2 }));
+        let frees = WriteOp::Delete { query: query(rawdoc! { "_id": 10, "site": 1 }), multi: false, image: false };
+        cluster.write_in(1, id(2), vec![frees, insert(rawdoc! { "_id": 11, "site": 0, "due": 1 })]).unwrap();
+        cluster.commit(1, id(2), None).unwrap();
+        assert_eq!(cluster.write_in(0, id(1), writes).unwrap_err().cause.code, Code::WriteConflict);
+    }
+}
+
+#[test]
+fn a_lock_on_any_one_match_does_not_keep_it_first() {
+    let ready = || rawdoc! { "site": 0, "ready": true };
+    let mut cluster = Cluster::with_stock();
+    write_alone(&mut cluster, STOCK, vec![insert(rawdoc! { "_id": 100, "site": 0, "ready": true })]);
+    let next = |cluster: &mut Cluster, session| {
+        numbers(&read(cluster, session, STOCK, Find { limit: Some(1), ..find(ready()) }), "_id")[0]
+    };
+    // By the end, the router locks as it reads.
+    for session in 1..=20 {
+        let job = next(&mut cluster, session);
+        write(&mut cluster, session, STOCK, set(rawdoc! { "_id": job, "site": 0 }, rawdoc! { "by": session as i32 }));
+        cluster.commit(0, id(session), None).unwrap();
+    }
+    assert_eq!(next(&mut cluster, 21), 100);
+    write_alone(&mut cluster, STOCK, vec![insert(rawdoc! { "_id": 50, "site": 0, "ready": true })]);
+    assert!(!advances(&mut cluster, 21, 1));
+}
+
+#[test]
+fn nor_does_a_write_to_any_one_match() {
+    // The first goes straight to its group, and the second is searched for.
+    for ready in [rawdoc! { "site": 0, "ready": true }, rawdoc! { "ready": true }] {
+        for is_overtaken in [false, true] {
+            let mut cluster = Cluster::with_stock();
+            write_alone(&mut cluster, STOCK, vec![insert(rawdoc! { "_id": 100, "site": 0, "ready": true })]);
+            write(&mut cluster, 1, STOCK, set(ready.clone(), rawdoc! { "seen": true }));
+            if is_overtaken {
+                write_alone(&mut cluster, STOCK, vec![insert(rawdoc! { "_id": 50, "site": 0, "ready": true })]);
+            }
+            write_alone(&mut cluster, TARIFFS, vec![insert(rawdoc! { "_id": 1 })]);
+            let newer = vec![insert(rawdoc! { "_id": 1 })];
+            let outcomes = statement(&mut cluster, 1, async |it| it.write(TARIFFS, newer, true).await);
+            // Only at a later snapshot is it a duplicate.
+            assert_eq!(outcomes.is_ok(), !is_overtaken);
+        }
+    }
+}
+
+#[test]
+fn a_match_that_changed_nothing_does_not_outlive_its_collection() {
+    for (replace, is_replaced) in REPLACEMENTS.map(|it| (it, true)).into_iter().chain([((|_| ()) as Change, false)]) {
+        let mut cluster = with_tariffs();
+        write(&mut cluster, 1, TARIFFS, set(rawdoc! { "_id": 1 }, rawdoc! { "cents": 100 }));
+        replace(&mut cluster);
+        assert_eq!(advances(&mut cluster, 1, 0), !is_replaced);
+    }
+}
+
+#[test]
+fn nor_does_a_locked_read_under_a_new_lease() {
+    for replace in REPLACEMENTS {
+        let mut cluster = with_tariffs();
+        for session in 1..=21 {
+            read(&mut cluster, session, TARIFFS, find(rawdoc! { "_id": 1 }));
+            if session < 21 {
+                write(&mut cluster, session, TARIFFS, set(rawdoc! { "_id": 1 }, rawdoc! { "cents": session as i32 }));
+                cluster.commit(0, id(session), None).unwrap();
+            }
+        }
+        replace(&mut cluster);
+        cluster.pass(300);
+        let everywhere = (0..3).map(|site| insert(rawdoc! { "_id": 10 + site, "site": site }));
+        cluster.write_in(0, id(21), everywhere.collect()).unwrap();
+        assert!(!advances(&mut cluster, 21, 0));
+    }
+}
+
+/// Session 1 has found no tariff 2, and shares site 0's counter.
+fn with_a_pin() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    alone(&mut cluster, async |it| it.create_collection(TARIFFS).await);
+    assert!(read(&mut cluster, 1, TARIFFS, find(rawdoc! { "_id": 2 })).is_empty());
+    write_alone(&mut cluster, STOCK, vec![add(0, 1)]);
+    cluster.write_in(0, id(1), vec![add(0, 1), add(1, 1)]).unwrap();
+    cluster
+}
+
+fn replacements_of_an_empty_collection() -> impl Iterator<Item = Change> {
+    let shard: Change = |cluster| {
+        let key = bytes(rawdoc! { "_id": "hashed" });
+        alone(cluster, async |it| it.shard_collection(TARIFFS, key, false).await)
+    };
+    REPLACEMENTS.into_iter().chain([shard])
+}
+
+#[test]
+fn a_pin_is_refused_once_its_collection_has_been_replaced() {
+    with_a_pin().commit(0, id(1), None).unwrap();
+    for replace in replacements_of_an_empty_collection() {
+        let mut cluster = with_a_pin();
+        replace(&mut cluster);
+        assert_eq!(cluster.commit(0, id(1), None).unwrap_err().advice, Advice::RerunTransaction);
+    }
+}
+
+#[test]
+fn a_collection_is_not_replaced_beneath_a_prepared_pin() {
+    let mut cluster = with_a_pin();
+    cluster.worker(0).router().hold(HoldPoint::AfterVotes, None).unwrap();
+    let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
+    cluster.pass_until(|cluster| cluster.worker(0).router().parked(HoldPoint::AfterVotes) == 1);
+    let dropping = cluster.start(1, async |client| client.begin().await?.drop_collection(TARIFFS).await);
+    cluster.pass(200);
+    assert!(!dropping.is_done());
+    cluster.worker(0).router().lift(HoldPoint::AfterVotes);
+    cluster.finish(commit).unwrap();
+    cluster.finish(dropping).unwrap();
+}
+
+#[test]
+fn a_shared_increments_guard_must_hold_where_the_snapshot_moves_to() {
+    for count_between in [0, 7] {
+        let mut cluster = Cluster::with_stock();
+        let recount = |count: i32| set(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "count": count });
+        write_alone(&mut cluster, STOCK, vec![recount(10)]);
+        read(&mut cluster, 1, STOCK, find(rawdoc! { "_id": 2, "site": 2 }));
+        cluster.write_in(1, id(2), vec![recount(count_between), add(1, 1)]).unwrap();
+        cluster.commit(1, id(2), None).unwrap();
+        cluster.pass(5);
+        write_alone(&mut cluster, STOCK, vec![recount(10)]);
+        let guard = rawdoc! { "_id": 0, "site": 0, "count": { "$gte": 5 } };
+        write(&mut cluster, 1, STOCK, update(guard, rawdoc! { "$inc": { "count": -5 } }, false, false));
+        assert_eq!(cluster.write_in(0, id(1), vec![mark(1)]).is_ok(), count_between >= 5);
+    }
+}
+
+#[test]
+fn a_reply_of_any_other_kind_fixes_the_snapshot() {
+    let others: [Change; 3] = [
+        |cluster| drop(statement(cluster, 1, async |it| it.list_collections(None).await).unwrap()),
+        |cluster| statement(cluster, 1, async |_| Ok(())).unwrap(),
+        |cluster| {
+            let view = View { source: "tariffs".into(), stages: Vec::new() };
+            alone(cluster, async |it| it.define_view("freight.rates", view, ViewChange::Create).await);
+            read(cluster, 1, "freight.rates", find(rawdoc! {}));
+        },
+    ];
+    for other in others {
+        let mut cluster = with_tariffs();
+        other(&mut cluster);
+        assert!(!advances(&mut cluster, 1, 0));
+    }
+}
