@@ -11,6 +11,7 @@
 //! cargo run -p waybill-sim --release -- --seeds 1600000000..1600100000  # shared counters that move
 //! cargo run -p waybill-sim --release -- --seeds 400000000..400100000    # global indexes
 //! cargo run -p waybill-sim --release -- --seeds 200000000..200100000    # joins, `$out` and expiry
+//! cargo run -p waybill-sim --release -- --seeds 2000000000..2000100000  # snapshots that move; see `scenes`
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! cargo run -p waybill-sim --release -- --busy-item 189,378             # latencies; see `busy_item`
 //! ```
@@ -33,6 +34,7 @@ mod model;
 mod network;
 mod reshape;
 mod run;
+mod scenes;
 mod script;
 mod shape;
 mod testbed;
@@ -48,6 +50,7 @@ pub use run::{
     BACKUP_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
     RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, run,
 };
+pub use scenes::SCENE_SEEDS;
 pub use script::Script;
 pub use testbed::{Channel, Forger, Testbed};
 pub use violation::{Promise, Violation};

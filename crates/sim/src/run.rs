@@ -11,6 +11,7 @@ use crate::coverage::Coverage;
 use crate::dice::{Dice, millis, seconds};
 use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
+use crate::scenes::{self, SCENE_SEEDS};
 use crate::violation::{Promise, Violation, violation};
 use crate::workload::{Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Workload};
 use crate::world::{ClientId, Shape, Stage, World};
@@ -58,7 +59,11 @@ const EXPIRY_LIMIT: Duration = seconds(20);
 
 /// The same seed on the same code gives the same run. With `print_trace`, every message goes to standard output.
 pub fn run(seed: u64, print_trace: bool) -> Result<Report, Violation> {
-    let simulate = if seed < COUNTER_SEEDS { simulate } else { counters::simulate };
+    let simulate = match seed {
+        _ if SCENE_SEEDS.contains(&seed) => scenes::simulate,
+        COUNTER_SEEDS.. => counters::simulate,
+        _ => simulate,
+    };
     catch_unwind(AssertUnwindSafe(|| simulate(seed, print_trace))).unwrap_or_else(|panic| {
         let message =
             panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref::<&str>().copied());

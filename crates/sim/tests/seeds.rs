@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use waybill_sim::{
     BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS,
-    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
+    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -92,6 +92,12 @@ fn global_indexes_change_no_answer() {
 #[test]
 fn joins_out_expiry_and_backups_keep_the_promises() {
     assert_reached(&passing(PIPELINE_SEEDS.take(60).chain(BACKUP_SEEDS.take(30))), PIPELINE_PATHS.into_iter());
+}
+
+#[test]
+fn one_state_explains_all_that_a_transaction_is_told() {
+    let paths = [Path::SnapshotAdvanced, Path::LockedWhenRead, Path::SharedIncrement, Path::Pinned];
+    assert_reached(&passing(SCENE_SEEDS.take(100)), paths.into_iter());
 }
 
 #[test]

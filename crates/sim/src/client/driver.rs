@@ -80,12 +80,16 @@ impl Driver {
 
     pub(crate) fn start_operation(&mut self) {
         if std::mem::take(&mut self.dirty) && self.dice.chance(0.5) {
-            self.session = TransactionId { session: SessionId(self.dice.bytes()), number: 0 };
+            self.start_session();
         }
         if !self.habits.causal {
             (self.cluster_time, self.operation_time) = (self.first_cluster_time.clone(), None);
         }
         self.router = self.dice.within(0..self.habits.routers);
+    }
+
+    pub(crate) fn start_session(&mut self) {
+        self.session = TransactionId { session: SessionId(self.dice.bytes()), number: 0 };
     }
 
     pub(crate) fn next_id(&mut self) -> TransactionId {
