@@ -1,14 +1,18 @@
 """`waybill backup`, `restore`, `import` and `export` exit 0 only if nothing was lost, and nothing that they sent acts later."""
 
 import contextlib
+import json
+import re
+import shutil
 import socket
 import socketserver
+import subprocess
 import threading
 
 import bson
 import pytest
 from commotion import state
-from harness import Cluster, fails
+from harness import WAYBILL, Cluster, fails
 from pymongo import MongoClient
 from tools import waybill
 
@@ -219,3 +223,87 @@ def test_a_collection_sharded_on_its_ttl_field_is_imported_with_its_ttl(own, cli
     waybill("export", "--uri", own.uri, "--out", tmp_path)
     waybill("import", "--uri", own.uri, "--from", tmp_path, "--drop")
     assert state(client) == before
+
+
+def test_a_renamed_file_goes_to_the_collection_of_its_new_name(own, client, tmp_path):
+    client.shop.invoices.insert_one({"_id": "monday"})
+    client.shop["é" * 100].insert_one({})
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    client.shop.invoices.insert_one({"_id": "tuesday"})
+    before = state(client)
+    for ending in (".bson", ".metadata.json"):
+        (tmp_path / f"shop/invoices{ending}").rename(tmp_path / f"shop/monday{ending}")
+    assert "shop.monday" in waybill("import", "--uri", own.uri, "--drop", "--from", tmp_path / "shop/monday.bson")
+    waybill("import", "--uri", own.uri, "--drop", "--from", tmp_path)
+    assert client.shop.monday.distinct("_id") == ["monday"]
+    client.shop.monday.drop()
+    assert state(client) == before
+
+
+def cap(directory):
+    (directory / "b.metadata.json").write_text(json.dumps({"options": {"capped": True, "size": 4096}}))
+
+
+@pytest.mark.parametrize(
+    ("spoil", "named", "complaint"),
+    [
+        (lambda directory: (directory / "b.jsonl").write_text("{}"), "", "both for shop.b"),
+        (lambda directory: (directory / "b.bson").write_text("{}"), "", "can be read"),
+        (cap, "", "not made again"),
+        (lambda directory: None, "b.metadata.json", "is metadata"),
+    ],
+)
+def test_an_import_that_cannot_succeed_drops_nothing(own, client, tmp_path, spoil, named, complaint):
+    client.shop.a.insert_one({})
+    client.shop.b.insert_one({})
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    client.shop.a.insert_one({"_id": "since the export"})
+    before = state(client)
+    spoil(tmp_path / "shop")
+    said = waybill("import", "--uri", own.uri, "--drop", "--from", tmp_path / "shop" / named, succeeds=False)
+    assert complaint in said and state(client) == before
+
+
+@pytest.mark.parametrize("format", ["bson", "json"])
+def test_no_name_and_no_empty_timestamp_is_lost_on_the_way(own, client, tmp_path, format):
+    for collection in (client.shop.prelude, client.shop.oplog, client.local.rates, client.shop["system.notes"]):
+        collection.insert_one({"_id": 1, "ServerVersion": "6"})
+        collection.update_one({}, {"$set": {"at": bson.Timestamp(0, 0)}})
+    before = state(client)
+    waybill("export", "--uri", own.uri, "--out", tmp_path, "--format", format)
+    for directories in ([""], ["shop", "local"]):
+        empty(client)
+        for directory in directories:
+            waybill("import", "--uri", own.uri, "--from", tmp_path / directory)
+        assert state(client) == before
+
+
+def test_what_an_export_or_an_import_leaves_out_makes_it_fail(own, client, tmp_path):
+    client.shop.create_collection("checked", validator={"a": {"$eq": {"$numberInt": "7"}}})
+    assert "metadata of shop.checked" in waybill("export", "--uri", own.uri, "--out", tmp_path, succeeds=False)
+    (tmp_path / "stray.jsonl").write_text("{}")
+    assert "stray.jsonl" in waybill("import", "--uri", own.uri, "--from", tmp_path, succeeds=False)
+
+
+def test_an_export_fails_if_its_collection_is_renamed_under_it(own, client, tmp_path):
+    client.shop.a.insert_one({})
+    with relay(own, lambda _, command, frame: command.get("find") == "a" and client.shop.a.rename("b") and False) as uri:
+        assert "renamed" in waybill("export", "--uri", uri, "--out", tmp_path, succeeds=False)
+
+
+@pytest.mark.parametrize("moment", ["insert", "createIndexes"])
+def test_an_import_fails_if_its_collection_is_dropped_under_it(own, client, tmp_path, moment):
+    client.shop.create_collection("a", validator={"n": {"$exists": False}}).create_index("at")
+    client.shop.a.insert_one({})
+    waybill("export", "--uri", own.uri, "--out", tmp_path)
+    with relay(own, lambda name, *_: name == moment and client.shop.a.drop()) as uri:
+        assert "changed it" in waybill("import", "--uri", uri, "--from", tmp_path, "--drop", succeeds=False)
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("verb", ["backup", "export"])
+def test_every_new_directory_is_synced_into_its_parent(own, client, tmp_path, verb):
+    client.shop.a.insert_one({})
+    trace, out = tmp_path / "trace", tmp_path.resolve() / "2027/monday"
+    subprocess.run(["strace", "-fy", "-etrace=fsync", "-o", trace, WAYBILL, verb, "--uri", own.uri, "--out", out], check=True)
+    assert set(re.findall(r"fsync\(\d+<(.*?)>", trace.read_text())) >= {str(out), str(out.parent), str(out.parent.parent)}

@@ -212,6 +212,9 @@ impl Client {
         };
         if restores {
             command.append(cstr!("allowTwins"), true);
+        }
+        // Only if need be, since older versions of MongoDB refuse it.
+        if batch.documents.iter().any(|document| has_empty_timestamp(document)) {
             command.append(cstr!("bypassEmptyTsReplacement"), true);
         }
         if self.has_retryable_writes()? {
@@ -231,6 +234,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn is_waybill(&mut self) -> Result<bool> {
+        Ok(self.run(ADMIN, &rawdoc! {"buildInfo": 1})?.get_str("waybillVersion").is_ok())
+    }
+
     /// A MongoDB server that stands alone has none.
     fn has_retryable_writes(&mut self) -> Result<bool> {
         Ok(self.is_sharded || self.run(ADMIN, &rawdoc! {"hello": 1})?.get_str("setName").is_ok())
@@ -241,7 +248,7 @@ impl Client {
 pub(crate) struct InsertMode {
     pub(crate) ordered: bool,
     pub(crate) validated: bool,
-    /// Only for Waybill: empty timestamps stay so, and documents with different shard keys may share an `_id`.
+    /// Only for Waybill: documents with different shard keys may share an `_id`.
     pub(crate) restores: bool,
 }
 
@@ -289,6 +296,11 @@ impl Batch {
     pub(crate) fn bytes(&self) -> u64 {
         self.bytes as u64
     }
+}
+
+/// A server puts the time in its place, unless told not to.
+fn has_empty_timestamp(document: &RawDocument) -> bool {
+    document.iter().flatten().any(|(_, value)| value.as_timestamp() == Some(bson::Timestamp { time: 0, increment: 0 }))
 }
 
 /// Absent unless the server answered.

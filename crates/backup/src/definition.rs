@@ -128,6 +128,10 @@ impl Definition {
         client.change(&self.database, &command)
     }
 
+    pub(crate) fn has_expiry(&self) -> bool {
+        self.indexes.iter().chain([&self.options]).any(|it| field(it, LIFETIME).is_some())
+    }
+
     /// Made from this, a collection expires nothing until `start_expiry`.
     pub(crate) fn without_expiry(&self) -> Self {
         Self { indexes: self.indexes.iter().map(|index| without(index, LIFETIME)).collect(), ..self.clone() }

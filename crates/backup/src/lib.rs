@@ -6,6 +6,7 @@
 mod backup;
 mod client;
 mod definition;
+mod directories;
 mod exchange;
 mod json;
 mod local_path;

@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 
+use crate::directories::sync_path_to;
 use crate::hex;
 
 pub(super) const SUMS: &str = "SHA256SUMS";
@@ -38,7 +39,7 @@ impl Sums {
         file.finish()?;
         File::open(directory)?.sync_all()?;
         fs::rename(unfinished, directory.join(SUMS))?;
-        Ok(File::open(directory)?.sync_all()?)
+        sync_path_to(&directory.join(SUMS))
     }
 
     /// Reads whatever is left of the file.

@@ -2,9 +2,8 @@
 //!
 //! Invariant: the documents, the collections and the users are all those of one time.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -19,6 +18,7 @@ use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of, documents};
 use crate::definition::{Definition, STAGING};
+use crate::directories::create_directory;
 use crate::local_path::local_path;
 use crate::progress::{Progress, positive};
 use crate::threads::{Failure, share};
@@ -88,7 +88,7 @@ impl BackupArgs {
         let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
         let ((collections, mut sums), snapshot) = holding(deployment, time, || {
             let snapshot = Snapshot::list(&mut client, time)?;
-            DirBuilder::new().recursive(true).mode(0o700).create(self.out.join(DATA))?;
+            create_directory(&self.out.join(DATA), 0o700)?;
             anyhow::Ok((self.copy(deployment, &snapshot)?, snapshot))
         })?;
         File::open(self.out.join(DATA))?.sync_all()?;

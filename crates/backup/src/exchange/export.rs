@@ -11,8 +11,9 @@ use flate2::write::GzEncoder;
 
 use super::Problems;
 use super::layout::{METADATA, Name, STANDARD_STREAM, is_internal, stem_of, write_metadata};
-use crate::client::{Client, Target};
-use crate::definition::{Definition, STAGING, ShardKeys, list_databases};
+use crate::client::{Client, Target, code_of};
+use crate::definition::{Definition, STAGING, ShardKeys, UNAUTHORIZED, list_databases};
+use crate::directories::{create_directory, sync_path_to};
 use crate::json;
 use crate::local_path::local_path;
 use crate::progress::Progress;
@@ -49,6 +50,7 @@ pub struct ExportArgs {
 
 struct Export<'a> {
     args: &'a ExportArgs,
+    is_from_waybill: bool,
     format: Format,
     is_compressed: bool,
     progress: Progress,
@@ -63,12 +65,17 @@ impl ExportArgs {
         let deployment = self.target.connect()?;
         let mut client = Client::new(&deployment, 0)?;
         let mut definitions = self.list(&mut client)?;
-        definitions.retain(|it| self.collection.is_some() || !is_internal(it) && it.database != STAGING);
+        let is_from_waybill = client.is_waybill()?;
+        let is_own = |it: &mut Definition| if is_from_waybill { it.database == STAGING } else { is_internal(it) };
+        for skipped in definitions.extract_if(.., |it| self.collection.is_none() && is_own(it)) {
+            eprintln!("Skipping {}, which is the server's own.", skipped.namespace());
+        }
         ensure!(!definitions.is_empty() || self.db.is_none(), "there is no such database or collection");
 
         let usual = if is_stream { Format::Json } else { Format::Bson };
         let export = Export {
             args: &self,
+            is_from_waybill,
             format: self.format.or(name.as_ref().and_then(|name| name.format)).unwrap_or(usual),
             is_compressed: self.gzip || name.is_some_and(|name| name.is_compressed),
             progress: Progress::new(0, None),
@@ -80,7 +87,14 @@ impl ExportArgs {
             } else {
                 export.write_collection(client, definition)
             };
-            written.with_context(|| format!("cannot export {}", definition.namespace()))
+            match written {
+                // Ordinary roles may not read a collection named `system.`, and should still get the others.
+                Err(error) if !is_single && is_internal(definition) && code_of(&error) == Some(UNAUTHORIZED) => {
+                    export.problems.report(definition.namespace(), error);
+                    Ok(())
+                }
+                written => written.with_context(|| format!("cannot export {}", definition.namespace())),
+            }
         };
         let connect = |number| Client::new(&deployment, number);
         export.progress.show_during("Exporting", || share(&definitions, self.jobs, connect, work))?;
@@ -105,13 +119,13 @@ impl Export<'_> {
     fn write_collection(&self, client: &mut Client, definition: &Definition) -> Result<()> {
         let (directory, stem) = (self.args.out.join(&definition.database), stem_of(&definition.name));
         ensure!(!definition.database.contains(['/', '.']), "that is not a database's name");
-        fs::create_dir_all(&directory)?;
+        create_directory(&directory, 0o777)?;
         let path = |ending| directory.join(format!("{stem}{ending}{}", if self.is_compressed { ".gz" } else { "" }));
         if definition.kind != "view" {
             let ending = if self.format == Format::Bson { ".bson" } else { ".jsonl" };
             self.write_file(&path(ending), |output| self.write_documents(client, definition, output))?;
         }
-        match write_metadata(definition) {
+        match write_metadata(definition, self.is_from_waybill) {
             Ok(text) => self.write_file(&path(METADATA), |output| Ok(output.write_all(text.as_bytes())?))?,
             Err(problem) => self.problems.report(format_args!("the metadata of {}", definition.namespace()), problem),
         }
@@ -134,7 +148,11 @@ impl Export<'_> {
             }
             self.progress.add(1, document.as_bytes().len() as u64);
             Ok(())
-        })
+        })?;
+        // A collection that has been renamed since it was listed reads as empty.
+        let is_same = definition.look_up(client)?.is_some_and(|now| now.uuid == definition.uuid);
+        ensure!(is_same, "it was dropped or renamed during the export");
+        Ok(())
     }
 
     fn write_file(&self, path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
@@ -144,7 +162,8 @@ impl Export<'_> {
         let unfinished = path.with_file_name(format!(".{}.partial", bson::oid::ObjectId::new()));
         let mut file = File::create(&unfinished).with_context(|| format!("cannot create {}", path.display()))?;
         let written = self.write_stream(&mut file, fill).and_then(|()| Ok(file.sync_all()?));
-        written.and_then(|()| Ok(fs::rename(&unfinished, path)?)).inspect_err(|_| _ = fs::remove_file(&unfinished))
+        written.and_then(|()| Ok(fs::rename(&unfinished, path)?)).inspect_err(|_| _ = fs::remove_file(&unfinished))?;
+        sync_path_to(path)
     }
 
     fn write_stream(&self, output: &mut dyn Write, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {

@@ -1,16 +1,19 @@
 //! `waybill import`. Whatever is left out is reported with its position, and makes the command fail in the end.
+//!
+//! Invariant: nothing is dropped until every file is known to be readable, and its collection to be one that can be made.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use bson::Document;
+use anyhow::{Context, Result, ensure};
+use bson::{Document, RawDocument};
 
 use super::Problems;
-use super::layout::{Name, STANDARD_STREAM, find_metadata, is_internal, open, read_metadata};
+use super::layout::{Name, is_internal, open};
+use super::sources::{Choice, Source};
 use crate::client::{Batch, Client, InsertMode, Target, code_of};
-use crate::definition::{Definition, list_names};
+use crate::definition::{Definition, STAGING};
 use crate::json;
 use crate::local_path::local_path;
 use crate::progress::Progress;
@@ -54,12 +57,7 @@ pub struct ImportArgs {
     jobs: u16,
 }
 
-/// One collection's files.
-struct Source {
-    definition: Definition,
-    /// A view has only metadata.
-    data: Option<(PathBuf, Format)>,
-}
+const CHANGED: &str = "something else has changed it during the import";
 
 struct Import<'a> {
     args: &'a ImportArgs,
@@ -69,26 +67,17 @@ struct Import<'a> {
 
 impl ImportArgs {
     pub fn run(self) -> Result<()> {
-        let mut sources = if self.from.is_dir() { self.find_sources()? } else { vec![self.one_file()?] };
-        for Source { definition, .. } in sources.extract_if(.., |source| is_internal(&source.definition)) {
-            eprintln!("Skipping {}, which is MongoDB's own.", definition.namespace());
-        }
-        ensure!(!sources.is_empty(), "{} has nothing to import", self.from.display());
-        let plain_bytes = |(path, format): &(PathBuf, Format)| {
-            let is_plain = *format == Format::Bson && !Name::of(path)?.is_compressed;
+        let problems = Problems::default();
+        let mut sources = self.find_sources(&problems).context("nothing was changed")?;
+        let deployment = self.target.connect()?;
+        self.plan(&mut Client::new(&deployment, 0)?, &mut sources, &problems).context("nothing was changed")?;
+
+        let plain_bytes = |Source { path, format, .. }: &Source| {
+            let is_plain = *format == Some(Format::Bson) && !Name::of(path)?.is_compressed;
             is_plain.then_some(fs::metadata(path).ok()?.len())
         };
-        let bytes = sources.iter().flat_map(|source| &source.data).map(plain_bytes).sum::<Option<u64>>();
-        let import =
-            Import { args: &self, progress: Progress::new(bytes.unwrap_or(0), None), problems: Problems::default() };
-        if let Some(log) = ["oplog.bson", "oplog.bson.gz"].iter().map(|it| self.from.join(it)).find(|it| it.exists()) {
-            import.problems.report(log.display(), "Waybill cannot replay it; make the dump while nothing is writing");
-        }
-
-        let deployment = self.target.connect()?;
-        let mut client = Client::new(&deployment, 0)?;
-        let databases = BTreeSet::from_iter(sources.iter().map(|source| &source.definition.database));
-        databases.into_iter().try_for_each(|database| client.begin_changes(database)).context("nothing was changed")?;
+        let bytes = sources.iter().filter(|source| source.format.is_some()).map(plain_bytes).sum::<Option<u64>>();
+        let import = Import { args: &self, progress: Progress::new(bytes.unwrap_or(0), None), problems };
         let work = |client: &mut Client, source: &Source, failure: &Failure| {
             import
                 .load(client, source, failure)
@@ -100,69 +89,121 @@ impl ImportArgs {
         import.problems.verdict()
     }
 
-    fn one_file(&self) -> Result<Source> {
-        ensure!(self.from == *STANDARD_STREAM || self.from.exists(), "{} does not exist", self.from.display());
-        let name = Name::of(&self.from);
-        let format = self.format.or(name.as_ref().and_then(|name| name.format)).unwrap_or(Format::Json);
-        let mut definition = match &name {
-            Some(name) => describe(self.from.canonicalize()?.parent().unwrap_or(Path::new("")), name)?,
-            None if self.db.is_some() && self.collection.is_some() => Definition::default(),
-            None => bail!("say where the documents go, with --db and --collection"),
+    fn find_sources(&self, problems: &Problems) -> Result<Vec<Source>> {
+        let choice =
+            Choice { database: self.db.as_deref(), collection: self.collection.as_deref(), format: self.format };
+        let mut sources = if self.from.is_dir() {
+            Source::of_directory(&self.from, choice, problems)?
+        } else {
+            vec![Source::of_file(&self.from, choice)?]
         };
-        self.db.iter().for_each(|database| definition.database.clone_from(database));
-        self.collection.iter().for_each(|name| definition.name.clone_from(name));
-        Ok(Source { definition, data: Some((self.from.clone(), format)) })
-    }
-
-    fn find_sources(&self) -> Result<Vec<Source>> {
-        let mut sources = Vec::new();
-        for directory in entries(&self.from)?.iter().filter(|entry| entry.is_dir()) {
-            sources.extend(sources_in(directory)?);
+        for Source { definition, .. } in sources.extract_if(.., |source| source.is_mongodbs_own) {
+            eprintln!("Skipping {}, which is MongoDB's own.", definition.namespace());
         }
-        if sources.is_empty() {
-            sources = sources_in(&self.from.canonicalize()?)?;
-            for source in &mut sources {
-                self.db.iter().for_each(|database| source.definition.database.clone_from(database));
+        ensure!(!sources.is_empty(), "{} has nothing to import", self.from.display());
+        for source in &mut sources {
+            ensure!(source.definition.database != STAGING, "the database {STAGING} is only for restores");
+            if self.shard_key.is_some() && !source.definition.is_view() {
+                source.definition.shard_key.clone_from(&self.shard_key);
+            }
+            if self.drop {
+                source.check_readable()?;
             }
         }
-        let is_chosen = |choice: &Option<String>, name: &String| choice.as_ref().is_none_or(|choice| choice == name);
-        sources.retain(|Source { definition, .. }| {
-            is_chosen(&self.db, &definition.database) && is_chosen(&self.collection, &definition.name)
-        });
         Ok(sources)
     }
+
+    /// Leaves out what the server has no place for, and says where the rest will go.
+    fn plan(&self, client: &mut Client, sources: &mut Vec<Source>, problems: &Problems) -> Result<()> {
+        if !client.is_waybill()? {
+            for Source { definition, .. } in sources.extract_if(.., |source| is_internal(&source.definition)) {
+                problems.report(definition.namespace(), "MongoDB keeps that name for itself");
+            }
+        }
+        let databases = BTreeSet::from_iter(sources.iter().map(|source| &source.definition.database));
+        databases.into_iter().try_for_each(|database| client.begin_changes(database))?;
+        for Source { definition, path, .. } in sources {
+            let replaces = self.drop && definition.look_up(client)?.is_some();
+            if replaces && !definition.options.is_empty() {
+                let what = || format!("{} could be dropped, but not made again", definition.namespace());
+                try_options(client, definition).with_context(what)?;
+            }
+            eprintln!(
+                "{} {} {}",
+                path.display(),
+                if replaces { "replaces" } else { "goes into" },
+                definition.namespace()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Only the server knows which options it takes, so they are tried under another name.
+fn try_options(client: &mut Client, definition: &Definition) -> Result<()> {
+    let trial = Definition { name: format!("tmp.import.{}", bson::oid::ObjectId::new()), ..definition.clone() };
+    client.join_changes(&trial.database)?;
+    trial.create(client).and_then(|()| trial.drop(client))
 }
 
 impl Import<'_> {
     fn load(&self, client: &mut Client, source: &Source, failure: &Failure) -> Result<()> {
-        let shard_key = self.args.shard_key.clone().or(source.definition.shard_key.clone());
-        let definition = Definition { shard_key, ..source.definition.clone() };
+        let definition = &source.definition;
         client.join_changes(&definition.database)?;
         if self.args.drop {
             definition.drop(client)?;
         }
-        if !list_names(client, &definition.database)?.contains(&definition.name) {
-            // Without its options it would be another kind of collection, and answer differently.
-            if !self.attempt(&definition, "the whole collection", definition.create(client))? {
+        let found = definition.look_up(client)?;
+        let is_new = found.is_none();
+        let target = match found {
+            Some(found) if found.options == definition.options => found,
+            Some(found) if !found.is_view() && !definition.is_view() => {
+                if !definition.options.is_empty() {
+                    eprintln!("warning: {} exists already, and keeps its own options", definition.namespace());
+                }
+                found
+            }
+            Some(_) => {
+                self.problems.report(definition.namespace(), "something else has that name; give --drop to replace it");
                 return Ok(());
             }
-            // The key's own index comes first, lest sharding make one under another name, or without its lifetime.
-            let key = definition.shard_key.as_ref();
-            let key_of = |index: &bson::RawDocument| bson::Document::try_from(index.get_document("key").ok()?).ok();
-            for index in definition.secondary_indexes().filter(|index| key_of(index).as_ref() == key) {
-                definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
+            // Without its options it would be another kind of collection, and answer differently.
+            None if !self.attempt(definition, "the whole collection", definition.create(client))? => return Ok(()),
+            None => {
+                self.shard(client, definition)?;
+                definition.look_up(client)?.context(CHANGED)?
             }
-            self.attempt(&definition, "the shard key", definition.shard(client))?;
-        }
-        if let Some((path, format)) = &source.data {
-            self.load_documents(client, &definition, path, *format, failure)?;
+        };
+        let loaded = source.format.map(|format| self.load_documents(client, definition, &source.path, format, failure));
+        let loaded = loaded.transpose()?.unwrap_or(0);
+        // Others may be deleting from a collection that was there before.
+        if is_new && loaded > 0 && !target.has_expiry() {
+            let count = target.count(client)?;
+            ensure!(count >= loaded, "{CHANGED}: it has {count} of the {loaded} documents that were loaded");
         }
         // Indexes come last, so that nothing expires during the load.
+        let mut made = Vec::new();
         for index in definition.secondary_indexes() {
-            let what = format!("the index {}", index.get_str("name").unwrap_or_default());
-            self.attempt(&definition, &what, definition.create_index(client, index))?;
+            let name = index.get_str("name").ok();
+            let what = format!("the index {}", name.unwrap_or_default());
+            if self.attempt(definition, &what, definition.create_index(client, index))? {
+                made.extend(name);
+            }
+        }
+        let now = definition.look_up(client)?.filter(|now| now.uuid == target.uuid).context(CHANGED)?;
+        for name in made {
+            let is_there = now.indexes.iter().any(|index| index.get_str("name").ok() == Some(name));
+            ensure!(is_there, "{CHANGED}: it lacks the index {name}");
         }
         Ok(())
+    }
+
+    fn shard(&self, client: &mut Client, definition: &Definition) -> Result<()> {
+        // The key's own index comes first, lest sharding make one under another name, or without its lifetime.
+        for index in definition.secondary_indexes().filter(|index| key_of(index) == definition.shard_key) {
+            definition.create_index(client, index).or_else(|error| code_of(&error).map(drop).ok_or(error))?;
+        }
+        self.attempt(definition, "the shard key", definition.shard(client)).map(drop)
     }
 
     /// Says whether it succeeded. A refusal is reported, and any other error ends the import.
@@ -176,6 +217,7 @@ impl Import<'_> {
         }
     }
 
+    /// Returns how many were inserted.
     fn load_documents(
         &self,
         client: &mut Client,
@@ -183,7 +225,8 @@ impl Import<'_> {
         path: &Path,
         format: Format,
         failure: &Failure,
-    ) -> Result<()> {
+    ) -> Result<u64> {
+        let mut loaded = 0;
         let ordered = self.args.stop_on_error;
         let mode = InsertMode { ordered, validated: !self.args.bypass_document_validation, restores: false };
         let reject = |position: Position, problem: anyhow::Error| {
@@ -200,8 +243,9 @@ impl Import<'_> {
             let refusals = client.insert((&definition.database, &definition.name), &batch, mode);
             let refusals = refusals.with_context(|| format!("{}, from {first} on", path.display()))?;
             let stopped_at = refusals.first().filter(|_| ordered).map(|(place, _)| *place);
-            self.progress
-                .add(stopped_at.unwrap_or(positions.len().saturating_sub(refusals.len())) as u64, batch.bytes());
+            let inserted = stopped_at.unwrap_or(positions.len().saturating_sub(refusals.len())) as u64;
+            self.progress.add(inserted, batch.bytes());
+            loaded += inserted;
             refusals.into_iter().try_for_each(|(place, refusal)| {
                 reject(*positions.get(place).context("a malformed reply")?, refusal.into())
             })
@@ -219,7 +263,7 @@ impl Import<'_> {
                 Err(problem) => reject(position, problem)?,
             }
         }
-        send(pending)
+        send(pending).map(|()| loaded)
     }
 }
 
@@ -231,30 +275,6 @@ fn with_id(document: bson::RawDocumentBuf) -> bson::RawDocumentBuf {
     }
 }
 
-fn sources_in(directory: &Path) -> Result<Vec<Source>> {
-    let mut files: Vec<_> = entries(directory)?.into_iter().filter_map(|path| Some((Name::of(&path)?, path))).collect();
-    // mongodump's note of the server's version.
-    files.retain(|(name, path)| path.is_file() && (&name.stem[..], name.format) != ("prelude", Some(Format::Json)));
-    let has_data = |stem: &str| files.iter().any(|(name, _)| name.stem == stem && name.format.is_some());
-    let mut sources = Vec::new();
-    for (name, path) in files.iter().filter(|(name, _)| name.format.is_some() || !has_data(&name.stem)) {
-        let data = name.format.map(|format| (path.clone(), format));
-        sources.push(Source { definition: describe(directory, name)?, data });
-    }
-    Ok(sources)
-}
-
-fn describe(directory: &Path, name: &Name) -> Result<Definition> {
-    let database = directory.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let mut definition = Definition { database, name: name.collection(), ..Definition::default() };
-    if let Some(path) = find_metadata(directory, &name.stem) {
-        read_metadata(&path, &mut definition).with_context(|| format!("cannot read {}", path.display()))?;
-    }
-    Ok(definition)
-}
-
-fn entries(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut entries = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-    entries.sort();
-    Ok(entries)
+fn key_of(index: &RawDocument) -> Option<Document> {
+    index.get_document("key").ok()?.try_into().ok()
 }

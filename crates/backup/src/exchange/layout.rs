@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use bson::{Bson, doc};
+use anyhow::{Context, Result, anyhow};
+use bson::{Bson, RawDocumentBuf, doc};
 use flate2::bufread::MultiGzDecoder;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
@@ -16,6 +16,7 @@ use crate::{hex, json};
 pub(super) const METADATA: &str = ".metadata.json";
 pub(super) const STANDARD_STREAM: &str = "-";
 
+const IS_ORDINARY: &str = "isOrdinary";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~').remove(b' ');
 /// A longer name is cut to exactly this, which tells mongorestore to take it from the metadata.
 const STEM_BYTES_MAX: usize = 238;
@@ -38,6 +39,11 @@ impl Name {
         let endings = [(METADATA, None), (".bson", bson), (".json", json), (".jsonl", json), (".ndjson", json)];
         let (stem, format) = endings.iter().find_map(|(ending, format)| Some((name.strip_suffix(ending)?, *format)))?;
         Some(Self { stem: stem.to_owned(), format, is_compressed: name != whole })
+    }
+
+    /// No collection's name has a `$`, which marks the cut.
+    fn is_cut_short(&self) -> bool {
+        self.stem.len() == STEM_BYTES_MAX && self.stem.contains("%24")
     }
 
     pub(super) fn collection(&self) -> String {
@@ -69,12 +75,14 @@ pub(super) fn open(path: &Path) -> Result<Box<dyn BufRead>> {
     Ok(if is_compressed { Box::new(BufReader::new(MultiGzDecoder::new(input))) } else { Box::new(input) })
 }
 
-pub(super) fn find_metadata(directory: &Path, stem: &str) -> Option<PathBuf> {
-    ["", ".gz"].iter().map(|ending| directory.join(format!("{stem}{METADATA}{ending}"))).find(|path| path.exists())
+/// If there are two, the one that was written with this file.
+pub(super) fn find_metadata(directory: &Path, name: &Name) -> Option<PathBuf> {
+    let endings = if name.is_compressed { [".gz", ""] } else { ["", ".gz"] };
+    endings.iter().map(|ending| directory.join(format!("{}{METADATA}{ending}", name.stem))).find(|path| path.exists())
 }
 
-/// `shardKey` is our own addition, which mongorestore ignores.
-pub(super) fn write_metadata(definition: &Definition) -> Result<String> {
+/// `shardKey` and `isOrdinary` are our own additions, which mongorestore ignores.
+pub(super) fn write_metadata(definition: &Definition, is_from_waybill: bool) -> Result<String> {
     let indexes = definition.indexes.iter().map(|index| json::editable(index)).collect::<Result<Vec<_>>>()?;
     let mut metadata = doc! {
         "indexes": indexes,
@@ -84,27 +92,49 @@ pub(super) fn write_metadata(definition: &Definition) -> Result<String> {
     };
     metadata.extend(definition.uuid.iter().map(|uuid| ("uuid".to_owned(), Bson::from(hex(uuid)))));
     metadata.extend(definition.shard_key.iter().map(|key| ("shardKey".to_owned(), Bson::from(key))));
-    Ok(json::of(metadata).to_string())
+    if is_from_waybill && is_internal(definition) {
+        metadata.insert(IS_ORDINARY, true);
+    }
+    json::write(&RawDocumentBuf::try_from(&metadata)?).map_err(|_| anyhow!("JSON cannot hold it exactly"))
 }
 
-/// Fills in all but the database.
-pub(super) fn read_metadata(path: &Path, definition: &mut Definition) -> Result<()> {
+/// Fills in what the file's name does not say. Returns whether it holds a user's documents, whatever its name.
+pub(super) fn read_metadata(path: &Path, name: &Name, definition: &mut Definition) -> Result<bool> {
     let mut text = Vec::new();
     open(path)?.read_to_end(&mut text)?;
     if text.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let metadata = json::to_document(json::parse(&text)?)?;
-    metadata.get_str("collectionName").into_iter().for_each(|name| name.clone_into(&mut definition.name));
-    definition.kind = metadata.get_str("type").unwrap_or_default().to_owned();
-    definition.options = (&metadata.get_document("options").cloned().unwrap_or_default()).try_into()?;
-    definition.shard_key = metadata.get_document("shardKey").ok().cloned();
-    let indexes = metadata.get_array("indexes").into_iter().flatten().map(|index| index.as_document()?.try_into().ok());
-    definition.indexes = indexes.collect::<Option<_>>().context("an index is not a document")?;
-    Ok(())
+    if name.is_cut_short() {
+        metadata.get_str("collectionName")?.clone_into(&mut definition.name);
+    }
+    let has = |field| metadata.get(field).is_some_and(|value| *value != Bson::Null);
+    definition.kind = metadata.get_str("type").unwrap_or("collection").to_owned();
+    if has("options") {
+        definition.options = metadata.get_document("options")?.try_into()?;
+    }
+    definition.shard_key = has("shardKey").then(|| metadata.get_document("shardKey").cloned()).transpose()?;
+    if has("indexes") {
+        let indexes = metadata.get_array("indexes")?.iter().map(|index| index.as_document()?.try_into().ok());
+        definition.indexes = indexes.collect::<Option<_>>().context("an index is not a document")?;
+    }
+    Ok(metadata.get_bool(IS_ORDINARY).unwrap_or(false))
 }
 
-/// MongoDB's users, sessions, views and log, which are not data.
+/// Whether it is mongodump's note of the server's version, and not a collection of that name.
+pub(super) fn is_prelude(path: &Path) -> bool {
+    let is_note = || {
+        let mut text = Vec::new();
+        open(path)?.take(1 << 16).read_to_end(&mut text)?;
+        let note = json::parse(&text)?;
+        anyhow::Ok(note.get("ServerVersion").is_some() && note.get("_id").is_none())
+    };
+    path.file_name().is_some_and(|name| name == "prelude.json" || name == "prelude.json.gz")
+        && is_note().unwrap_or(false)
+}
+
+/// MongoDB's users, sessions, views and log, which are not data. In Waybill these names are like any other.
 pub(super) fn is_internal(definition: &Definition) -> bool {
     matches!(&definition.database[..], "config" | "local") || definition.name.starts_with("system.")
 }

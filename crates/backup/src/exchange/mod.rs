@@ -3,6 +3,7 @@
 mod export;
 mod import;
 mod layout;
+mod sources;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
