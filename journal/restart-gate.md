@@ -10,8 +10,8 @@ These choices were made while building it.
 - *The same member, not a new one.* Rejoining under a new ID by a change of membership needs a working primary, which a
   group lacks after a power loss. A floor needs only answers. A member known to have lost its disk does not vote at all
   until it reaches its floor; one that merely has no mark votes for any candidate that reaches it.
-- *The mark is written with one `pwrite`* to tmpfs, where a mapping was planned. It needs no unsafe code, and a kill
-  cannot tear it.
+- *The mark is stored through a mapping* of a file on tmpfs. One `pwrite` needed no unsafe code, but left no way to tell
+  [a mark that had been put back](bug-old_disk_restored_with_its_mark.md).
 - *Forming a group* only makes an empty disk count as unmarked instead of lost. The founders still ask each other, so
   the flag does no harm if it is left on and one disk is emptied.
 - *Incarnations are learnt by a nonce.* They are random and have no order, so believing the latest one seen would let a

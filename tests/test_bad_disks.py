@@ -55,11 +55,12 @@ def await_waiting_for(cluster, member, words):
     eventually(lambda: words in (cluster.process(member["name"])["waiting_for"] or ""), f"it says {words!r}")
 
 
-def put_an_old_disk_beside_a_laggard(cluster, pallets, copy, keep_mark, write_and_kill=None):
+def put_an_old_disk_beside_a_laggard(cluster, pallets, copy, mark, write_and_kill=None):
     """Leaves pallet 1, or other writes, acknowledged and held only by the member that is returned first, which is down."""
     holder, old, laggard = roles(cluster)
     kill(cluster, old)
     shutil.copytree(old["data_dir"], copy)
+    old_mark = Path(old["mark_file"]).read_bytes()
     start(cluster, old)
     kill(cluster, laggard)
     if write_and_kill:
@@ -71,16 +72,20 @@ def put_an_old_disk_beside_a_laggard(cluster, pallets, copy, keep_mark, write_an
     kill(cluster, old)
     shutil.rmtree(old["data_dir"])
     shutil.copytree(copy, old["data_dir"])
-    if not keep_mark:
+    if mark == "gone":
         os.remove(old["mark_file"])
+    elif mark == "restored":
+        Path(old["mark_file"]).write_bytes(old_mark)
     cluster.run("start", old["name"])
     cluster.run("start", laggard["name"])
     return holder, old
 
 
-@pytest.mark.parametrize(("keep_mark", "why"), [(True, "older than its last sync"), (False, "no mark")])
-def test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write(own, pallets, tmp_path, keep_mark, why):
-    holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", keep_mark)
+@pytest.mark.parametrize(
+    ("mark", "why"), [("kept", "older than its last sync"), ("gone", "no mark"), ("restored", "no mark")]
+)
+def test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write(own, pallets, tmp_path, mark, why):
+    holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", mark)
     await_waiting_for(own, old, why)
     with pytest.raises(PyMongoError) as unanswered, pymongo.timeout(5):
         pallets.find_one(1)
@@ -91,7 +96,7 @@ def test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write(own, p
 
 
 def test_vouching_for_an_old_disk_gives_up_the_write_as_it_warns(own, pallets, tmp_path):
-    holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", keep_mark=True)
+    holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", mark="kept")
     await_waiting_for(own, old, "vouch")
     own.run("vouch", old["name"], "--accept-data-loss")
     own.primary("g0")
@@ -146,7 +151,7 @@ def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_
                     for pid in others:
                         os.kill(pid, signal.SIGCONT)
 
-        holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", True, write_and_kill)
+        holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", "kept", write_and_kill)
         await_waiting_for(own, old, "vouch")
         own.run("vouch", old["name"], "--accept-data-loss")
         own.primary("g0")

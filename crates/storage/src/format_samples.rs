@@ -2,6 +2,7 @@
 
 use waybill_protocol::{LogIndex, Term, Timestamp};
 
+use crate::fs::{Seal, encode_mark};
 use crate::log::FrameBuilder;
 use crate::{Batch, IndexEntry, LogPosition, Mark, Mutation, Table, VersionKind, version_key};
 
@@ -17,7 +18,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
     vec![
         ("log entry", entry.to_vec()),
         ("log frame", frame.finish(1, 2)),
-        ("mark", crate::fs::encode_mark(Mark { token: 1, syncs: 2 }).into()),
+        ("mark", encode_mark(Mark { token: 1, syncs: 2 }, Seal { inode: 3, changed_at_ns: 4 }).into()),
         ("whole version's key", version_key(b"id", time, VersionKind::Whole)),
         ("delta's key", version_key(b"id", time, VersionKind::Delta)),
         ("deleted version's key", version_key(b"id", time, VersionKind::Deleted)),

@@ -4,10 +4,10 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-/// Holds one `Mark`. It must outlive the process, and must never go back to an earlier value: losing it is safe, as a
-/// reboot does, but restoring it is not.
+/// Holds one `Mark`. It must outlive the process, and must never go back to an earlier value. Losing it is safe, as a
+/// reboot does, so one that has been restored must count as lost.
 pub trait MarkFile {
-    /// `None` if absent or unreadable.
+    /// `None` if absent, unreadable or restored.
     fn load(&self) -> Option<Mark>;
 
     /// Called after every sync, so it must be cheap. `None` erases the mark.

@@ -2,7 +2,10 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -250,6 +253,40 @@ fn real_files_hold_a_log_and_a_mark() {
     for value in [Some(Mark { token: 1, syncs: 2 }), None] {
         mark().store(value).unwrap();
         assert_eq!(mark().load(), value);
+    }
+}
+
+#[test]
+fn a_mark_that_has_been_put_back_is_no_mark() {
+    let ways: [fn(&Path, &Path); 4] = [
+        |copy, path| _ = fs::copy(copy, path).unwrap(),
+        |copy, path| fs::rename(copy, path).unwrap(),
+        |copy, path| fs::remove_file(path).and_then(|()| fs::hard_link(copy, path)).unwrap(),
+        |copy, path| {
+            let (file, then) = (File::options().write(true).open(path).unwrap(), fs::metadata(copy).unwrap());
+            file.write_all_at(&fs::read(copy).unwrap(), 0).unwrap();
+            file.set_modified(then.modified().unwrap()).unwrap();
+        },
+    ];
+    let mark = |syncs| Some(Mark { token: 1, syncs });
+    for (way, put_back) in ways.into_iter().enumerate() {
+        for is_moved_aside in [false, true] {
+            let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+            let [path, copy] = ["mark", "copy"].map(|name| directory.path().join(name));
+            let open = || TmpfsMark::open(&path).unwrap();
+            open().store(mark(1)).unwrap();
+            if is_moved_aside { fs::rename(&path, &copy) } else { fs::copy(&path, &copy).map(drop) }.unwrap();
+            open().store(mark(1 << 40)).unwrap();
+            assert_eq!(open().load(), mark(1 << 40));
+
+            put_back(&copy, &path);
+            let mut running = open();
+            assert_eq!(running.load(), None, "way {way}");
+            fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
+            running.store(mark(3)).unwrap();
+            drop(running);
+            assert_eq!(open().load(), mark(3), "way {way}");
+        }
     }
 }
 

@@ -1,11 +1,15 @@
 //! The log's files and the mark on a real file system. This is the only module here that does I/O.
 
+mod mark;
+
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use crate::{FileNumber, LogFiles, Mark, MarkFile};
+pub use self::mark::TmpfsMark;
+pub(crate) use self::mark::{Seal, encode_mark};
+use crate::{FileNumber, LogFiles};
 
 /// `LogFiles` in a directory. Open it twice: once for the node, and once for the thread that writes.
 #[derive(Debug)]
@@ -110,63 +114,6 @@ impl LogFiles for LogDirectory {
             result => result,
         }
     }
-}
-
-/// A `MarkFile` at a path that should be on tmpfs, such as under `/dev/shm`, and must be outside the data directory.
-///
-/// A mark is one small write within one page, so killing the process cannot tear it.
-#[derive(Debug)]
-pub struct TmpfsMark {
-    file: File,
-}
-
-/// In every format, the first four bytes are the version and the last four a checksum of the rest.
-const MARK_FORMAT: u32 = 2;
-const MARK_BYTES: usize = 24;
-
-impl TmpfsMark {
-    /// Creates the file and its directory if need be.
-    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        if let Some(parent) = path.as_ref().parent() {
-            fs::create_dir_all(parent)?;
-        }
-        let file = open_for_writing(path.as_ref())?;
-        let bytes = fs::read(&path)?;
-        let intact = bytes.split_last_chunk().filter(|(rest, sum)| crc32c::crc32c(rest) == u32::from_le_bytes(**sum));
-        match intact.and_then(|(rest, _)| rest.first_chunk()).map(|version| u32::from_le_bytes(*version)) {
-            Some(version) if version != MARK_FORMAT => {
-                Err(io::Error::other(waybill_protocol::unknown_format(path.as_ref().display(), version, MARK_FORMAT)))
-            }
-            _ => Ok(Self { file }),
-        }
-    }
-}
-
-impl MarkFile for TmpfsMark {
-    fn load(&self) -> Option<Mark> {
-        let mut bytes = [0; MARK_BYTES];
-        self.file.read_exact_at(&mut bytes, 0).ok()?;
-        let token = u64::from_le_bytes(*bytes[4..].first_chunk()?);
-        let mark = Mark { token, syncs: u64::from_le_bytes(*bytes[12..].first_chunk()?) };
-        (encode_mark(mark) == bytes).then_some(mark)
-    }
-
-    fn store(&mut self, mark: Option<Mark>) -> io::Result<()> {
-        match mark {
-            Some(mark) => self.file.write_all_at(&encode_mark(mark), 0),
-            None => self.file.set_len(0),
-        }
-    }
-}
-
-pub(crate) fn encode_mark(mark: Mark) -> [u8; MARK_BYTES] {
-    let mut bytes = [0; MARK_BYTES];
-    bytes[..4].copy_from_slice(&MARK_FORMAT.to_le_bytes());
-    bytes[4..12].copy_from_slice(&mark.token.to_le_bytes());
-    bytes[12..20].copy_from_slice(&mark.syncs.to_le_bytes());
-    let checksum = crc32c::crc32c(&bytes[..20]);
-    bytes[20..].copy_from_slice(&checksum.to_le_bytes());
-    bytes
 }
 
 fn open_for_writing(path: &Path) -> io::Result<File> {

@@ -1,0 +1,35 @@
+# An old disk that came back with its old mark voted at once
+
+**How it showed.** A backup's data directory and mark were both put back to earlier copies, while the primary was down and the
+third member lagged. The two elected each other without acknowledged writes.
+
+**The cause.** The mark was an ordinary file, and whatever can restore a data directory can restore a file.
+
+**The fix** is in `crates/storage/src/fs/mark.rs`. Each mark names its file's inode, and the time at which the kernel last saw that
+inode change. Any way of putting a file back sets that time to the present, and no call sets it back. The node stores marks
+through a mapping, which leaves it alone. Only equality is tested, so the clock need not be right. A mark that does not match its
+file counts as none, and the member waits for both of its peers, as after a reboot.
+
+Keeping the mark somewhere else, such as in System V memory, would only hide it from the tools that we thought of. Trusting no
+mark would stop a group whenever one process was killed while another member was away, and would not cure what follows.
+
+**Test.** `a_mark_that_has_been_put_back_is_no_mark`, and the case `restored` of
+`test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write`.
+
+**The cost.** The mark's format is 3. An `fstat` after each sync takes the place of a `pwrite`, and a start without a mark takes 20 ms
+more. Changing the file's owner, mode or name costs what a reboot does, and truncating it kills a running node. Speed was not measured.
+
+## A machine restored with its memory: no fix exists
+
+Take members A, B and C, with C behind, and a snapshot of B's whole machine at some moment.
+
+1. A dies at that moment, and B is paused for a while. B and C must elect a primary and serve: that is promise 5.
+2. A and B go on, and acknowledge a write while C is slow: a majority has it, so they must. Then A dies, and B is put back.
+
+Every byte of B and C is the same in both stories, the kernel's and the clocks' included, and so is every message that they will ever
+get. So they do the same in both, and either stop in the first or lose the write in the second. The only ways out are to
+acknowledge nothing until all three have it, or to elect nobody until all three answer, and each ends service when any one member
+fails. A counter outside the snapshot would tell the stories apart, but that is a fourth machine, or hardware that we cannot assume.
+
+If B's process was not running in the snapshot, the first story is a killed process that is started again, and the same holds unless no
+mark is ever trusted. That case is left open by choice: closing it would cost the availability above, and running processes would still lose writes.
