@@ -5,9 +5,9 @@
 **The cause.** RocksDB's reader looks at a record's type before its checksum. It takes a type of 5 for a recycled
 write-ahead log's, skips nothing, and reads the same record again.
 
-**The fix.** `crates/rocks/src/manifest.rs` walks the MANIFEST's record headers before RocksDB is given a store, or a peer's copy of one. An
-unknown type is damage, so the member resyncs, or asks another donor.
+**The fix.** `crates/rocks/src/manifest.rs` walks the MANIFEST's record headers before RocksDB is given a store, or a peer's copy of one. A
+recycled type is damage, so the member resyncs, or asks another donor. Nothing else is judged there, so a torn last record is tolerated as before.
 
-**Test.** `a_manifest_that_rocksdb_would_read_for_ever_is_damage`.
+**Test.** `a_manifest_that_rocksdb_would_read_for_ever_is_damage_and_a_torn_one_is_not`.
 
 **The cost.** The MANIFEST is read once more at each start. That was not measured.

@@ -12,8 +12,8 @@ use crate::io_error;
 // A MANIFEST is blocks of records, each `checksum u32 | length u16 | type u8 | payload`.
 const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
-/// A whole record, and the first, middle and last part of one. The types above are for write-ahead logs.
-const TYPE_MAX: u8 = 4;
+/// Only a write-ahead log in a reused file has these.
+const RECYCLED_TYPES: [u8; 6] = [5, 6, 7, 8, 11, 131];
 
 pub(crate) fn check(store: &Path) -> Result<(), StoreError> {
     let damaged = |why: String| StoreError::Damaged(format!("{}: {why}", store.display()));
@@ -30,21 +30,21 @@ pub(crate) fn check(store: &Path) -> Result<(), StoreError> {
         return if is_new { Ok(()) } else { Err(damaged(format!("it has table files, and no {CURRENT}"))) };
     }
     let name = String::from_utf8_lossy(&read(CURRENT)?).trim_end().to_owned();
-    if !read(&name)?.chunks(BLOCK_BYTES).all(has_only_known_types) {
-        return Err(damaged(format!("{name} has a record of an unknown type")));
+    if read(&name)?.chunks(BLOCK_BYTES).any(has_recycled_record) {
+        return Err(damaged(format!("{name} has a record of a write-ahead log's type")));
     }
     Ok(())
 }
 
-/// RocksDB looks at a record's type before its checksum, and reads one of a write-ahead log's again for ever.
-fn has_only_known_types(mut block: &[u8]) -> bool {
+/// RocksDB looks for these types before it tests a length or a checksum, and reads such a record again for ever. All
+/// else is left to it, since it tolerates the torn last record that a power loss may leave on every member at once.
+fn has_recycled_record(mut block: &[u8]) -> bool {
     while let Some((&[.., low, high, kind], rest)) = block.split_first_chunk::<HEADER_BYTES>() {
         let length = u16::from_le_bytes([low, high]).into();
-        match (kind, rest.get(length..)) {
-            (0, _) if length == 0 => break,
-            (..=TYPE_MAX, rest) => block = rest.unwrap_or_default(),
-            _ => return false,
+        if RECYCLED_TYPES.contains(&kind) {
+            return true;
         }
+        block = rest.get(length..).filter(|_| (kind, length) != (0, 0)).unwrap_or_default();
     }
-    true
+    false
 }

@@ -440,18 +440,21 @@ fn a_store_too_damaged_to_open_is_kept_until_the_damage_passes_or_a_copy_replace
 }
 
 #[test]
-fn a_manifest_that_rocksdb_would_read_for_ever_is_damage() {
-    let directory = tempfile::tempdir().unwrap();
-    drop(open(directory.path()));
-    let live = directory.path().join("live");
-    let manifest = live.join(std::fs::read_to_string(live.join("CURRENT")).unwrap().trim_end());
-    let mut bytes = std::fs::read(&manifest).unwrap();
-    let second_record = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]]));
-    bytes[second_record + 6] ^= 4;
-    std::fs::write(&manifest, bytes).unwrap();
-    let opening = std::thread::spawn(move || open(directory.path()).applied());
+fn a_manifest_that_rocksdb_would_read_for_ever_is_damage_and_a_torn_one_is_not() {
+    let opening = std::thread::spawn(|| {
+        (0..=u8::MAX).filter(|kind| *kind < 16 || (128..136).contains(kind) || *kind == u8::MAX).for_each(|kind| {
+            let directory = tempfile::tempdir().unwrap();
+            drop(open(directory.path()));
+            let live = directory.path().join("live");
+            let manifest = live.join(std::fs::read_to_string(live.join("CURRENT")).unwrap().trim_end());
+            let torn_record = vec![1, 2, 3, 4, 200, 0, kind, 5, 6, 7, 8, 9];
+            std::fs::write(&manifest, [std::fs::read(&manifest).unwrap(), torn_record].concat()).unwrap();
+            let is_damaged = matches!(open(directory.path()).applied(), Err(StoreError::Damaged(_)));
+            assert_eq!(is_damaged, matches!(kind, 5..=8 | 11 | 131), "type {kind}");
+        })
+    });
     eventually(|| opening.is_finished().then_some(()));
-    assert!(matches!(opening.join().unwrap(), Err(StoreError::Damaged(_))));
+    opening.join().unwrap();
 }
 
 /// A small file system, which only root can make.
