@@ -64,6 +64,7 @@ fn add_local(dir: &Path, target: &Target) -> anyhow::Result<String> {
     let group = layout.forming.unwrap_or(GroupId(layout.groups + layout.added));
     if layout.forming.replace(group).is_none() {
         layout.added += 1;
+        layout.unformed.push(group);
         layout.check()?;
         layout.save()?;
     }
@@ -83,6 +84,7 @@ fn add_local(dir: &Path, target: &Target) -> anyhow::Result<String> {
         ensure!(began.elapsed() < FORMING_TIME_MAX, "{name} has not formed: {}", status.complaint());
         std::thread::sleep(CHECK_EVERY);
     }
+    layout.note_formed(|formed| formed == group)?;
     target.run(doc! { "addShard": format!("{name}/{}", layout.member_addresses(group).join(",")) })?;
     layout.forming = None;
     layout.save()?;

@@ -41,6 +41,9 @@ pub(crate) struct Layout {
     pub added: u32,
     /// The last group added, until the catalog has it.
     pub forming: Option<GroupId>,
+    /// Those that have not yet been seen with a primary. No router has been told of them, so they have nothing to lose.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unformed: Vec<GroupId>,
     #[serde(default)]
     pub removed: Vec<GroupId>,
     pub routers: u16,
@@ -58,6 +61,9 @@ pub(crate) struct Layout {
 pub(crate) struct Replacement {
     pub group: GroupId,
     pub member: MemberId,
+    /// The newcomer has not yet been seen to catch up, so the group may still need the node that it replaces.
+    #[serde(default)]
+    pub unfinished: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -157,10 +163,15 @@ impl Layout {
         (0..self.groups + self.added).map(GroupId).filter(move |group| !removed.contains(group))
     }
 
-    /// A group that is being added has no data to lose until it has formed, which takes all its members.
     pub(crate) fn start_for(&self, process: &Process) -> Start {
-        let is_new = self.forming.is_some() && process.group() == self.forming && !self.data_dir(process).exists();
-        if is_new { Start::First } else { Start::Again }
+        let is_new = process.group().is_some_and(|group| self.unformed.contains(&group));
+        if is_new && self.predecessor(process).is_none() { Start::First } else { Start::Again }
+    }
+
+    /// To be called before any router hears of these groups. From then on an empty disk in them is a lost one.
+    pub(crate) fn note_formed(&mut self, is_formed: impl Fn(GroupId) -> bool) -> anyhow::Result<()> {
+        self.unformed.retain(|group| !is_formed(*group));
+        self.save()
     }
 
     pub(crate) fn processes(&self) -> Vec<Process> {
@@ -191,7 +202,7 @@ impl Layout {
 
     /// A group's names go on from d, and then from 27. Addresses are taken from the far end of the cluster's own.
     pub(crate) fn newcomers(&self) -> impl Iterator<Item = Process> {
-        self.replacements.iter().enumerate().map(|(place, &Replacement { group, member })| {
+        self.replacements.iter().enumerate().map(|(place, &Replacement { group, member, .. })| {
             let number = 3 + self.replacements[..place].iter().filter(|earlier| earlier.group == group).count();
             let suffix = ('a'..='z').nth(number).map_or_else(|| (number + 1).to_string(), String::from);
             Process {
@@ -200,6 +211,21 @@ impl Layout {
                 kind: Kind::Node { group, member },
             }
         })
+    }
+
+    /// Each old node and its newcomer.
+    pub(crate) fn unfinished_replacements(&self) -> Vec<(Process, Process)> {
+        let newcomers = self.newcomers().zip(&self.replacements).filter(|(_, replacement)| replacement.unfinished);
+        newcomers.filter_map(|(new, _)| Some((self.predecessor(&new)?, new))).collect()
+    }
+
+    /// This member has caught up, so none of those before it is needed any more.
+    pub(crate) fn finish_replacing(&mut self, new: &Process) -> anyhow::Result<()> {
+        let count = self.newcomers().position(|one| one.name == new.name).map_or(0, |place| place + 1);
+        for replacement in &mut self.replacements[..count] {
+            replacement.unfinished &= new.kind != Kind::Node { group: replacement.group, member: replacement.member };
+        }
+        self.save()
     }
 
     /// The node that this one replaced.
@@ -310,6 +336,7 @@ mod tests {
             groups,
             added: 0,
             forming: None,
+            unformed: Vec::new(),
             removed: Vec::new(),
             routers,
             settings: toml::Table::new(),

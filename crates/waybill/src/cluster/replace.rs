@@ -41,9 +41,22 @@ pub(crate) fn run(dir: &std::path::Path, name: &str) -> anyhow::Result<()> {
     }
     // It stops by itself on hearing the news, but it may be paused or cut off.
     launch::stop(&layout, std::slice::from_ref(&old))?;
+    let _lock = Layout::lock(dir)?;
+    Layout::load(dir)?.finish_replacing(&new)?;
     let old_data = layout.data_dir(&old);
     eprintln!("{} has replaced {name}, and has caught up. {} may be deleted.", new.name, old_data.display());
     println!("{}", new.name);
+    Ok(())
+}
+
+/// For replacements that have carried on by themselves.
+pub(super) fn finish_those_caught_up(layout: &mut Layout) -> anyhow::Result<()> {
+    for (old, new) in layout.unfinished_replacements() {
+        if ProcessStatus::ask(layout, new.clone()).is_healthy() {
+            launch::stop(layout, &[old])?;
+            layout.finish_replacing(&new)?;
+        }
+    }
     Ok(())
 }
 
@@ -58,7 +71,7 @@ fn begin(dir: &std::path::Path, name: &str) -> anyhow::Result<(Layout, Process, 
     let holder = |layout: &Layout| layout.members(group)[member.0 as usize - 1].clone();
     if holder(&layout).name == name {
         check_majority(&layout, &old)?;
-        layout.replacements.push(Replacement { group, member });
+        layout.replacements.push(Replacement { group, member, unfinished: true });
         layout.check()?;
         layout.save()?;
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use ureq::tls::{Certificate, ClientCert, PrivateKey, TlsConfig};
+use waybill_protocol::GroupId;
 use waybill_server::{GroupName, NodeState, NodeStatus, RouterStatus};
 
 use super::layout::{Kind, Layout, Process};
@@ -58,6 +59,10 @@ impl ClusterStatus {
             asked.collect::<Vec<_>>().into_iter().map(|answer| answer.join().expect("asking cannot panic")).collect()
         });
         Self { uri: layout.uri(), processes }
+    }
+
+    pub(crate) fn has_primary(&self, group: GroupId) -> bool {
+        self.processes.iter().any(|one| one.is_primary() && one.process.group() == Some(group))
     }
 
     pub(crate) fn table(&self) -> String {

@@ -1,7 +1,7 @@
 //! `waybill cluster up`.
 //!
-//! Groups are formed only by the start that creates the cluster's own file. After that an empty data directory means
-//! a lost disk, and treating it as new would let a node vote that has forgotten what it acknowledged.
+//! The cluster's own file lists the groups that have still to form. In any other an empty data directory means a lost
+//! disk, and treating it as new would let a node vote that has forgotten what it acknowledged.
 
 use std::fs::File;
 use std::net::{Ipv4Addr, TcpListener};
@@ -18,10 +18,9 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use waybill_protocol::GroupId;
 use waybill_server::{GroupName, Setting, Settings};
 
-use super::launch::Start;
 use super::layout::{FORMAT, Layout, Process};
 use super::status::{ClusterStatus, ProcessStatus};
-use super::{launch, register};
+use super::{launch, register, replace};
 
 const DEFAULT_PORT: u16 = 27017;
 
@@ -110,32 +109,56 @@ pub(crate) fn bring_up(args: &Args, interrupted: &AtomicBool) -> anyhow::Result<
     layout.save()?;
     super::marks::tidy(&layout);
 
-    let stopped: Vec<_> = layout.processes().into_iter().filter(|one| launch::pid(&layout, one).is_none()).collect();
-    let start = |process| if is_new { Start::First } else { layout.start_for(process) };
-    let serve = || {
-        let children =
-            stopped.iter().map(|process| Ok((process.clone(), launch::start(&layout, process, start(process))?)));
-        let children = children.collect::<anyhow::Result<Vec<_>>>()?;
+    let is_stopped = |process: &Process| launch::pid(&layout, process).is_none();
+    let stopped: Vec<_> = layout.processes().into_iter().filter(is_stopped).collect();
+    // After a reboot the others wait for a node that is being replaced, unless they have accepted its successor.
+    let leaving: Vec<_> = layout.unfinished_replacements().into_iter().map(|(old, _)| old).filter(is_stopped).collect();
+    let (nodes, routers): (Vec<_>, Vec<_>) = stopped.iter().cloned().partition(|process| process.group().is_some());
+
+    let (mut children, mut may_hold_writes) = (Vec::new(), !is_new);
+    let mut serve = || {
+        start_all(&layout, &leaving)?;
+        children.extend(start_all(&layout, &nodes)?);
+        if is_new {
+            wait_until_formed(&layout, interrupted)?;
+            layout.note_formed(|_| true)?;
+        }
+        // Clients may be waiting for the routers, whose ports are known in advance.
+        may_hold_writes = true;
+        children.extend(start_all(&layout, &routers)?);
         wait_until_serving(&layout, interrupted)?;
-        anyhow::Ok((register::groups(&layout)?, children))
+        layout.note_formed(|_| true)?;
+        register::groups(&layout)
     };
-    match serve() {
-        Ok((removed, mut children)) => {
-            children.retain(|(process, _): &(Process, Child)| {
-                process.group().is_none_or(|group| !removed.contains(&group))
-            });
+    let error = match serve() {
+        Ok(removed) => {
+            children.retain(|(process, _)| process.group().is_none_or(|group| !removed.contains(&group)));
             layout.forming = None;
             super::groups::retire(&mut layout, &removed)?;
-            Ok((layout, children))
+            replace::finish_those_caught_up(&mut layout)?;
+            return Ok((layout, children));
         }
-        // Nobody was given the address, so nothing is lost, and the next start can be a first start too.
-        Err(error) if is_new => launch::stop(&layout, &stopped).and_then(|()| layout.erase()).and(Err(error)),
-        // The operator may want to look at groups that are waiting, or vouch for a member.
-        Err(error) if error.is::<NotServing>() => {
-            Err(error.context("the cluster was left running, but is not serving"))
-        }
-        Err(error) => launch::stop(&layout, &stopped).and(Err(error)),
+        Err(error) => error,
+    };
+    // The operator may want to look at groups that are waiting, or vouch for a member.
+    if error.is::<NotServing>() && !is_new {
+        return Err(error.context("the cluster was left running, but is not serving"));
     }
+    launch::stop(&layout, &[stopped, leaving].concat())?;
+    if !may_hold_writes {
+        // The next start can then be of any shape.
+        layout.erase()?;
+    } else if is_new {
+        return Err(
+            error.context("the first start failed; its data has been kept, so repeat this command to finish it")
+        );
+    }
+    Err(error)
+}
+
+fn start_all(layout: &Layout, processes: &[Process]) -> anyhow::Result<Vec<(Process, Child)>> {
+    let start = |process: &Process| Ok((process.clone(), launch::start(layout, process, layout.start_for(process))?));
+    processes.iter().map(start).collect()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -150,7 +173,7 @@ fn claim_port(port: u16) -> anyhow::Result<UnixListener> {
 }
 
 fn plan(args: &Args) -> anyhow::Result<Layout> {
-    let layout = Layout {
+    let mut layout = Layout {
         dir: std::path::absolute(&args.dir)?,
         format: FORMAT,
         name: format!("local-{:016x}", getrandom::u64()?),
@@ -158,6 +181,7 @@ fn plan(args: &Args) -> anyhow::Result<Layout> {
         groups: args.groups.unwrap_or(3),
         added: 0,
         forming: None,
+        unformed: Vec::new(),
         removed: Vec::new(),
         routers: args.routers.unwrap_or(2),
         zones: args.zones,
@@ -165,6 +189,7 @@ fn plan(args: &Args) -> anyhow::Result<Layout> {
         settings: toml::Table::new(),
     };
     layout.check()?;
+    layout.unformed = layout.data_groups().chain([GroupId::CATALOG]).collect();
     if let Some(used) = layout.processes().iter().map(|process| layout.data_dir(process)).find(|dir| dir.exists()) {
         bail!(
             "{} exists, but {} does not; restore that file, or use an empty --dir",
@@ -196,23 +221,38 @@ fn reload(args: &Args) -> anyhow::Result<Layout> {
     Ok(layout)
 }
 
+fn check_running<'a>(layout: &Layout, mut processes: impl Iterator<Item = &'a ProcessStatus>) -> anyhow::Result<()> {
+    match processes.find(|process| process.pid.is_none()) {
+        Some(gone) => bail!(launch::last_words(layout, &gone.process)),
+        None => Ok(()),
+    }
+}
+
+fn wait_until_formed(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let status = ClusterStatus::gather(layout);
+        check_running(layout, status.processes.iter().filter(|one| one.node().is_some()))?;
+        let Some(&group) = layout.unformed.iter().find(|group| !status.has_primary(**group)) else { return Ok(()) };
+        ensure!(started.elapsed() < SERVING_TIME_MAX, "{} has not formed.\n{}", GroupName(group), status.table());
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+        std::thread::sleep(CHECK_EVERY);
+    }
+}
+
 fn wait_until_serving(layout: &Layout, interrupted: &AtomicBool) -> anyhow::Result<()> {
     let started = Instant::now();
     let (mut serving_since, mut removed) = (None, None::<Vec<GroupId>>);
     loop {
         let status = ClusterStatus::gather(layout);
-        if let Some(gone) = status.processes.iter().find(|process| process.pid.is_none()) {
-            bail!(launch::last_words(layout, &gone.process));
-        }
-        let has_primary =
-            |group| status.processes.iter().any(|one| one.is_primary() && one.process.group() == Some(group));
+        check_running(layout, status.processes.iter())?;
         // One that was removed with `removeShard` alone is still in the layout, and its data may have been deleted.
-        if has_primary(GroupId::CATALOG) && started.elapsed() > STRAGGLER_TIME_MAX && removed.is_none() {
+        if status.has_primary(GroupId::CATALOG) && started.elapsed() > STRAGGLER_TIME_MAX && removed.is_none() {
             removed = register::removed(layout).ok();
         }
         let is_needed = |group: &GroupId| removed.as_ref().is_none_or(|removed| !removed.contains(group));
         let leaderless =
-            layout.data_groups().chain([GroupId::CATALOG]).filter(is_needed).find(|group| !has_primary(*group));
+            layout.data_groups().chain([GroupId::CATALOG]).filter(is_needed).find(|group| !status.has_primary(*group));
         let routers_are_up = status.processes.iter().all(|one| one.node().is_some() || one.is_healthy());
         if leaderless.is_none() && routers_are_up {
             let waited = serving_since.get_or_insert_with(Instant::now).elapsed();

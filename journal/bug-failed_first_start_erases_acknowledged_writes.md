@@ -1,0 +1,13 @@
+# A first start that failed erased acknowledged writes
+
+**How it showed.** An application wrote as soon as the first group had been added. A later group stalled, and `cluster up` failed and
+deleted every data directory.
+
+**The cause.** It erased a failed first start on the ground that nobody had been given the address, but the port is known in advance.
+
+**The fix.** A first start now starts the routers only once every group has formed. It erases only if it fails before that, when no client can
+have been answered. After that it stops what it started, keeps everything and says so, and the next `cluster up` finishes the job.
+
+**Test.** `test_a_first_start_that_fails_keeps_what_was_acknowledged`.
+
+**The cost.** A first start waits for its routers after its nodes, and not beside them. That was not measured.

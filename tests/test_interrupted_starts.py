@@ -1,0 +1,131 @@
+"""Launcher commands that fail or die half way, and are repeated."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import ROUTERS, WAYBILL, Cluster, eventually, free_ports, ids
+
+pytestmark = pytest.mark.waybill_only
+
+
+@contextlib.contextmanager
+def launching(cluster, verb, *arguments):
+    command = [WAYBILL, "cluster", verb, "--dir", cluster.directory, *arguments]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as launcher:
+        try:
+            yield launcher
+        finally:
+            launcher.kill()
+
+
+@contextlib.contextmanager
+def held_at(cluster, name):
+    """A launcher stops where it would start that process, since it opens the log first and nobody reads this pipe."""
+    log = cluster.directory / f"logs/{name}.log"
+    log.parent.mkdir(exist_ok=True)
+    os.mkfifo(log)
+    try:
+        yield log
+    finally:
+        log.unlink()
+
+
+def is_running(cluster, name):
+    return (cluster.directory / "cluster.toml").exists() and any(
+        process["name"] == name and process["pid"] for process in cluster.processes()
+    )
+
+
+def has_a_caller(port):
+    established = "01"
+    sockets = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
+    return any(remote == f"0100007F:{port:04X}" and state == established for _, _, remote, state, *_ in sockets)
+
+
+def lose_power(cluster):
+    cluster.run("down")
+    for mark in Path("/dev/shm").glob(f"waybill.{cluster.name}.*.mark"):
+        mark.unlink()
+
+
+@pytest.fixture
+def unmade(tmp_path):
+    """A cluster that has never been started, and the flags that start it."""
+    with free_ports() as port:
+        cluster = Cluster(tmp_path, port)
+        yield cluster, ["--detach", "--groups", 1, "--routers", ROUTERS, "--port", port, "--set=cache_mib=64"]
+        if (tmp_path / "cluster.toml").exists():
+            cluster.run("down")
+
+
+def test_a_first_start_that_fails_keeps_what_was_acknowledged(unmade):
+    cluster, flags = unmade
+    with held_at(cluster, "router-1") as log, launching(cluster, "up", *flags) as launcher:
+        eventually(lambda: is_running(cluster, "router-0"), "a router runs")
+        members = ",".join(f"{it['ip']}:7400" for it in cluster.processes() if it.get("group") == "g0")
+        cluster.primary("g0")
+        with cluster.router(0) as client:
+            client.admin.command("addShard", f"g0/{members}")
+            client.db.pallets.insert_one({"_id": 1})
+        os.kill(cluster.process("g0-a")["pid"], signal.SIGKILL)
+        eventually(lambda: not is_running(cluster, "g0-a"), "it is gone")
+        with open(log, "rb"):
+            log.unlink()
+            log.touch()
+            assert launcher.wait(120) != 0
+    cluster.run("up", *flags)
+    with cluster.router(0) as client:
+        assert ids(client.db.pallets.find()) == [1]
+
+
+def test_a_first_start_that_dies_before_its_groups_form_is_finished_by_the_next(unmade):
+    cluster, flags = unmade
+    with held_at(cluster, "g0-c"), launching(cluster, "up", *flags):
+        eventually(lambda: (cluster.directory / "g0-b/log").exists(), "two members have directories")
+    lose_power(cluster)
+    cluster.run("up", *flags)
+
+
+def test_add_group_can_be_repeated_after_a_crash_before_the_group_has_formed():
+    with Cluster.running(groups=1) as cluster:
+        with held_at(cluster, "g1-c"), launching(cluster, "add-group"):
+            eventually(lambda: all((cluster.directory / f"g1-{it}/log").exists() for it in "ab"), "two have started")
+        for name in ("g1-a", "g1-b"):
+            os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+            eventually(lambda name=name: not is_running(cluster, name), "it is gone")
+            for file in (cluster.directory / name / "log").iterdir():
+                file.unlink()
+        assert cluster.run("add-group").strip() == "g1"
+
+
+def test_emptied_members_of_a_group_whose_adding_was_interrupted_count_as_lost():
+    with Cluster.running(groups=1) as cluster:
+        routers = [process["pid"] for process in cluster.processes() if process["kind"] == "router"]
+        for router in routers:
+            os.kill(router, signal.SIGSTOP)
+        with launching(cluster, "add-group"):
+            eventually(lambda: has_a_caller(cluster.ports[0]), "it is sending addShard")
+        lose_power(cluster)
+        for name in ("g1-a", "g1-b"):
+            shutil.rmtree(cluster.directory / name)
+        with launching(cluster, "up", "--detach"):
+            eventually(lambda: "lost their disks" in (cluster.process("g1-a")["waiting_for"] or ""), "it says so")
+            eventually(lambda: all(process["pid"] for process in cluster.processes()), "all have been started")
+
+
+def test_a_group_comes_back_from_a_reboot_before_it_has_accepted_a_replacement():
+    with Cluster.running(groups=1) as cluster:
+        with cluster.router(0) as client:
+            client.db.pallets.insert_one({"_id": 1})
+        with held_at(cluster, "g0-d"), launching(cluster, "replace", "g0-a"):
+            eventually(lambda: "g0-d" in [process["name"] for process in cluster.processes()], "it is recorded")
+        lose_power(cluster)
+        cluster.run("up", "--detach")
+        assert cluster.run("replace", "g0-a").strip() == "g0-d"
+        with cluster.router(0) as client:
+            assert ids(client.db.pallets.find()) == [1]
