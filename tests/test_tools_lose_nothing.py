@@ -1,19 +1,23 @@
 """`waybill backup`, `restore`, `import` and `export` exit 0 only if nothing was lost, and nothing that they sent acts later."""
 
 import contextlib
+import datetime
 import json
 import re
 import shutil
 import socket
 import socketserver
 import subprocess
+import sys
 import threading
+from pathlib import Path
 
 import bson
 import pytest
 from commotion import state
-from harness import WAYBILL, Cluster, fails
+from harness import WAYBILL, Cluster, eventually, fails
 from pymongo import MongoClient
+from pymongo.errors import OperationFailure
 from tools import waybill
 
 STAGING = "waybill_unfinished_restore"
@@ -53,7 +57,7 @@ def exchange(port, frame):
 
 
 @contextlib.contextmanager
-def relay(cluster, withholds):
+def relay(cluster, withholds, alters=lambda reply: reply):
     """The address of a router behind a relay, which asks `withholds(name, command, frame)` about each command.
 
     If so, it hangs up, as a client would on a router that has been paused with that command.
@@ -65,7 +69,7 @@ def relay(cluster, withholds):
                 command = bson.decode(frame[21 : 21 + int.from_bytes(frame[21:25], "little")])
                 if withholds(next(iter(command)), command, frame):
                     return
-                self.wfile.write(exchange(cluster.ports[0], frame))
+                self.wfile.write(alters(exchange(cluster.ports[0], frame)))
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
         server.daemon_threads = True
@@ -307,3 +311,76 @@ def test_every_new_directory_is_synced_into_its_parent(own, client, tmp_path, ve
     trace, out = tmp_path / "trace", tmp_path.resolve() / "2027/monday"
     subprocess.run(["strace", "-fy", "-etrace=fsync", "-o", trace, WAYBILL, verb, "--uri", own.uri, "--out", out], check=True)
     assert set(re.findall(r"fsync\(\d+<(.*?)>", trace.read_text())) >= {str(out), str(out.parent), str(out.parent.parent)}
+
+
+def round_trip(cluster, client, directory):
+    waybill("backup", "--uri", cluster.uri, "--out", directory)
+    before = state(client)
+    empty(client)
+    waybill("restore", "--uri", cluster.uri, "--from", directory)
+    assert state(client) == before
+
+
+def test_a_view_whose_time_has_passed_is_restored(own, client, tmp_path):
+    def bucket(*boundaries):
+        return [{"$bucket": {"groupBy": "$at", "boundaries": boundaries, "default": "other"}}]
+
+    def now():
+        return client.admin.command("hello")["localTime"]
+
+    def define(seconds):
+        with contextlib.suppress(OperationFailure):
+            deadline = now() + datetime.timedelta(seconds=seconds)
+            client.shop.create_collection("due", viewOn="invoices", pipeline=bucket("$$NOW", deadline))
+            return deadline
+
+    client.shop.invoices.insert_one({})
+    client.shop.create_collection("old", viewOn="invoices", pipeline=bucket(bson.Timestamp(1, 1), "$$CLUSTER_TIME"))
+    deadline = eventually(lambda: define(0.5), "the view is defined before its deadline")
+    eventually(lambda: now() > deadline, "the deadline has passed")
+    round_trip(own, client, tmp_path)
+
+
+def test_definitions_of_any_depth_are_backed_up(own, client, tmp_path):
+    """Code with a scope takes two levels of JSON for one of BSON."""
+    limit, value, made = sys.getrecursionlimit(), 1, 0
+    sys.setrecursionlimit(10_000)
+    try:
+        for levels in range(1, 108):
+            value = bson.Code("", {"a": value})
+            if levels in (*range(28, 33), *range(100, 108)):
+                with contextlib.suppress(OperationFailure):
+                    client.shop.command("create", f"checked{levels}", validator={"x": {"$ne": value}})
+                    client.shop.command("create", f"view{levels}", viewOn="a", pipeline=[{"$match": {"x": value}}])
+                    if levels == 104:
+                        client.shop.command("createUser", "ada", pwd="secret", roles=[], customData={"x": value})
+                    made += 1
+        assert made >= 5
+        round_trip(own, client, tmp_path)
+    finally:
+        sys.setrecursionlimit(limit)
+
+
+def test_a_backup_that_could_not_be_restored_is_kept_and_fails(own, client, tmp_path):
+    """No cluster is known to hold such a thing, so its reply is changed on the way."""
+    client.shop.create_collection("checked", validator={"n": {"$exists": True}})
+    with relay(own, lambda *_: False, lambda reply: reply.replace(b"$exists", b"$absent")) as uri:
+        assert "shop.checked cannot be restored" in waybill("backup", "--uri", uri, "--out", tmp_path, succeeds=False)
+    assert (tmp_path / "SHA256SUMS").exists()
+
+
+def test_a_backup_of_the_first_release_is_restored(own, client):
+    """59a52e3 made it, of a cluster of two groups."""
+    assert "Restored 43 documents" in waybill("restore", "--uri", own.uri, "--from", Path(__file__).parent / "backup_59a52e3")
+    shop = client.shop
+    assert sorted(shop.invoices.distinct("number")) == list(range(20)) and shop.few.count_documents({}) == 2
+    assert sorted(shop.pallets.distinct("_id")) == list(range(20))
+    keys = {entry["_id"]: entry["key"] for entry in client.config.collections.find()}
+    assert keys == {"shop.invoices": {"number": 1}, "shop.pallets": {"_id": "hashed"}}
+    assert shop.scans.index_information()["at_1"]["expireAfterSeconds"] == 3600
+    assert shop.scans.find_one({"_id": 0})["syncedAt"] == bson.Timestamp(0, 0)
+    with fails(11000):
+        shop.invoices.insert_one({"number": 7})
+    with fails(121):
+        shop.scans.insert_one({"weight": -1})
+    assert shop.command("usersInfo", "ada")["users"][0]["customData"] == {"desk": 7}

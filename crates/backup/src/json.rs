@@ -112,7 +112,7 @@ impl<'de> Visitor<'de> for UnrepeatedVisitor {
     }
 }
 
-fn depth(text: &[u8]) -> usize {
+pub(crate) fn depth(text: &[u8]) -> usize {
     let (mut depth, mut deepest, mut in_string, mut bytes) = (0_usize, 0, false, text.iter());
     while let Some(byte) = bytes.next() {
         match (byte, in_string) {

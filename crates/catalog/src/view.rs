@@ -3,7 +3,7 @@
 //! A view has no documents and no groups. It is kept in the options of an entry that is `Dropped`, so to everything
 //! that moves, measures or serves collections, its name is simply unused.
 
-use bson::{RawArrayBuf, RawDocument, RawDocumentBuf};
+use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, Timestamp};
 use waybill_document::{
     Access, Code, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces, trusted,
 };
@@ -28,6 +28,22 @@ impl View {
 
     /// Whether it may be defined under this name. The time and the resources are only for parsing its stages.
     pub fn check(&self, namespace: &str, time: UpdateContext, resources: Resources) -> Result<()> {
+        self.check_reach(namespace)?;
+        self.parse(namespace, &self.stages_at(time)?, resources)
+    }
+
+    /// Whether it could have been defined at some time. Stages that use the time may have parsed then, and not now.
+    pub fn check_restored(&self, namespace: &str, resources: Resources) -> Result<()> {
+        self.check_reach(namespace)?;
+        let at = |seconds: u32| {
+            let (now, timestamp) = (DateTime::from_millis(seconds.into()), Timestamp { time: seconds, increment: 0 });
+            self.stages_at(UpdateContext { now, timestamp })
+        };
+        let stages = at(0)?;
+        if stages == at(1)? { self.parse(namespace, &stages, resources) } else { Ok(()) }
+    }
+
+    fn check_reach(&self, namespace: &str) -> Result<()> {
         let database = database_of(namespace);
         let source = format!("{database}.{}", self.source);
         check_namespace(namespace).and_then(|()| check_namespace(&source))?;
@@ -39,14 +55,22 @@ impl View {
             let message = format!("a view may only read the ordinary collections of its own database, not use {name}");
             return Err(Error::new(Code::OptionNotSupportedOnView, message));
         }
+        Ok(())
+    }
 
+    fn stages_at(&self, time: UpdateContext) -> Result<RawArrayBuf> {
         let (variables, mut stages) = (Variables::new(None, time)?, RawArrayBuf::new());
         for stage in &self.stages {
             stages.push(variables.bind_stage(trusted(stage))?.as_deref().unwrap_or(trusted(stage)));
         }
-        let database = database.to_owned();
+        Ok(stages)
+    }
+
+    fn parse(&self, namespace: &str, stages: &RawArray, resources: Resources) -> Result<()> {
+        let database = database_of(namespace).to_owned();
+        let source = format!("{database}.{}", self.source);
         let environment = Environment { database, resources, seed: 0.into(), given: Default::default() };
-        Pipeline::parse(Some(&source), &stages, environment).map(drop)
+        Pipeline::parse(Some(&source), stages, environment).map(drop)
     }
 
     pub fn from_options(options: &RawDocument) -> Result<Self> {

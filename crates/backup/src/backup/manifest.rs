@@ -13,8 +13,10 @@ use crate::json;
 
 pub(super) const MANIFEST: &str = "manifest.json";
 const FORMAT: u32 = 1;
+/// Of one definition's JSON. With the levels around it, that is far less than any parser's limit.
+const LEGIBLE_DEPTH_MAX: usize = 64;
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Manifest {
     format: u32,
@@ -25,7 +27,7 @@ pub(super) struct Manifest {
     pub(super) users: Vec<Extended>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Collection {
     database: String,
@@ -37,7 +39,7 @@ pub(super) struct Collection {
     pub(super) files: Vec<DataFile>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct DataFile {
     pub(super) path: String,
@@ -46,8 +48,8 @@ pub(super) struct DataFile {
     pub(super) bytes: u64,
 }
 
-/// A document that is kept as Extended JSON, or as its bytes if that would change it.
-#[derive(Clone, Serialize, Deserialize)]
+/// A document that is kept as Extended JSON, or as its bytes if that would change it or be too deep.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "serde_json::Value", into = "serde_json::Value")]
 pub(super) struct Extended(RawDocumentBuf);
 
@@ -130,8 +132,9 @@ pub(super) fn plain(documents: &[Extended]) -> Vec<RawDocumentBuf> {
 
 impl From<Extended> for serde_json::Value {
     fn from(Extended(document): Extended) -> Self {
-        let exact = json::write(&document).and_then(|text| json::parse(text.as_bytes()));
-        exact.unwrap_or_else(|_| document.into_bytes().into())
+        let text = json::write(&document).ok().filter(|text| json::depth(text.as_bytes()) <= LEGIBLE_DEPTH_MAX);
+        let exact = text.filter(|text| json::read(text.as_bytes()).is_ok_and(|read| read == document));
+        exact.and_then(|text| json::parse(text.as_bytes()).ok()).unwrap_or_else(|| document.into_bytes().into())
     }
 }
 

@@ -11,9 +11,7 @@ use aws_lc_rs::digest::{self, SHA256};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
 use waybill_catalog::{CollectionEntry, Layout, SystemCollection, User, View, check_namespace};
-use waybill_document::{
-    EntryBytes, Error, IndexSpec, KeyPattern, Resources, UpdateContext, check_stored, encode_id, field, show,
-};
+use waybill_document::{EntryBytes, Error, IndexSpec, KeyPattern, Resources, check_stored, encode_id, field, show};
 
 use super::checksums::Sums;
 use super::manifest::{Collection, DataFile, Manifest, plain};
@@ -82,9 +80,8 @@ fn check_user(description: &RawDocument) -> Result<()> {
 }
 
 fn check_view(definition: &Definition) -> Result<()> {
-    let time = UpdateContext { now: bson::DateTime::now(), timestamp: bson::Timestamp { time: 0, increment: 0 } };
     let view = View::from_options(&definition.options);
-    view.and_then(|view| view.check(&definition.namespace(), time, Resources::default())).map_err(plainly)
+    view.and_then(|view| view.check_restored(&definition.namespace(), Resources::default())).map_err(plainly)
 }
 
 impl Rules {

@@ -15,6 +15,7 @@ use waybill_bench::Deployment;
 
 use super::checksums::{Summed, Sums};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
+use super::rehearsal::rehearse;
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of, documents};
 use crate::definition::{Definition, STAGING};
@@ -69,7 +70,7 @@ impl BackupArgs {
         ensure!(is_empty, "{} is not an empty directory, and a backup overwrites nothing", self.out.display());
         let deployment = self.target.connect_patiently()?;
         let mut attempt = 1;
-        let manifest = loop {
+        let (manifest, refusal) = loop {
             match self.take(&deployment) {
                 Err(error) if attempt < ATTEMPTS && code_of(&error) == Some(SNAPSHOT_UNAVAILABLE) => {
                     eprintln!("{error:#}\nStarting again, at a later time.");
@@ -79,11 +80,16 @@ impl BackupArgs {
                 outcome => break outcome.context("no backup was made")?,
             }
         };
+        if let Some(refusal) = refusal {
+            return Err(refusal
+                .context(format!("{} has been written, but `waybill restore` would refuse it", self.out.display())));
+        }
         println!("Backed up {}, to {}", manifest.summary(), self.out.display());
         Ok(())
     }
 
-    fn take(&self, deployment: &Deployment) -> Result<Manifest> {
+    /// Also gives whatever a restore would refuse. Such a backup is kept, since it is still far better than none.
+    fn take(&self, deployment: &Deployment) -> Result<(Manifest, Option<anyhow::Error>)> {
         let mut client = Client::new(deployment, 0)?;
         let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
         let ((collections, mut sums), snapshot) = holding(deployment, time, || {
@@ -95,9 +101,14 @@ impl BackupArgs {
 
         let manifest = Manifest::new(snapshot.time, collections, snapshot.users);
         sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
-        verify_contents(&self.out, &sums, self.jobs)?;
+        let read_back = Manifest::read(&self.out, &sums)?;
+        ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
+        let refusal = rehearse(&self.out, &sums, &read_back, self.jobs).err();
+        if refusal.is_some() {
+            verify_contents(&self.out, &sums, &read_back, self.jobs)?;
+        }
         sums.write(&self.out)?;
-        Ok(manifest)
+        Ok((manifest, refusal))
     }
 
     fn copy(&self, deployment: &Deployment, snapshot: &Snapshot) -> Result<(Vec<Collection>, Sums)> {

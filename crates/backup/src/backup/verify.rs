@@ -13,8 +13,7 @@ use crate::records::{Format, Records};
 use crate::threads::share;
 
 /// Reads every byte.
-pub(super) fn verify_contents(directory: &Path, sums: &Sums, jobs: u16) -> Result<()> {
-    let manifest = Manifest::read(directory, sums)?;
+pub(super) fn verify_contents(directory: &Path, sums: &Sums, manifest: &Manifest, jobs: u16) -> Result<()> {
     let (files, progress) = (Vec::from_iter(manifest.files()), Progress::new(manifest.bytes(), None));
     let verify = |_: &mut (), file: &&DataFile, failure: &crate::threads::Failure| {
         read_file(directory, sums, file, |document| {

@@ -17,8 +17,8 @@ const DEPTH_MAX: usize = 20;
 pub enum ViewChange {
     /// The view must not exist, unless it is the same.
     Create,
-    /// As `Create`, even if it makes a cycle or too long a chain, as views that are defined at the same moment can.
-    /// Reading such a view fails.
+    /// As `Create`, even if it makes a cycle or too long a chain, as views that are defined at the same moment can,
+    /// or if its stages no longer make sense at the present time. Reading such a view fails.
     Restore,
     /// The view must exist.
     Replace,
@@ -27,8 +27,11 @@ pub enum ViewChange {
 impl Operation {
     pub async fn define_view(&mut self, namespace: &str, view: View, change: ViewChange) -> Result<()> {
         perform!(self, async {
+            if change == ViewChange::Restore {
+                return view.check_restored(namespace, self.resources());
+            }
             view.check(namespace, self.time(), self.resources())?;
-            if change == ViewChange::Restore { Ok(()) } else { self.worker.check_nesting(namespace, &view).await }
+            self.worker.check_nesting(namespace, &view).await
         })?;
         let replace = change == ViewChange::Replace;
         self.change(namespace, async move |worker, namespace| {

@@ -1,0 +1,14 @@
+# One deep validator stopped every backup
+
+**How it showed.** With a validator whose Extended JSON was just within 210 levels, every backup ended with "manifest.json is
+damaged or missing".
+
+**Cause.** A definition was written as JSON if it could be read back alone. The manifest nests it a few levels deeper, and is
+read with the same limit.
+
+**Fix.** A definition that is deeper than 64 levels of JSON is kept as its bytes, a form that manifests already had. A backup
+compares the manifest that it reads back with the one that it wrote.
+
+**Test.** `test_definitions_of_any_depth_are_backed_up` in `tests/test_tools_lose_nothing.py`.
+
+**Cost.** Such a definition is not legible in the manifest. The format is the same.

@@ -1,0 +1,18 @@
+# One view made a whole backup unrestorable
+
+**How it showed.** A view bucketed by `$$NOW` and a deadline. Once the deadline had passed, every backup with that view was
+refused by `restore`, though it had passed `--check`.
+
+**Cause.** A restore parsed each view with the time of the restore in place of `$$NOW` and `$$CLUSTER_TIME`, in the rehearsal
+and again in the router.
+
+**Fix.** Both use `View::check_restored`, which needs no clock. It always checks what a view may read, and parses the stages
+only if they do not use the time. A backup now also rehearses its own restore, and exits 1, keeping its files, if that would
+be refused.
+
+**Test.** `test_a_view_whose_time_has_passed_is_restored` and `test_a_backup_that_could_not_be_restored_is_kept_and_fails` in
+`tests/test_tools_lose_nothing.py`.
+
+**Cost.** With `checkNesting: false`, a view that uses the time is stored unparsed, and its mistakes show when it is read. A
+backup's last step costs what `restore --check` does: it computes each document's index keys, with up to about 512 MiB of
+memory, and reads a collection once for each 16 million unique keys. Not measured.
