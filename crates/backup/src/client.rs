@@ -136,7 +136,7 @@ impl Client {
             if !patience.waits_out(code_of(&error)) {
                 return Err(error);
             }
-            self.renew_permit(code_of(&error))?;
+            self.renew_permit()?;
         }
     }
 
@@ -146,11 +146,11 @@ impl Client {
         self.run_once(database, &command)
     }
 
-    /// After a command has failed with this code. If someone else has revoked the permit, revoking theirs in turn could
-    /// go on for ever.
-    fn renew_permit(&mut self, code: Option<i32>) -> Result<()> {
-        let Some(permit) = self.permit.clone() else { return Ok(()) };
-        self.take_permit(permit.get_str("db")?, code != Some(Code::PermitRevoked.0))
+    /// Makes the last command's permit void, unless someone else has. To revoke theirs in turn could go on for ever.
+    fn renew_permit(&mut self) -> Result<()> {
+        let Some(used) = self.permit.clone() else { return Ok(()) };
+        self.join_changes(used.get_str("db")?)?;
+        if self.permit.as_ref() == Some(&used) { self.begin_changes(used.get_str("db")?) } else { Ok(()) }
     }
 
     fn run_once(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
@@ -228,7 +228,7 @@ impl Client {
                 Err(error) => Some(code_of(error)),
             };
             match failure {
-                Some(code) if patience.waits_out(code) => self.renew_permit(code)?,
+                Some(code) if patience.waits_out(code) => self.renew_permit()?,
                 _ => return refusals,
             }
         }

@@ -11,6 +11,7 @@ pub(crate) use accounts::Accounts;
 pub(crate) use key::Secrets;
 pub use owner::{Asker, Owner};
 pub use times::Signature;
+pub(crate) use users::without_vacancies;
 
 pub use waybill_catalog::OPERATOR;
 

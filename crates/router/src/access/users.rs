@@ -1,6 +1,9 @@
 //! Reading and changing the catalog's users.
+//!
+//! Invariant: a write that arrives late makes no user. An insert could, after a drop, so all that is ever inserted is a
+//! *vacancy*, which is no user and has a random id. A new user replaces one by compare-and-set.
 
-use bson::{RawDocumentBuf, rawdoc};
+use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{SystemCollection, User, UserName};
 use waybill_document::{Code, trusted};
 use waybill_scram::Verifier;
@@ -42,7 +45,7 @@ impl Operation {
             loop {
                 let mut user = self.worker.read_user(name).await?.ok_or_else(|| not_found(name))?;
                 let mut unchanged = rawdoc! { "_id": name.key(), "revision": user.revision as i64 };
-                unchanged.append(bson::cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
+                unchanged.append(cstr!("userId"), bson::Binary::from_uuid(bson::Uuid::from_bytes(user.id)));
                 change(&mut user)?;
                 user.revision += 1;
                 if self.worker.replace_in_catalog(USERS, unchanged, user.to_document()).await? {
@@ -58,7 +61,8 @@ impl Operation {
         perform!(self, async {
             let mut dropped = 0;
             for name in names {
-                dropped += u64::from(self.worker.delete_from_catalog(USERS, rawdoc! { "_id": name.key() }).await?);
+                let filter = without_vacancies(rawdoc! { "_id": name.key() });
+                dropped += u64::from(self.worker.delete_from_catalog(USERS, filter).await?);
             }
             if dropped > 0 {
                 self.worker.let_routers_learn().await?;
@@ -85,11 +89,25 @@ impl Worker {
     }
 
     pub(super) async fn read_users(&self, filter: RawDocumentBuf) -> Result<Vec<User>, Cause> {
-        self.read_catalog(USERS, filter).await?.iter().map(|found| User::from_document(trusted(found))).collect()
+        let found = self.read_catalog(USERS, without_vacancies(filter)).await?;
+        found.iter().map(|found| User::from_document(trusted(found))).collect()
     }
 
     pub(super) async fn insert_user(&self, user: &User) -> Result<bool, Cause> {
-        self.insert_in_catalog(USERS, user.to_document()).await
+        loop {
+            match self.read_catalog(USERS, rawdoc! { "_id": user.name.key() }).await?.pop() {
+                Some(found) if trusted(&found).get_i64("vacancy").is_err() => return Ok(false),
+                Some(vacancy) => {
+                    if self.replace_in_catalog(USERS, trusted(&vacancy).to_owned(), user.to_document()).await? {
+                        return Ok(true);
+                    }
+                }
+                None => {
+                    let vacancy = rawdoc! { "_id": user.name.key(), "vacancy": self.random() as i64 };
+                    self.insert_in_catalog(USERS, vacancy).await?;
+                }
+            }
+        }
     }
 
     /// Holds a change's reply until this router has it, and every router that is well has had time to fetch it.
@@ -98,6 +116,11 @@ impl Worker {
         self.sleep(3 * REFRESH_EVERY).await;
         Ok(())
     }
+}
+
+pub(crate) fn without_vacancies(mut filter: RawDocumentBuf) -> RawDocumentBuf {
+    filter.append(cstr!("vacancy"), rawdoc! { "$exists": false });
+    filter
 }
 
 fn not_found(name: &UserName) -> Cause {

@@ -16,6 +16,7 @@ use waybill_catalog::{CollectionEntry, GroupEntry, Route, Stage, SystemCollectio
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Failure, GroupId, Query, Read, ReadTime, Reply, Request, Timestamp, Yield};
 
+use crate::access::without_vacancies;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
 use crate::write::is_temporary;
@@ -75,7 +76,8 @@ impl Operation {
                     _ => listing.collections.push(CollectionInfo::of(entry)?),
                 }
             }
-            for user in self.worker.read_catalog_at(SystemCollection::Users, rawdoc! {}, time).await? {
+            let users = without_vacancies(rawdoc! {});
+            for user in self.worker.read_catalog_at(SystemCollection::Users, users, time).await? {
                 listing.users.push(User::from_document(trusted(&user))?);
             }
             Ok(listing)

@@ -11,6 +11,7 @@ mod lookups;
 mod medley;
 mod moves;
 mod outages;
+mod permits;
 mod reads;
 mod receipts;
 mod reruns;

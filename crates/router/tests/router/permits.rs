@@ -1,0 +1,86 @@
+//! A router that is paused after it has checked its permit, with a write to the catalog on its way.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use waybill_catalog::UserName;
+use waybill_protocol::{GroupId, Request};
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, Lose};
+
+/// Holds up each of the change's writes in turn. The client revokes its permit and repeats the change; someone undoes it;
+/// and then that write arrives.
+fn stays_undone(
+    set_up: impl Fn() -> Cluster,
+    change: impl AsyncFnOnce(&mut Operation, Worker) -> Result<()> + Clone + 'static,
+    undo: impl AsyncFnOnce(&mut Operation) -> Result<()> + Clone + 'static,
+    is_undone: impl AsyncFnOnce(&mut Operation) -> Result<bool> + Clone + 'static,
+) {
+    for place in 0.. {
+        let (mut cluster, held, mut writes) = (set_up(), Rc::new(RefCell::new(None)), 0);
+        let keep = held.clone();
+        cluster.lose(move |group, request| {
+            writes += usize::from(group == GroupId::CATALOG && matches!(request, Request::Write(_)));
+            if writes > place {
+                keep.borrow_mut().get_or_insert_with(|| request.clone());
+            }
+            if writes > place { Lose::Request } else { Lose::Nothing }
+        });
+        let attempt = |number, worker: &Worker| {
+            let (change, worker) = (change.clone(), worker.clone());
+            async move |client: Client| {
+                let mut operation = client.begin().await?;
+                operation.require_permit(Permit { database: "shop".into(), number });
+                change(&mut operation, worker).await
+            }
+        };
+        let first = cluster.start(0, attempt(0, cluster.worker(0)));
+        cluster.pass_until(|_| first.is_done() || held.borrow().is_some());
+        let Some(late) = held.take() else { return assert!(place > 0, "the change wrote nothing") };
+        cluster.kill_router(0);
+        cluster.heal();
+
+        cluster.run(1, async |client| client.begin().await?.revoke_permit("shop").await).unwrap();
+        cluster.run(1, attempt(1, cluster.worker(1))).unwrap();
+        let (undo, is_undone) = (undo.clone(), is_undone.clone());
+        cluster.run(1, async |client| undo(&mut client.begin().await?).await).unwrap();
+        cluster.deliver_again(GroupId::CATALOG, late);
+        let stayed = cluster.run(2, async |client| is_undone(&mut client.begin().await?).await).unwrap();
+        assert!(stayed, "write {place} took effect late");
+    }
+}
+
+async fn create(operation: &mut Operation) -> Result<()> {
+    operation.create_collection(STOCK).await.map(drop)
+}
+
+async fn remove(operation: &mut Operation) -> Result<()> {
+    operation.drop_collection(STOCK).await.map(drop)
+}
+
+async fn exists(operation: &mut Operation) -> Result<bool> {
+    Ok(operation.describe_collection(STOCK).await?.is_some())
+}
+
+#[test]
+fn a_late_create_makes_no_collection() {
+    stays_undone(|| Cluster::new(1), async |it, _| create(it).await, remove, async |it| Ok(!exists(it).await?));
+}
+
+#[test]
+fn a_late_drop_spares_the_next_collection() {
+    stays_undone(Cluster::with_stock, async |it, _| remove(it).await, create, exists);
+}
+
+#[test]
+fn a_late_create_user_brings_no_user_back() {
+    let ada = || UserName::new("ada", "shop");
+    stays_undone(
+        || Cluster::new(1),
+        async move |it, worker| it.create_user(worker.new_user(ada(), worker.new_verifier("secret")?)).await,
+        async move |it| it.drop_users(&[ada()]).await.map(drop),
+        async move |it| Ok(it.list_users(None).await?.is_empty() && it.drop_users(&[ada()]).await? == 0),
+    );
+}
