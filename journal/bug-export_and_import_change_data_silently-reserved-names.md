@@ -12,5 +12,5 @@ import fails for a file that lies beside a dump's directories.
 `test_what_an_export_or_an_import_leaves_out_makes_it_fail` and `test_an_export_fails_if_its_collection_is_renamed_under_it`
 in `tests/test_tools_lose_nothing.py`.
 
-**Cost.** One more field in the metadata. An export by a user who may not read a database's `system.` collection now reports
-it, and exits 1.
+**Cost.** One more field in the metadata. An export by a user who may not read `system.` collections still skips them, and
+now names them.

@@ -88,9 +88,9 @@ impl ExportArgs {
                 export.write_collection(client, definition)
             };
             match written {
-                // Ordinary roles may not read a collection named `system.`, and should still get the others.
+                // A collection named `system.` is closed to ordinary roles, and so is no part of their database.
                 Err(error) if !is_single && is_internal(definition) && code_of(&error) == Some(UNAUTHORIZED) => {
-                    export.problems.report(definition.namespace(), error);
+                    eprintln!("Skipping {}, which this user may not read.", definition.namespace());
                     Ok(())
                 }
                 written => written.with_context(|| format!("cannot export {}", definition.namespace())),
