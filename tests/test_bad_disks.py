@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 import urllib.request
 from pathlib import Path
 
@@ -103,6 +104,25 @@ def test_vouching_for_an_old_disk_gives_up_the_write_as_it_warns(own, pallets, t
     assert ids(pallets.find()) == [0]
     shutil.rmtree(holder["data_dir"])
     start(own, holder)
+
+
+@pytest.mark.parametrize("removed", ["", "log"], ids=["emptied", "without its log"])
+def test_a_member_of_a_group_that_exists_is_refused_as_a_new_one(removed):
+    with Cluster.running(groups=1, settings={"log_retention_mib": 1}) as own, own.router(0) as client:
+        *_, member = roles(own)
+        command = Path(f"/proc/{member['pid']}/cmdline").read_text().split("\0")[:-1]
+        assert "--new-group" in command
+        for key in range(8):
+            client.db.pallets.insert_one({"_id": key, "manifest": os.urandom(1 << 20)})
+        data = Path(member["data_dir"])
+        eventually(lambda: not (data / "log/00000001.log").exists(), "its store has been flushed")
+        kill(own, member)
+        shutil.rmtree(data / removed)
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+        finally:
+            start(own, member)
+        assert done.returncode != 0 and "start this member without --new-group" in done.stdout + done.stderr
 
 
 def fetch(member, path):

@@ -17,7 +17,7 @@ use waybill_protocol::{Instant, MemberId, Rule};
 use waybill_storage::{Admission, Admissions, LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
-use crate::gate::Gate;
+use crate::gate::{Gate, not_new};
 use crate::message::{Body, Incarnation, Rival};
 use crate::replication::Following;
 
@@ -99,6 +99,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if own.outranks(rival.admission) || own.is_same_as(rival.admission) {
             return;
         }
+        if self.is_founder() && rival.admission.is_held {
+            return self.stop(not_new("another member knows of an earlier disk in this one's place").0);
+        }
         if !self.gate.is_closed() {
             self.return_to_gate(rival.admission);
         }
@@ -135,6 +138,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub(crate) fn is_outranked(&self) -> bool {
         self.claim.outranked_by.is_some()
+    }
+
+    pub(crate) fn has_had_a_rival(&self) -> bool {
+        self.is_outranked() || self.claim.admission.number > 1
     }
 
     fn is_contested(&self) -> bool {

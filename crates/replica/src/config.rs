@@ -18,7 +18,7 @@ pub struct ReplicaConfig {
     /// The source of this run's incarnation, mark token and timeouts. It must differ at every start of every member.
     pub seed: u64,
     /// The operator is forming a new group, so an empty disk is new rather than lost. It has no effect on a disk
-    /// that holds a log. Set it for the first start only: with it, a group cannot tell that it has lost two disks.
+    /// that holds a log, and is refused if a peer remembers an earlier disk. Set it for the first start only.
     pub bootstrap: bool,
 
     /// The most log that is kept for a member that is away. One that falls further behind resyncs.

@@ -62,7 +62,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
         let (mark, found_something) = (self.mark.load(), found != Found::Nothing);
         let lost = match found {
-            // Any mark is from a group that no longer exists. If it is not, the peers' answers make up for that.
+            Found::Nothing if self.config.bootstrap && self.store.applied().is_ok_and(|at| at.index.0 > 0) => {
+                return Err(not_new("the store in this data directory holds writes"));
+            }
+            // Any mark is from a group that no longer exists. If it is not, the peers will say so.
             Found::Nothing if self.config.bootstrap => {
                 self.mark.store(None).map_err(|error| Fatal(format!("erasing the mark: {error}")))?;
                 return Ok(());
@@ -107,7 +110,17 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.gate.is_closed() || self.floor().is_some_and(|floor| !floor.learner)
     }
 
+    /// It takes its empty disk for a new one, on the operator's word.
+    pub(crate) fn is_founder(&self) -> bool {
+        self.config.bootstrap && self.founding().is_none() && self.gate.is_closed() && !self.gate.is_lost()
+    }
+
     pub(crate) fn try_proof_by_peers(&mut self) {
+        // The earlier run may have been a founder that died in good time, but the group has gone on since.
+        if self.is_founder() && self.has_had_a_rival() && self.reports().any(|report| report.end.index.0 > 0) {
+            tracing::warn!("this group is not new, so this member's empty disk counts as lost");
+            self.gate = Gate::Closed { lost: Some("empty".to_owned()) };
+        }
         // With a majority's disks lost, an acknowledged entry may have been on those alone.
         if !self.wants_reports() || !self.silent_peers().is_empty() || self.lost_members().len() > self.peers_needed() {
             return;
@@ -253,6 +266,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             format!("an answer from {}, because {disk}; or an operator to vouch for its disk", name(&silent))
         })
     }
+}
+
+pub(crate) fn not_new(evidence: &str) -> Fatal {
+    Fatal(format!("this group is not new: {evidence}; start this member without --new-group, and it will catch up"))
 }
 
 fn name(members: &[MemberId]) -> String {
