@@ -25,7 +25,7 @@ ordinary deletes. We did not build the other design.
   work through one backlog. An idle pass costs one index seek in each group, and writes nothing.
 - **One request for each document.** In a batch, one document that a transaction had locked would hold up all after it.
 - **Not the cluster's time**, which follows the fastest clock. A wrong clock may cost time but not data, so the cutoff is
-  the earlier of two machines' wall clocks.
+  [one that several machines have reached](bug-one_fast_machine_expires_documents_early.md).
 
 150,000 expired documents in three groups went in 29 s, on a 32-core machine with a load average near 60 (one run).
 

@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, encode,
+    GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, Timestamp, encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -49,6 +49,8 @@ pub struct Node<S, F: LogFiles, M> {
     announced: (Term, Option<MemberId>),
     announced_roster: u32,
     to_tell: BTreeSet<LinkId>,
+    /// As of the last flush.
+    date: Timestamp,
     /// What follows the `Leadership` that was polled last, and what is being relayed.
     postscripts: VecDeque<(LinkId, NodeMessage)>,
 }
@@ -107,6 +109,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             announced: Default::default(),
             announced_roster: 0,
             to_tell: BTreeSet::new(),
+            date: now.wall,
             postscripts: VecDeque::new(),
         })
     }
@@ -153,6 +156,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     pub fn handle_peer_message(&mut self, now: Now, message: PeerMessage) {
+        self.replica.set_wall_clock(now.wall);
         match self.replica.handle_message(now.instant, message) {
             Some(Relayed::FromRouter { tunnel, message }) => {
                 if let Ok(message) = RouterMessage::decode(&message) {
@@ -223,6 +227,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         }
         let (direct, relayed) = (self.links.len() - self.tunnels.count_open(), self.tunnels.count_in_use());
         self.replica.set_router_links(RouterLinks { direct: direct as u32, relayed: relayed as u32 });
+        self.replica.set_wall_clock(now.wall);
+        self.date = self.replica.testimony().median(now);
         self.replica.advance(now.instant);
         self.drop_deposed_primary();
         if let Err(error) = self.start_shard(now) {
@@ -272,6 +278,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                     self.postscripts.push_back((link, NodeMessage::Roster(self.roster().clone())));
                 }
                 self.postscripts.extend(self.lead().map(|lead| (link, NodeMessage::Lead(lead))));
+                self.postscripts.extend(self.primary.as_ref().map(|_| (link, NodeMessage::Date(self.date))));
                 Some((link, NodeMessage::Leadership { term, primary, clock }))
             }
             None => self.primary.as_mut()?.shard.poll_message(),
@@ -376,9 +383,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     fn with_primary(&mut self, work: impl FnOnce(&mut Primary, &mut Replica<S, F, M>) -> Result<(), StoreError>) {
-        if let Some(primary) = &mut self.primary
-            && let Err(error) = work(primary, &mut self.replica)
-        {
+        let Some(primary) = &mut self.primary else { return };
+        primary.shard.set_testimony(self.replica.testimony());
+        if let Err(error) = work(primary, &mut self.replica) {
             self.abandon_shard(error);
         }
     }

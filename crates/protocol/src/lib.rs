@@ -20,6 +20,7 @@ mod rule;
 mod session;
 mod transfer;
 mod undecodable;
+mod witnesses;
 mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
@@ -45,6 +46,7 @@ pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, NameFilter, NameHash, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
+pub use witnesses::{Testimony, Witnesses};
 pub use write::{
     Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,
     Write, WriteScope, Written,

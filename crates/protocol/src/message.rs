@@ -88,7 +88,7 @@ pub enum Request {
     AwaitIndex { collection: CollectionId, index: IndexId },
     /// Answered with `Whereabouts`: the group of the latest sighting, if it is remembered. Only a guess.
     Whereabouts(SightingKey),
-    /// Answered with `WallClock`.
+    /// Answered with `WallClock`: a time that two of the group's members have reached.
     WallClock,
     /// Answered with `Footprint`.
     Measure(CollectionId),
@@ -148,6 +148,8 @@ pub enum NodeMessage {
     Roster(Roster),
     /// Follows a primary's `Leadership`, unless its whole group is in one place.
     Lead(Lead),
+    /// Follows a primary's `Leadership`: the middle one of its group's wall clocks.
+    Date(Timestamp),
     /// This router's transactions that have been open here for a while. It releases those that it has ended: a
     /// `Release` may have been lost, or overtaken by the statement that opened one.
     StillOpen(Vec<(TransactionId, Attempt)>),

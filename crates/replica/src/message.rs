@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{Founding, GroupId, LogIndex, MemberId, Place, Roster, Term};
+use waybill_protocol::{Founding, GroupId, LogIndex, MemberId, Place, Roster, Term, Timestamp};
 use waybill_storage::{Admission, Admissions, CheckpointFile, LogPosition, TermHistory};
 
 use crate::Tunnel;
@@ -19,6 +19,8 @@ pub struct PeerMessage {
     pub(crate) admission: Admission,
     /// Of the sender's roster.
     pub(crate) roster_version: u32,
+    /// The sender's wall clock, at some time before it sent this.
+    pub(crate) wall: Timestamp,
     pub(crate) sender: Incarnation,
     /// The run that the sender believes it is talking to.
     pub(crate) addressee: Option<Incarnation>,

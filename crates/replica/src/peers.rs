@@ -250,6 +250,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             founding: self.founding(),
             admission: self.admission(),
             roster_version: self.membership.version,
+            wall: self.wall,
             sender: self.incarnation,
             addressee,
             body,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use raft::{Raft, StateRole};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use waybill_protocol::{Instant, LogIndex, MemberId, Term};
+use waybill_protocol::{Instant, LogIndex, MemberId, Term, Testimony, Timestamp, Witnesses};
 use waybill_storage::{Log, LogConfig, LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::admission::Claim;
@@ -32,6 +32,9 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) config: ReplicaConfig,
     /// The time of the latest input.
     pub(crate) now: Instant,
+    /// Replicas only carry wall clocks between their nodes, and decide nothing by them.
+    pub(crate) wall: Timestamp,
+    witnesses: Witnesses<MemberId>,
     pub(crate) random: SmallRng,
     pub(crate) incarnation: Incarnation,
     pub(crate) store: S,
@@ -87,6 +90,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let others = config.members.iter().filter(|member| **member != config.member);
         let mut replica = Self {
             now,
+            wall: Timestamp::ZERO,
+            witnesses: Witnesses::default(),
             incarnation: Incarnation(random.random()),
             store,
             mark,
@@ -132,6 +137,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub fn handle_message(&mut self, now: Instant, message: PeerMessage) -> Option<Relayed> {
         self.now = now;
         let from = self.admit(&message)?;
+        self.witnesses.hear(now, from, message.wall);
         let mut relayed = None;
         match message.body {
             Body::Probe { nonce } => self.handle_probe(from, message.sender, nonce),
@@ -234,6 +240,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.resync.next_fetch(),
         ];
         deadlines.into_iter().flatten().fold(self.next_tick, Instant::min)
+    }
+
+    /// For the messages that it sends from now on.
+    pub fn set_wall_clock(&mut self, wall: Timestamp) {
+        self.wall = wall;
+    }
+
+    /// What the other members' wall clocks say. A primary has heard from at least one.
+    pub fn testimony(&self) -> Testimony {
+        self.witnesses.testimony()
     }
 
     pub fn term(&self) -> Term {

@@ -30,6 +30,9 @@ use crate::worker::Chore;
 
 pub(crate) const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A machine with a slow clock stamps dates by the last that it heard from others, which is a heartbeat or two old.
+const STAMP_LAG: Duration = Duration::from_secs(1);
+
 /// Each is a request of its own, so that a locked document holds up no other.
 const DELETES_AT_ONCE: usize = 64;
 /// A document that stays locked for this long is left to the next pass.
@@ -95,11 +98,11 @@ impl Worker {
         Ok(())
     }
 
-    /// The earlier of two machines' wall clocks, so that one which runs fast deletes nothing early. The cluster's
-    /// logical time would not do: it follows the fastest clock of all.
-    async fn agreed_time(&self) -> Result<Timestamp, Cause> {
+    /// A time that this router's wall clock has passed, and those of two of the catalog's members. Those are on
+    /// different machines, so no one machine's fast clock deletes anything early.
+    pub(crate) async fn agreed_time(&self) -> Result<Timestamp, Cause> {
         match self.call(GroupId::CATALOG, Request::WallClock, None).await.reply()? {
-            Reply::WallClock(theirs) => Ok(theirs.min(self.now().wall)),
+            Reply::WallClock(theirs) => Ok(theirs.min(self.now().wall).before(STAMP_LAG)),
             _ => Err(unexpected_reply()),
         }
     }

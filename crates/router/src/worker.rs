@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, GroupId, IndexId, Instant, MemberId, NodeMessage, Now, RouterMessage, Stall, Timestamp,
-    TransactionId,
+    TransactionId, Witnesses,
 };
 
 use crate::error::Cause;
@@ -35,6 +35,7 @@ pub struct Worker(pub(crate) Rc<Core>, Option<Rc<Permit>>);
 pub(crate) struct Core {
     router: Router,
     now: Cell<Now>,
+    witnesses: RefCell<Witnesses<GroupId>>,
     executor: Executor,
     pub(crate) timers: RefCell<Timers>,
     pub(crate) links: RefCell<Links>,
@@ -76,6 +77,7 @@ impl Worker {
         let core = Core {
             router,
             now: Cell::new(now),
+            witnesses: RefCell::default(),
             executor: Executor::default(),
             timers: RefCell::default(),
             links: RefCell::new(links),
@@ -136,6 +138,7 @@ impl Worker {
             }
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
+            NodeMessage::Date(date) => self.0.witnesses.borrow_mut().hear(now.instant, from.group, date),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
             NodeMessage::Report { id, report } => self.0.inspections.borrow_mut().handle_report(from, id, report),
@@ -203,6 +206,11 @@ impl Worker {
         self.0.now.get()
     }
 
+    /// The wall clock, for whatever may be stored. It is put forward if the groups say that it is slow.
+    fn stamp(&self) -> Timestamp {
+        self.0.witnesses.borrow().testimony().stamp(self.now())
+    }
+
     pub fn random(&self) -> u64 {
         self.0.random.borrow_mut().next_u64()
     }
@@ -211,7 +219,7 @@ impl Worker {
         let serial = self.0.object_ids.get().wrapping_add(1);
         self.0.object_ids.set(serial);
         let mut id = [0; 12];
-        id[..4].copy_from_slice(&self.now().wall.seconds().to_be_bytes());
+        id[..4].copy_from_slice(&self.stamp().seconds().to_be_bytes());
         id[4..].copy_from_slice(&serial.to_be_bytes());
         id
     }
@@ -234,7 +242,7 @@ impl Worker {
     }
 
     pub(crate) fn date(&self) -> bson::DateTime {
-        bson::DateTime::from_millis(self.now().wall.to_unix().as_millis() as i64)
+        bson::DateTime::from_millis(self.stamp().to_unix().as_millis() as i64)
     }
 
     pub(crate) fn tick(&self) -> Timestamp {

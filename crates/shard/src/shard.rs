@@ -6,7 +6,7 @@ use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request, RequestId,
-    RouterMessage, Rule, StatementResult, Term, Timestamp, Vote, WriteScope, check_size,
+    RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -97,6 +97,7 @@ pub struct Shard {
     pub(crate) marks: Marks,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
+    testimony: Testimony,
     pub(crate) drain: Drain,
     /// First statements that this drain has refused, counting repeats.
     pub(crate) turned_away: u32,
@@ -203,6 +204,7 @@ impl Shard {
             marks: Marks::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
+            testimony: Testimony::default(),
             drain: Drain::Off,
             turned_away: 0,
             effort: 0,
@@ -363,6 +365,16 @@ impl Shard {
 
     pub fn poll_message(&mut self) -> Option<(LinkId, NodeMessage)> {
         self.outbox.poll()
+    }
+
+    /// What the backups' wall clocks say.
+    pub fn set_testimony(&mut self, testimony: Testimony) {
+        self.testimony = testimony;
+    }
+
+    /// For `$currentDate` and `$$NOW`.
+    pub(crate) fn date(&self) -> Timestamp {
+        self.testimony.stamp(self.now)
     }
 
     /// While set, statements fail. Votes and decisions still go through, so that no lock is stranded.
@@ -533,7 +545,7 @@ impl Shard {
                 (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))
             }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
-            Request::WallClock => (Reply::WallClock(self.now.wall), Gate::default()),
+            Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
             Request::Transfer(transfer) => self.transfer(store, transfer)?,
             Request::AwaitIndex { collection, index } => {

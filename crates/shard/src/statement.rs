@@ -185,7 +185,7 @@ impl Shard {
     fn update_context(&mut self, update: &Update) -> UpdateContext {
         let time = if update.stores_timestamp() { self.tick() } else { self.timeline.clock().max(self.now.wall) };
         UpdateContext {
-            now: bson::DateTime::from_millis(self.now.wall.to_unix().as_millis() as i64),
+            now: bson::DateTime::from_millis(self.date().to_unix().as_millis() as i64),
             timestamp: bson::Timestamp { time: time.seconds(), increment: time.increment() },
         }
     }

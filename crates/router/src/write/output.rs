@@ -73,9 +73,10 @@ impl Operation {
     }
 
     async fn drop_abandoned(&mut self, database: &str) -> Result<(), Cause> {
-        let before = self.worker.date().timestamp_millis() - TEMPORARY_LIFETIME.as_millis() as i64;
         for CollectionInfo { namespace, .. } in self.list_collections(Some(database)).await? {
-            if temporary_id(&namespace).is_some_and(|id| id.timestamp().timestamp_millis() < before) {
+            let Some(id) = temporary_id(&namespace) else { continue };
+            let age = self.worker.agreed_time().await?.to_unix().as_millis() as i64 - id.timestamp().timestamp_millis();
+            if age > TEMPORARY_LIFETIME.as_millis() as i64 {
                 self.drop_collection(&namespace).await?;
             }
         }

@@ -117,7 +117,9 @@ impl World {
             NodeMessage::Report { .. } => (None, None),
             NodeMessage::InDoubt(_) => (None, Some(Path::InDoubt)),
             NodeMessage::Suspect { .. } | NodeMessage::Busy | NodeMessage::Relayed { .. } => (None, None),
-            NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Wounded { .. } => (None, None),
+            NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::Wounded { .. } => {
+                (None, None)
+            }
             NodeMessage::Leadership { .. } | NodeMessage::Queued { .. } | NodeMessage::StillOpen(_) => (None, None),
             NodeMessage::Reply { result, .. } => match result {
                 Ok(Reply::Vote(Vote::Prepared { .. })) => (Some(Stage::Vote), Some(Path::Prepared)),

@@ -1,0 +1,122 @@
+//! Checking a machine's wall clock against those of others, wherever a date could get a document deleted.
+//!
+//! A TTL index compares a date that one machine stamped with the time on another, so either clock could delete a live
+//! document. While only one clock is wrong, a stamp is no earlier than the true time, less the age of the latest
+//! message, and the time that is surely past is no later. The cluster's logical time would not do: it follows the
+//! fastest clock of all.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::{Instant, Now, Timestamp};
+
+/// What other machines have said that their wall clocks read.
+#[derive(Debug)]
+pub struct Witnesses<K> {
+    heard: BTreeMap<K, Heard>,
+    testimony: Testimony,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    latest: Timestamp,
+    /// What that clock would have read when this process started. It serves on if the witness falls silent.
+    origin: Duration,
+    /// Since when its readings have been too early for that. They may only have been delayed.
+    behind_since: Option<Instant>,
+}
+
+/// All that they come to. The default is that of no witness, and leaves a clock as it is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Testimony {
+    /// The highest of their latest readings.
+    latest: Option<Timestamp>,
+    /// The middle one, or the earlier of the two in the middle.
+    origin: Duration,
+}
+
+/// A witness that stays behind for this long has had its clock put back.
+const DELAY_MAX: Duration = Duration::from_secs(10);
+
+impl<K> Default for Witnesses<K> {
+    fn default() -> Self {
+        Self { heard: BTreeMap::new(), testimony: Testimony::default() }
+    }
+}
+
+impl<K: Ord> Witnesses<K> {
+    pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
+        let origin = wall.to_unix().saturating_sub(now.0);
+        let heard = self.heard.entry(witness).or_insert(Heard { latest: wall, origin, behind_since: None });
+        heard.latest = wall;
+        if origin >= heard.origin || now - *heard.behind_since.get_or_insert(now) > DELAY_MAX {
+            (heard.origin, heard.behind_since) = (origin, None);
+            let mut origins: Vec<_> = self.heard.values().map(|heard| heard.origin).collect();
+            let middle = (origins.len() - 1) / 2;
+            self.testimony.origin = *origins.select_nth_unstable(middle).1;
+        }
+        self.testimony.latest = self.heard.values().map(|heard| heard.latest).max();
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        self.testimony
+    }
+}
+
+impl Testimony {
+    /// For a date that may be stored: this machine's own, unless most witnesses say that it is slow. It is never
+    /// raised past a time that some clock has really shown, so where all are right it is exact.
+    pub fn stamp(self, now: Now) -> Timestamp {
+        let theirs = Timestamp::from_unix(self.origin.saturating_add(now.instant.0));
+        now.wall.max(theirs.min(self.latest.unwrap_or_default()))
+    }
+
+    /// Like `stamp`, but not ahead of every witness either.
+    pub fn median(self, now: Now) -> Timestamp {
+        self.stamp(now).min(self.latest.unwrap_or(Timestamp::MAX))
+    }
+
+    /// A time that both this clock and another have reached.
+    pub fn surely_past(self, now: Now) -> Timestamp {
+        now.wall.min(self.latest.unwrap_or(Timestamp::MAX))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: u32 = 1_000_000;
+
+    fn at(seconds: u32, error: i32) -> Now {
+        let wall = Timestamp::new((START + seconds).strict_add_signed(error), 0);
+        Now { instant: Instant(Duration::from_secs(seconds.into())), wall }
+    }
+
+    #[test]
+    fn no_one_wrong_clock_stamps_early_or_expires_early_even_with_a_member_down() {
+        for (wrong, error, silent) in (0..3 * 2 * 3).map(|case| (case % 3, [-7200, 7200][case / 3 % 2], case / 6)) {
+            let (mut witnesses, error_of) = (Witnesses::default(), |member| if member == wrong { error } else { 0 });
+            for second in 0..100 {
+                for peer in (1..3).filter(|peer| *peer != silent || second == 0) {
+                    witnesses.hear(at(second, 0).instant, peer, at(second, error_of(peer)).wall);
+                }
+                let (testimony, own, truth) = (witnesses.testimony(), at(second, error_of(0)), at(second, 0).wall);
+                let case = format!("member {wrong} is off by {error}, {silent} is silent, second {second}");
+                assert!(testimony.surely_past(own) <= truth, "{case}");
+                assert_eq!(testimony.stamp(own), own.wall.max(truth), "{case}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_late_message_does_not_slow_a_witness_and_a_clock_that_was_put_back_does() {
+        let mut witnesses = Witnesses::default();
+        for (second, peer, error) in [(0, 1, 0), (0, 2, 0), (90, 1, -89), (90, 2, 0)] {
+            witnesses.hear(at(second, 0).instant, peer, at(second, error).wall);
+        }
+        assert_eq!(witnesses.testimony().stamp(at(90, -7200)), at(90, 0).wall);
+        witnesses.hear(at(101, 0).instant, 1, at(101, -89).wall);
+        assert_eq!(witnesses.testimony().stamp(at(101, -7200)), at(101, -89).wall);
+    }
+}

@@ -1,0 +1,89 @@
+"""No one machine's clock may get a document deleted."""
+
+import datetime
+import glob
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import WAYBILL, Cluster, eventually, ids
+
+pytestmark = pytest.mark.waybill_only
+
+HOUR = 3600
+LIBRARY = "faketime/libfaketimeMT.so.1"
+
+
+@pytest.fixture
+def own():
+    with Cluster.running(groups=1) as running:
+        yield running
+
+
+def kill(cluster, name):
+    os.kill(cluster.process(name)["pid"], signal.SIGKILL)
+
+
+def await_return(cluster, name):
+    eventually(lambda: cluster.process(name)["state"] in ("primary", "backup", "up"), f"{name} is back")
+
+
+def restart_with_clock(cluster, name, offset):
+    library, *_ = glob.glob(f"/usr/lib/*/{LIBRARY}") + glob.glob(f"/usr/lib64/{LIBRARY}")
+    clock = {"LD_PRELOAD": library, "FAKETIME": offset}
+    clock |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    kill(cluster, name)
+    subprocess.run([WAYBILL, "cluster", "start", "--dir", cluster.directory, name], env=os.environ | clock, check=True)
+    await_return(cluster, name)
+
+
+def elect(cluster, group, name):
+    """It is made the only running member that has the last write."""
+    while (primary := cluster.primary(group)) != name:
+        (third,) = {f"{group}-{letter}" for letter in "abc"} - {name, primary}
+        kill(cluster, third)
+        with cluster.router(0) as client:
+            client.db[f"made{os.urandom(4).hex()}"].insert_one({})
+        kill(cluster, primary)
+        cluster.run("start", third)
+        await_return(cluster, third)
+        cluster.run("start", primary)
+        await_return(cluster, primary)
+
+
+def await_a_whole_pass(leases):
+    """The second of these is inserted after one pass has read its snapshot, so a later one deletes it."""
+    for _ in range(2):
+        leases.insert_one({"_id": "overdue", "at": datetime.datetime(2000, 1, 1, tzinfo=datetime.timezone.utc)})
+        eventually(lambda: not leases.find_one("overdue"), "an overdue lease has expired")
+
+
+@pytest.mark.parametrize("slow", ["g0-a", "router-0"])
+def test_one_slow_clock_expires_nothing_that_it_has_renewed(own, slow):
+    restart_with_clock(own, slow, "-2h")
+    if slow == "g0-a":
+        elect(own, "g0", slow)
+    with own.router(0) as client:
+        leases = client.db.leases
+        leases.insert_many([{"_id": "counted", "n": 0}, {"_id": "piped"}, {"_id": "updated"}])
+        leases.update_one({"_id": "counted"}, {"$inc": {"n": 1}, "$currentDate": {"at": True}})
+        leases.update_one({"_id": "piped"}, [{"$set": {"at": "$$NOW"}}])
+        leases.update_one({"_id": "updated"}, {"$currentDate": {"at": True}})
+        leases.update_one({"_id": "upserted"}, {"$currentDate": {"at": True}}, upsert=True)
+        leases.aggregate([{"$limit": 1}, {"$set": {"_id": "merged", "at": "$$NOW"}}, {"$merge": "leases"}])
+        leases.create_index("at", expireAfterSeconds=HOUR)
+        await_a_whole_pass(leases)
+        assert sorted(ids(leases.find())) == ["counted", "merged", "piped", "updated", "upserted"]
+
+
+def test_one_fast_machine_expires_nothing_early(own):
+    for name in ("catalog-a", "router-1"):
+        restart_with_clock(own, name, "+2d")
+    elect(own, "catalog", "catalog-a")
+    with own.killed("router-0"), own.router(1) as client:
+        leases = client.db.leases
+        leases.insert_one({"_id": "fresh", "at": datetime.datetime.now(datetime.timezone.utc)})
+        leases.create_index("at", expireAfterSeconds=HOUR)
+        await_a_whole_pass(leases)
+        assert ids(leases.find()) == ["fresh"]
