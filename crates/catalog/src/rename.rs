@@ -59,6 +59,11 @@ impl CollectionEntry {
         }
     }
 
+    /// At any other version, the collection is part of some other rename.
+    pub fn is_leaving_for(&self, target: &CollectionEntry) -> bool {
+        (self.id, self.version + 1) == (target.id, target.version)
+    }
+
     pub fn cancel_rename(&self) -> Self {
         Self { stage: Stage::Ready, ..self.revised() }
     }

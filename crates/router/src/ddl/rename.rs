@@ -90,12 +90,11 @@ impl Worker {
         let retries_after =
             target.retries_after.max(self.pass_on_receipts(Some(&target.namespace), &arrival.holders, &holders).await?);
         let time = self.tick();
-        // A source at any other version is part of some later rename.
-        if let Some(source) = self.load_route(&arrival.from).await?.as_deref().map(Route::entry)
-            && (source.id, source.version + 1) == (target.id, target.version)
-        {
-            self.store_entry(&source.finish_departure(time)).await?;
-        }
+        // The target may be ready only once the source is gone, whatever else has revised the source's entry meanwhile.
+        while let Some(source) = self.load_route(&arrival.from).await?
+            && source.entry().is_leaving_for(target)
+            && !self.store_entry(&source.entry().finish_departure(time)).await?
+        {}
         self.store_entry(&CollectionEntry { retries_after, ..target.finish_arrival(time) }).await.map(drop)
     }
 }

@@ -291,7 +291,7 @@ impl Balancer {
         outcome: Result<T, Cause>,
     ) -> Result<T, Cause> {
         if let Err(cause) = &outcome {
-            self.worker.record_failure(&entry.namespace, donor, recipient, cause).await?;
+            self.worker.record_failure(entry, donor, recipient, cause).await?;
         }
         outcome
     }

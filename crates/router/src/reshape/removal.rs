@@ -153,7 +153,7 @@ impl Worker {
     /// Leaves word for `removeShard`, which any router may be answering, of why a move out of a draining group failed.
     pub(super) async fn record_failure(
         &self,
-        namespace: &str,
+        moved: &CollectionEntry,
         donor: GroupId,
         recipient: GroupId,
         cause: &Cause,
@@ -163,8 +163,10 @@ impl Worker {
         }
         let (from, to) = (GroupEntry::name_of(donor), GroupEntry::name_of(recipient));
         let failure = format!("from {from} to {to}: {:.FAILURE_CHARS_MAX$}", cause.message);
-        let route = self.load_route(namespace).await?;
-        if let Some(route) = route.filter(|route| route.entry().moves.failure.as_ref() != Some(&failure)) {
+        if let Some(route) = self.load_route(&moved.namespace).await?
+            && (route.entry().id, &route.entry().stage) == (moved.id, &Stage::Ready)
+            && route.entry().moves.failure.as_ref() != Some(&failure)
+        {
             self.store_entry(&route.entry().with_failure(failure)).await?;
         }
         Ok(())
