@@ -2,6 +2,8 @@
 //!
 //! Invariant: a sharded collection's unique indexes all begin with its shard key, since a group can keep unique only
 //! what it alone may hold.
+//!
+//! The indexes that one command adds are one *build*. They are marked built together, or removed together.
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, IndexSpec, KeyPattern, Result, compare, field, trusted};
@@ -19,6 +21,8 @@ pub struct IndexEntry {
     pub spec: Document,
     /// Some group may not have built it yet, or may fail to.
     pub building: bool,
+    /// The first index of the build that added it.
+    pub build: IndexId,
     pub withdrawal: Option<Withdrawal>,
 }
 
@@ -33,6 +37,7 @@ pub enum IndexChoice {
 impl IndexEntry {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
         let mut document = rawdoc! { "id": i64::from(self.id.0), "spec": owned(&self.spec), "building": self.building };
+        document.append(cstr!("build"), i64::from(self.build.0));
         self.withdrawal.iter().for_each(|it| document.append(cstr!("withdrawal"), it.to_document()));
         document
     }
@@ -43,6 +48,7 @@ impl IndexEntry {
             id: IndexId(number(document, "id").ok()?),
             spec: shared(document.get_document("spec").ok()?),
             building: document.get_bool("building").ok()?,
+            build: IndexId(number(document, "build").ok()?),
             withdrawal: document.get_document("withdrawal").ok().and_then(Withdrawal::from_document),
         })
     }
@@ -54,7 +60,7 @@ impl CollectionEntry {
         let shard_key = self.layout.pattern()?;
         let mut present = self.specs()?;
         let mut next = self.redefined();
-        let mut ids = Vec::new();
+        let (mut ids, build) = (Vec::new(), IndexId(self.last_index.0 + 1));
         for spec in wanted {
             if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {
                 // Passing over it would promise more than `_id` gives under another shard key.
@@ -74,7 +80,13 @@ impl CollectionEntry {
             check_room(&present)?;
             let id = IndexId(next.last_index.0 + 1);
             next.last_index = id;
-            next.indexes.push(IndexEntry { id, spec: shared(&spec.to_document()), building: true, withdrawal: None });
+            next.indexes.push(IndexEntry {
+                id,
+                spec: shared(&spec.to_document()),
+                building: true,
+                build,
+                withdrawal: None,
+            });
             present.push((id, spec.clone()));
             ids.push(id);
         }
@@ -92,6 +104,12 @@ impl CollectionEntry {
         self.indexes.iter().filter(|index| index.building).map(|index| index.id).collect()
     }
 
+    /// The indexes of each build that has not ended.
+    pub fn builds(&self) -> Vec<Vec<IndexId>> {
+        let builds = self.indexes.chunk_by(|a, b| a.build == b.build).filter(|build| build[0].building);
+        builds.map(|build| build.iter().map(|index| index.id).collect()).collect()
+    }
+
     pub fn finish_indexes(&self, built: &[IndexId]) -> Self {
         let mut next = self.revised();
         next.indexes.iter_mut().for_each(|index| index.building &= !built.contains(&index.id));
@@ -106,11 +124,16 @@ impl CollectionEntry {
         next
     }
 
-    /// Those that `dropIndexes` means.
+    /// Those that `dropIndexes` means. To drop one that is being built is to stop its whole build.
     pub fn choose_indexes(&self, choice: &IndexChoice) -> Result<Vec<IndexId>> {
-        let ids = self.find_indexes(choice)?;
+        let mut ids = self.find_indexes(choice)?;
         if ids.contains(&IndexId::PRIMARY) {
             return Err(Error::new(Code::InvalidOptions, "cannot drop _id index"));
+        }
+        for build in self.builds() {
+            if build.iter().any(|index| ids.contains(index)) {
+                ids.extend(build);
+            }
         }
         Ok(ids)
     }
@@ -170,12 +193,8 @@ impl CollectionEntry {
         let spec = IndexSpec::parse(&spec)?;
         find_equivalent(&spec, &specs)?;
         check_room(&specs)?;
-        Ok(Some(IndexEntry {
-            id: IndexId(self.last_index.0 + 1),
-            spec: shared(&spec.to_document()),
-            building: false,
-            withdrawal: None,
-        }))
+        let id = IndexId(self.last_index.0 + 1);
+        Ok(Some(IndexEntry { id, spec: shared(&spec.to_document()), building: false, build: id, withdrawal: None }))
     }
 
     /// The index on `_id` first.

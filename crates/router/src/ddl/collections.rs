@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bson::{RawDocument, RawDocumentBuf};
-use waybill_catalog::{CollectionEntry, Modification, Route, Stage, check_namespace};
+use bson::rawdoc;
+use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Reply, Request};
 
@@ -21,7 +21,7 @@ impl Operation {
     /// As `create_collection`, but one that is there already must have these options.
     pub async fn create_with_options(&mut self, namespace: &str, options: Document) -> Result<()> {
         self.change(namespace, async move |worker, namespace| {
-            match worker.create_with_options(namespace, trusted(&options)).await {
+            match worker.create_with(namespace, &|new| new.with_options(trusted(&options))).await {
                 Ok((route, _)) if route.entry().has_options(trusted(&options)) => Ok(()),
                 Err(cause) if cause.code != Code::CommandNotSupportedOnView => Err(cause),
                 _ => {
@@ -69,10 +69,15 @@ impl Operation {
 impl Worker {
     /// The collection's route, fresh from the catalog, and whether this call created it.
     pub(crate) async fn create_collection(&self, namespace: &str) -> Result<(Arc<Route>, bool), Cause> {
-        self.create_with_options(namespace, &RawDocumentBuf::new()).await
+        self.create_with(namespace, &Ok).await
     }
 
-    async fn create_with_options(&self, namespace: &str, options: &RawDocument) -> Result<(Arc<Route>, bool), Cause> {
+    /// If there is no such collection, `prepare` may change its first entry, or refuse it.
+    pub(super) async fn create_with(
+        &self,
+        namespace: &str,
+        prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
+    ) -> Result<(Arc<Route>, bool), Cause> {
         check_namespace(namespace)?;
         let mut created = false;
         loop {
@@ -89,7 +94,7 @@ impl Worker {
                 [holder] if groups.contains(&holder) => holder,
                 _ => groups[id.0 as usize % groups.len()],
             };
-            let mut entry = CollectionEntry::new(namespace, id, group, Some(found.entry())).with_options(options)?;
+            let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(found.entry())))?;
             entry.retries_after =
                 entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
             created = self.store_entry(&entry).await?;
@@ -109,6 +114,21 @@ impl Worker {
     /// The collection's route, fresh from the catalog, if it exists.
     pub(crate) async fn load_ready(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
         Ok(self.load_finished(namespace).await?.filter(|route| route.entry().stage == Stage::Ready))
+    }
+
+    /// As `load_ready`, for this very collection, by whatever name it has now.
+    pub(super) async fn load_same(&self, known: &CollectionEntry) -> Result<Option<Arc<Route>>, Cause> {
+        let mut namespace = known.namespace.clone();
+        loop {
+            if let Some(route) = self.load_ready(&namespace).await?.filter(|route| route.entry().id == known.id) {
+                return Ok(Some(route));
+            }
+            let filter = rawdoc! { "id": i64::from(known.id.0), "stage": { "$ne": "dropped" } };
+            match self.read_catalog(SystemCollection::Collections, filter).await?.first() {
+                Some(entry) => namespace = CollectionEntry::from_document(trusted(entry))?.namespace,
+                None => return Ok(None),
+            }
+        }
     }
 
     pub(crate) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {

@@ -1,9 +1,11 @@
 //! Building and dropping indexes. Groups build by themselves; the router finds out whether all of them could.
 
+use futures::future::try_join_all;
 use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, Request};
 
+use super::unfinished;
 use crate::error::{Cause, is_outage};
 use crate::global::Builder;
 use crate::worker::Chore;
@@ -49,19 +51,19 @@ impl Operation {
 impl Worker {
     /// In case the router that began them has died.
     pub(crate) fn resume_index_builds(&self, entry: &CollectionEntry) {
-        let building = entry.building();
-        if !building.is_empty() {
+        let builds = entry.builds();
+        if !builds.is_empty() {
             let entry = entry.clone();
             self.start_chore(Chore::BuildIndexes(entry.id), async move |worker| {
-                for index in building {
-                    worker.build_indexes(&entry, &[index]).await?;
+                for build in builds {
+                    worker.finish_build(&entry, &build).await?.ok();
                 }
                 Ok(())
             });
         }
     }
 
-    pub(super) async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
+    async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
         let meter = waybill_document::WorkMeter::start();
         let specs = specs
             .iter()
@@ -69,56 +71,74 @@ impl Worker {
             .collect::<Result<Vec<_>, _>>()?;
         let mut created_collection = false;
         loop {
-            let (route, created) = self.create_collection(namespace).await?;
+            let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
             created_collection |= created;
-            let (next, mut wanted) = route.entry().begin_indexes(&specs)?;
-            if let Some(next) = &next
-                && !self.store_entry(next).await?
-            {
-                continue;
+            if let Some(added) = self.add_indexes(route.entry(), &specs).await? {
+                let indexes_before = route.entry().indexes.len() + 1;
+                return Ok(IndexesCreated {
+                    created_collection,
+                    indexes_before,
+                    indexes_after: indexes_before + added,
+                });
             }
-            let entry = next.as_ref().unwrap_or(route.entry());
-            wanted.retain(|index| entry.building().contains(index));
-            if !wanted.is_empty() {
-                self.build_indexes(entry, &wanted).await?;
-            }
-            let (indexes_before, indexes_after) = (route.entry().indexes.len() + 1, entry.indexes.len() + 1);
-            return Ok(IndexesCreated { created_collection, indexes_before, indexes_after });
         }
     }
 
-    /// Marks them all built, or removes them all. An outage leaves them for later.
-    pub(super) async fn build_indexes(&self, entry: &CollectionEntry, indexes: &[IndexId]) -> Result<(), Cause> {
+    /// Builds those that the entry lacks, and says how many those were. `None` if it must be loaded again first.
+    pub(super) async fn add_indexes(
+        &self,
+        entry: &CollectionEntry,
+        specs: &[IndexSpec],
+    ) -> Result<Option<usize>, Cause> {
+        let (next, wanted) = entry.begin_indexes(specs)?;
+        let is_wanted = |index| wanted.contains(index);
+        // Another command's build could fail after this one had succeeded, so it ends first.
+        if let Some(other) = entry.builds().iter().find(|build| build.iter().any(is_wanted)) {
+            return match self.finish_build(entry, other).await? {
+                Err(cause) if other.iter().all(is_wanted) => Err(cause),
+                _ => Ok(None),
+            };
+        }
+        let Some(next) = next else { return Ok(Some(0)) };
+        if !self.store_entry(&next).await? {
+            return Ok(None);
+        }
+        let build = next.builds().pop().unwrap_or_default();
+        self.finish_build(&next, &build).await.map_err(unfinished)?.map(|()| Some(build.len()))
+    }
+
+    /// Marks a build's indexes built, or removes them all, and says which was done, by whatever router. An outer error
+    /// leaves the build for later.
+    pub(super) async fn finish_build(
+        &self,
+        entry: &CollectionEntry,
+        build: &[IndexId],
+    ) -> Result<Result<(), Cause>, Cause> {
         self.install_everywhere(entry).await?;
-        let mut built = Ok(());
-        for &index in indexes {
-            let request = |_| Request::AwaitIndex { collection: entry.id, index };
-            built = self.call_each(&entry.layout.groups(), request).all().await;
-            match &built {
-                Err(cause) if is_outage(cause.code) => return built,
-                Err(_) => break,
-                Ok(()) => {}
-            }
-        }
-        let gone = || {
-            Cause::new(Code::IndexBuildAborted, "the index build was aborted: the index or its collection was dropped")
+        let groups = entry.layout.groups();
+        let built =
+            |&index| self.call_each(&groups, move |_| Request::AwaitIndex { collection: entry.id, index }).all();
+        let failure = match try_join_all(build.iter().map(built)).await {
+            Err(cause) if is_outage(cause.code) => return Err(cause),
+            built => built.err(),
         };
-        loop {
-            let route = self.load_ready(&entry.namespace).await?;
-            let Some(route) = route.filter(|route| route.entry().id == entry.id) else { return Err(gone()) };
-            let now = route.entry();
-            if built.is_ok() && !indexes.iter().all(|&index| now.spec_of(index).is_some()) {
-                built = Err(gone());
-            }
-            let unfinished: Vec<_> = now.building().into_iter().filter(|index| indexes.contains(index)).collect();
-            let next = if built.is_ok() { now.finish_indexes(&unfinished) } else { now.without_indexes(&unfinished) };
-            if unfinished.is_empty() || self.store_entry(&next).await? {
-                // Until a group hears of the removal, it goes on enforcing a unique index.
-                if built.is_err() {
-                    self.install_everywhere(if unfinished.is_empty() { now } else { &next }).await?;
+        while let Some(route) = self.load_same(entry).await? {
+            let mut now = route.entry().clone();
+            if now.builds().iter().any(|unfinished| unfinished == build) {
+                now = if failure.is_none() { now.finish_indexes(build) } else { now.without_indexes(build) };
+                if !self.store_entry(&now).await? {
+                    continue;
                 }
-                return built;
             }
+            if build.iter().any(|&index| now.spec_of(index).is_some()) {
+                return Ok(Ok(()));
+            }
+            // Until a group hears of the removal, it goes on enforcing a unique index.
+            self.install_everywhere(&now).await?;
+            break;
         }
+        let message = "the index build was aborted: it failed, or the index or its collection was dropped";
+        let failure = failure.filter(|cause| cause.code != Code::IndexNotFound);
+        Ok(Err(failure.unwrap_or_else(|| Cause::new(Code::IndexBuildAborted, message))))
     }
 }

@@ -1,7 +1,8 @@
 //! Changes to the catalog.
 //!
 //! Invariant: a router may die at any step. A change that involves groups is first written to the collection's entry as
-//! an intent, every later step is safe to repeat, and whoever meets the intent finishes it.
+//! an intent, every later step is safe to repeat, and whoever meets the intent finishes it. Once its intent is stored, a
+//! command's answer comes from what the catalog says of that intent, and not from what now has the collection's name.
 
 mod collections;
 mod describe;
@@ -19,6 +20,8 @@ pub use indexes::IndexesCreated;
 pub use views::ViewChange;
 pub(crate) use views::check_not_view;
 
+use waybill_document::Code;
+
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
@@ -34,4 +37,9 @@ impl Operation {
         let (worker, name) = (self.worker.clone(), name.to_owned());
         perform!(self, self.worker.uninterrupted(async move { change(&worker, &name).await }))
     }
+}
+
+/// For whatever stops a command after its intent is stored. That is no refusal, since any router may finish the change.
+fn unfinished(cause: Cause) -> Cause {
+    Cause::new(Code::HostUnreachable, format!("the change was begun, and may yet take effect: {}", cause.message))
 }

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Layout, RangeChoice};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, GroupId, MoveId, Request};
 
 use crate::error::Cause;
@@ -111,18 +111,18 @@ impl Worker {
             Err(cause) if cause.code == Code::Interrupted => return self.settle_turn(entry, None).await.map(|()| None),
             listed => listed?,
         }
-        let indexed =
-            match (entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?, entry.building()) {
-                (Some(index), _) => self.create_indexes(&entry.namespace, &[index.spec]).await.map(drop),
-                (None, building) if !building.is_empty() => self.build_indexes(entry, &building[..1]).await,
-                (None, _) => {
-                    let next = entry.shard_in_place(trusted(key), groups)?;
-                    return Ok(self.store_entry(&next).await?.then_some(next));
-                }
-            };
+        let index = entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?;
+        let indexed = match (index, entry.builds().first()) {
+            (Some(index), _) => self.add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?]).await.map(drop),
+            (None, Some(build)) => self.finish_build(entry, build).await.map(drop),
+            (None, None) => {
+                let next = entry.shard_in_place(trusted(key), groups)?;
+                return Ok(self.store_entry(&next).await?.then_some(next));
+            }
+        };
         match indexed {
             // The index or the collection has been dropped, and the next try finds out which.
-            Err(cause) if matches!(cause.code, Code::IndexBuildAborted | Code::IndexNotFound) => Ok(None),
+            Err(cause) if cause.code == Code::IndexBuildAborted => Ok(None),
             indexed => indexed.map(|()| None),
         }
     }

@@ -7,7 +7,7 @@ use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_n
 use waybill_document::Code;
 use waybill_protocol::Request;
 
-use crate::error::{Cause, is_outage};
+use crate::error::Cause;
 use crate::{Operation, Result, Worker};
 
 /// Two renames that want each other's names cancel each other, so they try again at different times.
@@ -43,12 +43,10 @@ impl Worker {
                 self.call_off_moves(target, &|_| true).await?;
                 continue;
             }
-            // Whoever is building an index knows the collection by its name.
-            if let Some(&index) = source.building().first() {
-                match self.build_indexes(source, &[index]).await {
-                    Err(cause) if is_outage(cause.code) => return Err(cause),
-                    _ => continue,
-                }
+            // Whether the build fails is no concern of the rename's.
+            if let Some(build) = source.builds().first() {
+                self.finish_build(source, build).await?.ok();
+                continue;
             }
             if self.store_entry(&source.begin_rename(to, target)).await? {
                 let left = self.load_finished(from).await?;
