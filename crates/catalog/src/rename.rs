@@ -8,7 +8,10 @@
 //!    first, the rename can never happen, and the source is made ready again.
 //! 3. Groups are told, and so turn away the routers that have either name cached. The target's receipts are
 //!    passed on, as the source's are when its name is next used.
-//! 4. The source's entry is marked dropped, and only then is the target's marked ready.
+//! 4. The rename's *ticket* is marked. Then the source's entry is marked dropped, and only then the target's ready.
+//!
+//! Both entries may change many times before the router that began the rename looks again. Its ticket tells it the
+//! outcome: once the source has stopped leaving, the ticket is marked if and only if the rename happened.
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
@@ -21,6 +24,7 @@ use crate::{CollectionEntry, Stage};
 pub struct Departure {
     pub to: String,
     pub replaces_revision: u64,
+    ticket: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +33,7 @@ pub struct Arrival {
     pub replaced: Option<Replaced>,
     /// The groups that may have receipts for earlier writes under this name, and so all that hold `replaced`.
     pub holders: Vec<GroupId>,
+    pub ticket: i64,
 }
 
 /// The collection that had the name, and must be dropped.
@@ -39,8 +44,8 @@ pub struct Replaced {
 }
 
 impl CollectionEntry {
-    pub fn begin_rename(&self, to: &str, target: &CollectionEntry) -> Self {
-        let departure = Departure { to: to.to_owned(), replaces_revision: target.revision };
+    pub fn begin_rename(&self, target: &CollectionEntry, ticket: i64) -> Self {
+        let departure = Departure { to: target.namespace.clone(), replaces_revision: target.revision, ticket };
         Self { stage: Stage::Leaving(departure), ..self.revised() }
     }
 
@@ -48,13 +53,13 @@ impl CollectionEntry {
     pub fn arrive(&self, departure: &Departure, target: &CollectionEntry) -> Self {
         let replaced =
             (target.stage != Stage::Dropped).then(|| Replaced { id: target.id, version: target.version + 1 });
-        let holders = target.holders();
+        let (holders, ticket) = (target.holders(), departure.ticket);
         Self {
             namespace: departure.to.clone(),
             revision: departure.replaces_revision + 1,
             placed_at: self.placed_at.max(target.placed_at),
             retries_after: self.retries_after.max(target.retries_after),
-            stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders }),
+            stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders, ticket }),
             ..self.redefined()
         }
     }
@@ -86,18 +91,22 @@ impl CollectionEntry {
 
 impl Departure {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        rawdoc! { "to": self.to.as_str(), "replaces": self.replaces_revision as i64 }
+        rawdoc! { "to": self.to.as_str(), "replaces": self.replaces_revision as i64, "ticket": self.ticket }
     }
 
     pub(crate) fn from_document(document: &RawDocument) -> Result<Self> {
-        Ok(Self { to: document.get_str("to")?.to_owned(), replaces_revision: number(document, "replaces")? })
+        Ok(Self {
+            to: document.get_str("to")?.to_owned(),
+            replaces_revision: number(document, "replaces")?,
+            ticket: number(document, "ticket")?,
+        })
     }
 }
 
 impl Arrival {
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
         let holders: RawArrayBuf = self.holders.iter().map(|group| i64::from(group.0)).collect();
-        let mut document = rawdoc! { "from": self.from.as_str(), "holders": holders };
+        let mut document = rawdoc! { "from": self.from.as_str(), "holders": holders, "ticket": self.ticket };
         if let Some(Replaced { id, version }) = &self.replaced {
             let replaced = rawdoc! { "id": i64::from(id.0), "version": *version as i64 };
             document.append(cstr!("replaced"), replaced);
@@ -110,6 +119,11 @@ impl Arrival {
             Ok(Replaced { id: CollectionId(number(replaced, "id")?), version: number(replaced, "version")? })
         };
         let replaced = document.get_document("replaced").ok().map(replaced).transpose()?;
-        Ok(Self { from: document.get_str("from")?.to_owned(), replaced, holders: list(document, "holders", group_id)? })
+        Ok(Self {
+            from: document.get_str("from")?.to_owned(),
+            replaced,
+            holders: list(document, "holders", group_id)?,
+            ticket: number(document, "ticket")?,
+        })
     }
 }

@@ -24,10 +24,12 @@ pub enum SystemCollection {
     Bulletins,
     /// The balancer's settings.
     Settings,
+    /// A ticket for each rename whose router is waiting to learn its outcome.
+    Renames,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Groups,
         Self::Collections,
         Self::Counters,
@@ -37,6 +39,7 @@ impl SystemCollection {
         Self::Keys,
         Self::Bulletins,
         Self::Settings,
+        Self::Renames,
     ];
 
     /// Users' collections have ids above this.
@@ -53,6 +56,7 @@ impl SystemCollection {
             Self::Users => "catalog.users",
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",
+            Self::Renames => "catalog.renames",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
         Route::new(entry).expect("an unsharded entry has nothing to parse")

@@ -39,6 +39,8 @@ struct Batch {
     bound: Forgotten,
     /// The last id that had been drawn before the entries were listed.
     last_id: CollectionId,
+    /// One that is still there two steps later is taken to have lost its router.
+    tickets: Vec<i64>,
 }
 
 impl Worker {
@@ -89,6 +91,7 @@ impl Worker {
 
     async fn list_dropped(&self) -> Result<Batch, Cause> {
         let mut batch = Batch { last_id: self.last_collection_id().await?, ..Batch::default() };
+        batch.tickets = self.list_tickets().await?;
         let add = async |document: waybill_protocol::Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
             batch.bound = batch.bound.and(&entry);
@@ -102,6 +105,9 @@ impl Worker {
 
     /// An entry that has changed since it was seen stays.
     async fn forget(&self, batch: Batch) -> Result<(), Cause> {
+        for ticket in batch.tickets {
+            self.remove_ticket(ticket).await?;
+        }
         if batch.revisions.is_empty() {
             return Ok(());
         }

@@ -11,6 +11,7 @@ mod groups;
 mod indexes;
 mod ranges;
 mod rename;
+mod tickets;
 mod views;
 
 pub use describe::{CollectionInfo, RangeInfo};

@@ -7,6 +7,8 @@ use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_n
 use waybill_document::Code;
 use waybill_protocol::Request;
 
+use super::tickets::Ticket;
+use super::unfinished;
 use crate::error::Cause;
 use crate::{Operation, Result, Worker};
 
@@ -48,15 +50,23 @@ impl Worker {
                 self.finish_build(source, build).await?.ok();
                 continue;
             }
-            if self.store_entry(&source.begin_rename(to, target)).await? {
-                let left = self.load_finished(from).await?;
-                self.load_finished(to).await?;
-                if left.is_none_or(|left| left.entry().id != source.id) {
-                    return Ok(());
-                }
+            let ticket = self.take_ticket().await?;
+            self.store_entry(&source.begin_rename(target, ticket.number)).await?;
+            if self.finish_rename(from, to, ticket).await.map_err(unfinished)? {
+                return Ok(());
             }
             self.sleep(RETRY_PAUSE_MAX * (self.random() % 100) as u32 / 100).await;
         }
+    }
+
+    /// Whether it happened. If not, it never will.
+    async fn finish_rename(&self, from: &str, to: &str, ticket: Ticket) -> Result<bool, Cause> {
+        self.load_finished(from).await?;
+        let has_happened = ticket.is_marked().await?;
+        if has_happened {
+            self.load_finished(to).await?;
+        }
+        Ok(has_happened)
     }
 
     /// Takes the rename at least one step further, unless someone else has.
@@ -87,6 +97,7 @@ impl Worker {
         }
         let retries_after =
             target.retries_after.max(self.pass_on_receipts(Some(&target.namespace), &arrival.holders, &holders).await?);
+        self.mark_ticket(arrival.ticket).await?;
         let time = self.tick();
         // The target may be ready only once the source is gone, whatever else has revised the source's entry meanwhile.
         while let Some(source) = self.load_route(&arrival.from).await?
