@@ -43,6 +43,8 @@ pub struct CollectionEntry {
     /// As `listCollections` shows them.
     pub options: Document,
     pub stage: Stage,
+    /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
+    pub is_untold: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,6 +89,7 @@ impl CollectionEntry {
             last_index: IndexId::PRIMARY,
             options: shared(&RawDocumentBuf::new()),
             stage: Stage::Ready,
+            is_untold: false,
         }
     }
 
@@ -143,6 +146,16 @@ impl CollectionEntry {
         Self { version: self.version + 1, ..self.revised() }
     }
 
+    /// For a change that takes effect only once every owner has installed it.
+    pub(crate) fn with_new_rules(&self) -> Self {
+        Self { is_untold: true, ..self.redefined() }
+    }
+
+    /// Once every owner has installed this entry.
+    pub fn told(&self) -> Self {
+        Self { is_untold: false, ..self.revised() }
+    }
+
     pub fn begin_drop(&self) -> Self {
         Self { stage: Stage::Dropping, ..self.redefined() }
     }
@@ -153,7 +166,7 @@ impl CollectionEntry {
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         let options = shared(&RawDocumentBuf::new());
         let (indexes, moves) = (Vec::new(), Moves::default());
-        let next = Self { coming_shard_key: None, generations: Vec::new(), ..self.revised() };
+        let next = Self { coming_shard_key: None, generations: Vec::new(), ..self.told() };
         Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..next }
     }
 
@@ -175,7 +188,7 @@ impl CollectionEntry {
 
     /// Comes before `shard_in_place`. `None` withdraws the key.
     pub fn announce_shard_key(&self, key: Option<&Document>) -> Self {
-        Self { coming_shard_key: key.cloned(), ..self.redefined() }
+        Self { coming_shard_key: key.cloned(), ..self.with_new_rules() }
     }
 
     /// For a collection that holds data, and has the index that the key needs. Every range starts where the data is.
@@ -258,6 +271,7 @@ impl CollectionEntry {
             "lastIndex": i64::from(self.last_index.0),
             "options": owned(&self.options),
             "stage": stage,
+            "untold": self.is_untold,
         };
         if let Some(key) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), owned(key));
@@ -309,6 +323,7 @@ impl CollectionEntry {
             last_index: IndexId(number(document, "lastIndex")?),
             options: shared(document.get_document("options")?),
             stage,
+            is_untold: document.get_bool("untold")?,
         })
     }
 }

@@ -118,7 +118,7 @@ impl CollectionEntry {
 
     /// Their generations must be retiring, and their keepers must know it.
     pub fn without_indexes(&self, ids: &[IndexId]) -> Self {
-        let mut next = self.redefined();
+        let mut next = self.with_new_rules();
         next.indexes.retain(|index| !ids.contains(&index.id));
         next.generations.retain(|generation| !ids.contains(&generation.definition.index));
         next

@@ -38,7 +38,7 @@ impl CollectionEntry {
         let order = defaults();
         let names = order.iter().flatten().map(|(name, _)| name).filter(|name| !is_blank(name.as_str()));
         let options: RawDocumentBuf = names.filter_map(|name| Some((name, field(&options, name.as_str())?))).collect();
-        let mut next = self.redefined().with_options(&options)?;
+        let mut next = self.with_new_rules().with_options(&options)?;
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
         let id = self.find_indexes(choice)?.first().copied().unwrap_or(IndexId::PRIMARY);

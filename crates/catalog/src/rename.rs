@@ -60,6 +60,7 @@ impl CollectionEntry {
             placed_at: self.placed_at.max(target.placed_at),
             retries_after: self.retries_after.max(target.retries_after),
             stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders, ticket }),
+            is_untold: false,
             ..self.redefined()
         }
     }

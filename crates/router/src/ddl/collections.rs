@@ -7,7 +7,7 @@ use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollect
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Reply, Request};
 
-use super::check_not_view;
+use super::{check_not_view, unfinished};
 use crate::error::{Cause, unexpected_reply};
 use crate::global::Builder;
 use crate::{CollectionInfo, Operation, Result, Worker};
@@ -22,7 +22,9 @@ impl Operation {
     pub async fn create_with_options(&mut self, namespace: &str, options: Document) -> Result<()> {
         self.change(namespace, async move |worker, namespace| {
             match worker.create_with(namespace, &|new| new.with_options(trusted(&options))).await {
-                Ok((route, _)) if route.entry().has_options(trusted(&options)) => Ok(()),
+                Ok((route, _)) if route.entry().has_options(trusted(&options)) => {
+                    worker.tell_rules(route.entry()).await
+                }
                 Err(cause) if cause.code != Code::CommandNotSupportedOnView => Err(cause),
                 _ => {
                     Err(Cause::new(Code::NamespaceExists, format!("{namespace} already exists with different options")))
@@ -38,7 +40,7 @@ impl Operation {
             loop {
                 let (next, index_before) = worker.load_existing(namespace).await?.entry().modify(&change)?;
                 if worker.store_entry(&next).await? {
-                    worker.install_everywhere(&next).await?;
+                    worker.tell_rules(&next).await.map_err(unfinished)?;
                     Builder { worker, namespace }.make_a_start().await;
                     return Ok(index_before);
                 }
@@ -172,6 +174,18 @@ impl Worker {
             };
             self.store_entry(&next).await?;
         }
+    }
+
+    /// Comes before a client is shown the entry's options or indexes, or is told anything that rests on them.
+    pub(crate) async fn tell_rules(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        if entry.is_untold {
+            self.install_everywhere(entry).await?;
+            if entry.stage == Stage::Ready {
+                // If this is not stored, the groups are merely told again.
+                self.store_entry(&entry.told()).await.ok();
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn install_everywhere(&self, entry: &CollectionEntry) -> Result<(), Cause> {

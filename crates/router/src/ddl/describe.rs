@@ -67,13 +67,21 @@ impl Operation {
                 route => route?,
             };
             self.worker.resume_index_builds(route.entry());
+            self.worker.tell_rules(route.entry()).await?;
             CollectionInfo::of(route.entry()).map(Some)
         })
     }
 
-    /// Of one database, or of all, ordered by namespace.
+    /// Of one database, or of all, ordered by namespace. Clients are shown options only from a list of the first kind,
+    /// so the second does not wait until the groups enforce them.
     pub async fn list_collections(&mut self, database: Option<&str>) -> Result<Vec<CollectionInfo>> {
-        perform!(self, async { self.worker.list_entries(database).await?.iter().map(CollectionInfo::of).collect() })
+        perform!(self, async {
+            let entries = self.worker.list_entries(database).await?;
+            for entry in entries.iter().filter(|_| database.is_some()) {
+                self.worker.tell_rules(entry).await?;
+            }
+            entries.iter().map(CollectionInfo::of).collect()
+        })
     }
 
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {

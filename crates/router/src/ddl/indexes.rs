@@ -34,12 +34,15 @@ impl Operation {
         self.change(namespace, async move |worker, namespace| {
             loop {
                 let route = worker.load_existing(namespace).await?;
-                let chosen = route.entry().choose_indexes(&which)?;
+                let chosen = match route.entry().choose_indexes(&which) {
+                    Err(refusal) => return worker.tell_rules(route.entry()).await.and(Err(refusal)),
+                    Ok(chosen) => chosen,
+                };
                 let next = route.entry().without_indexes(&chosen);
                 if let Some(retiring) = route.entry().retire_generations_of(&chosen) {
                     worker.store_entry(&retiring).await?;
                 } else if (Builder { worker, namespace }).remove_retiring(route.entry(), &next).await? {
-                    worker.install_everywhere(&next).await?;
+                    worker.tell_rules(&next).await.map_err(unfinished)?;
                     return Ok(route.entry().indexes.len() + 1);
                 }
             }
@@ -99,7 +102,7 @@ impl Worker {
                 _ => Ok(None),
             };
         }
-        let Some(next) = next else { return Ok(Some(0)) };
+        let Some(next) = next else { return self.tell_rules(entry).await.map(|()| Some(0)) };
         if !self.store_entry(&next).await? {
             return Ok(None);
         }
@@ -134,7 +137,7 @@ impl Worker {
                 return Ok(Ok(()));
             }
             // Until a group hears of the removal, it goes on enforcing a unique index.
-            self.install_everywhere(&now).await?;
+            self.tell_rules(&now).await?;
             break;
         }
         let message = "the index build was aborted: it failed, or the index or its collection was dropped";

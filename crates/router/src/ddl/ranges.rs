@@ -62,7 +62,7 @@ impl Worker {
         {
             let withdrawn = route.entry().announce_shard_key(None);
             if self.store_entry(&withdrawn).await? {
-                self.install_everywhere(&withdrawn).await?;
+                self.tell_rules(&withdrawn).await?;
             }
         }
         sharded

@@ -111,6 +111,9 @@ impl Balancer {
             } else if let Some(gone) = entry.holders().into_iter().find(|&it| worker.process().directory.is_removed(it))
             {
                 self.start(subject, async move |this| this.worker.replace_in_entries(gone).await);
+            } else if entry.is_untold {
+                let entry = entry.clone();
+                self.start(subject, async move |this| this.worker.tell_rules(&entry).await);
             } else if !settings.stopped && census.is_current(entry) && !self.consider_moves(&census, entry)? {
                 self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
             }
