@@ -19,12 +19,27 @@ impl Operation {
     /// Atomic: every request finds the collection under one name or the other, and never finds the target missing.
     pub async fn rename_collection(&mut self, from: &str, to: &str, drop_target: bool) -> Result<()> {
         let to = to.to_owned();
-        self.change(from, async move |worker, from| worker.rename_collection(from, &to, drop_target).await).await
+        self.change(from, async move |worker, from| {
+            let check = |_: &_, target: Option<&_>| match target {
+                Some(_) if !drop_target => {
+                    Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")))
+                }
+                _ => Ok(()),
+            };
+            worker.rename_if(from, &to, check).await
+        })
+        .await
     }
 }
 
 impl Worker {
-    pub(crate) async fn rename_collection(&self, from: &str, to: &str, drop_target: bool) -> Result<(), Cause> {
+    /// `check` may refuse the source, or the collection that would be replaced. It sees them as the rename finds them.
+    pub(crate) async fn rename_if(
+        &self,
+        from: &str,
+        to: &str,
+        check: impl Fn(&CollectionEntry, Option<&CollectionEntry>) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
         check_namespace(to)?;
         loop {
             let source = self.load_existing(from).await?;
@@ -37,9 +52,7 @@ impl Worker {
             if target.view().is_some() {
                 return Err(Cause::new(Code::NamespaceExists, format!("a view already exists with that name: {to}")));
             }
-            if !drop_target && target.stage != Stage::Dropped {
-                return Err(Cause::new(Code::NamespaceExists, format!("target namespace exists: {to}")));
-            }
+            check(source, Some(target).filter(|target| target.stage != Stage::Dropped))?;
             // The target's entry is about to be replaced, and with it the only record of who is being sent a range.
             if !target.moves.running.is_empty() {
                 self.call_off_moves(target, &|_| true).await?;

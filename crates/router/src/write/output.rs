@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use bson::RawDocumentBuf;
 use bson::oid::ObjectId;
-use waybill_catalog::Route;
+use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::{Code, Destination, IndexSpec, Merge, Unmatched, field, storable, trusted};
 use waybill_protocol::{Document, Query};
 
@@ -26,6 +27,26 @@ const MERGE_TRIES: u32 = 3;
 /// Drops the collection of this name, which is gone already if it has been renamed.
 struct Temporary(Worker, String);
 
+/// What a replacement must have. A collection that does not exist has what an insert would give it.
+#[derive(PartialEq)]
+struct Definition {
+    options: Document,
+    /// All but the index on `_id`.
+    indexes: Vec<Document>,
+}
+
+impl Definition {
+    fn of(target: Option<CollectionInfo>) -> Result<Self, Cause> {
+        match target {
+            Some(CollectionInfo { namespace, shard_key: Some(_), .. }) => {
+                Err(Cause::new(Code(28769), format!("{namespace} is sharded, so $out cannot replace it: use $merge")))
+            }
+            Some(CollectionInfo { options, mut indexes, .. }) => Ok(Self { options, indexes: indexes.split_off(1) }),
+            None => Ok(Self { options: shared(RawDocumentBuf::new()), indexes: Vec::new() }),
+        }
+    }
+}
+
 impl Operation {
     pub(crate) async fn write_results(&mut self, results: Aggregation, destination: Destination) -> Result<(), Cause> {
         self.read_only = false;
@@ -37,39 +58,33 @@ impl Operation {
 
     async fn replace_with(&mut self, mut results: Aggregation, namespace: &str) -> Result<(), Cause> {
         let database = namespace.split('.').next().unwrap_or_default();
-        let definition = self.replaceable(namespace).await?;
+        let definition = Definition::of(self.describe_collection(namespace).await?)?;
         self.drop_abandoned(database).await?;
         let id = ObjectId::from_bytes(self.worker.object_id());
         let temporary = Temporary(self.worker.clone(), format!("{database}.{TEMPORARY}{id}"));
-        match definition.clone() {
-            Some((options, indexes)) => {
-                self.create_with_options(&temporary.1, options).await?;
-                self.create_indexes(&temporary.1, indexes).await?;
-            }
-            None => drop(self.create_collection(&temporary.1).await?),
-        }
+        self.create_with_options(&temporary.1, definition.options.clone()).await?;
         let made = self.describe_collection(&temporary.1).await?.map(|made| made.id);
+        if !definition.indexes.is_empty() {
+            self.create_indexes(&temporary.1, definition.indexes.clone()).await?;
+        }
         while let Some(batch) = self.gather(&mut results).await? {
             let outcomes = self.write(&temporary.1, batch.into_iter().map(WriteOp::Insert).collect(), true).await?;
             outcomes.into_iter().try_for_each(|outcome| outcome.result.map(drop))?;
         }
-        // An insert makes a collection anew if it has been dropped, and that one would lack the earlier results.
-        let is_whole = made.is_some() && self.describe_collection(&temporary.1).await?.map(|now| now.id) == made;
-        if !is_whole || self.replaceable(namespace).await?.zip(definition).is_some_and(|(now, before)| now != before) {
-            let message = format!("{namespace} or its database was changed during $out, and has not been replaced");
-            return Err(Cause::new(Code(125), message));
-        }
-        Ok(self.rename_collection(&temporary.1, namespace, true).await?)
-    }
-
-    /// The options and the indexes that a replacement must have, if the collection exists.
-    async fn replaceable(&mut self, namespace: &str) -> Result<Option<(Document, Vec<Document>)>, Cause> {
-        match self.describe_collection(namespace).await? {
-            Some(CollectionInfo { shard_key: Some(_), .. }) => {
-                Err(Cause::new(Code(28769), format!("{namespace} is sharded, so $out cannot replace it: use $merge")))
-            }
-            info => Ok(info.map(|info| (info.options, info.indexes))),
-        }
+        let from = temporary.1.clone();
+        let replace = async move |worker: &Worker, namespace: &str| {
+            let check = |filled: &CollectionEntry, target: Option<&CollectionEntry>| {
+                // An insert makes a collection anew if it has been dropped, and that one would lack the earlier results.
+                if Some(filled.id) == made && Definition::of(target.map(CollectionInfo::of).transpose()?)? == definition
+                {
+                    return Ok(());
+                }
+                let message = format!("{namespace} or its database was changed during $out, and has not been replaced");
+                Err(Cause::new(Code(125), message))
+            };
+            worker.rename_if(&from, namespace, check).await
+        };
+        Ok(self.change(namespace, replace).await?)
     }
 
     async fn drop_abandoned(&mut self, database: &str) -> Result<(), Cause> {
