@@ -143,37 +143,39 @@ impl Worker {
     /// The namespace's entry once it is ready or dropped.
     pub(crate) async fn load_finished(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
         loop {
-            let Some(route) = self.load_route(namespace).await? else { return Ok(None) };
-            let entry = route.entry();
-            let next = match &entry.stage {
-                Stage::Ready | Stage::Dropped => return Ok(Some(route)),
-                Stage::Leaving(departure) => {
-                    self.continue_departure(entry, departure).await?;
-                    continue;
+            match self.load_route(namespace).await? {
+                Some(route) if !matches!(route.entry().stage, Stage::Ready | Stage::Dropped) => {
+                    self.continue_change(route.entry()).await?;
                 }
-                Stage::Arriving(arrival) => {
-                    self.finish_arrival(entry, arrival).await?;
-                    continue;
-                }
-                Stage::Dropping => {
-                    self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
-                    entry.finish_drop(self.tick())
-                }
-                Stage::Relocating(relocation) => {
-                    let offer = Request::Install(entry.offer(relocation));
-                    let Reply::Placement(chosen) = self.call(relocation.donor, offer, None).await.reply()? else {
-                        return Err(unexpected_reply());
-                    };
-                    let mut next = entry.finish_relocation(relocation, &chosen.collection);
-                    let passed = self
-                        .pass_on_receipts(Some(namespace), &[relocation.donor], &next.layout.receipt_holders())
-                        .await?;
-                    next.retries_after = next.retries_after.max(passed);
-                    next
-                }
-            };
-            self.store_entry(&next).await?;
+                finished => return Ok(finished),
+            }
         }
+    }
+
+    /// Takes the change that the entry shows at least one step further, unless someone else has. For a drop or an
+    /// arrival that is the last step.
+    pub(super) async fn continue_change(&self, entry: &CollectionEntry) -> Result<(), Cause> {
+        let next = match &entry.stage {
+            Stage::Ready | Stage::Dropped => return Ok(()),
+            Stage::Leaving(departure) => return self.continue_departure(entry, departure).await,
+            Stage::Arriving(arrival) => return self.finish_arrival(entry, arrival).await,
+            Stage::Dropping => {
+                self.call_each(&entry.holders(), |_| Request::Install(entry.install())).all().await?;
+                entry.finish_drop(self.tick())
+            }
+            Stage::Relocating(relocation) => {
+                let offer = Request::Install(entry.offer(relocation));
+                let Reply::Placement(chosen) = self.call(relocation.donor, offer, None).await.reply()? else {
+                    return Err(unexpected_reply());
+                };
+                let mut next = entry.finish_relocation(relocation, &chosen.collection);
+                let holders = next.layout.receipt_holders();
+                let passed = self.pass_on_receipts(Some(&entry.namespace), &[relocation.donor], &holders).await?;
+                next.retries_after = next.retries_after.max(passed);
+                next
+            }
+        };
+        self.store_entry(&next).await.map(drop)
     }
 
     /// Comes before a client is shown the entry's options or indexes, or is told anything that rests on them.

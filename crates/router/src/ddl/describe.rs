@@ -1,6 +1,9 @@
 //! What the catalog holds, as clients are shown it.
 
+use std::collections::BTreeSet;
+
 use bson::rawdoc;
+use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
@@ -8,6 +11,9 @@ use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
+
+/// How many drops and renames a listing helps along at once.
+const CHANGES_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct CollectionInfo {
@@ -99,23 +105,43 @@ impl Operation {
 }
 
 impl Worker {
+    /// The collections of one moment, each once, however many are being renamed. One whose rename was under way at that
+    /// moment is not `Ready`, and has its old name unless the rename had been decided.
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        let mut entries = self.read_and_continue(database).await?;
+        if entries.iter().any(is_changing_name) {
+            // That has decided the renames whose routers had died. There is no waiting for a moment with none at all.
+            entries = self.read_and_continue(database).await?;
+        }
+        let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
+        let renamed: BTreeSet<_> = arriving.map(|entry| entry.id).collect();
+        entries.retain(|entry| match entry.stage {
+            Stage::Leaving(_) => !renamed.contains(&entry.id),
+            _ => entry.stage != Stage::Dropping,
+        });
+        entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
+        Ok(entries)
+    }
+
+    /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
+    async fn read_and_continue(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
         let mut filter = rawdoc! { "stage": { "$ne": "dropped" } };
         confine_to(database, &mut filter);
-        loop {
-            let documents = self.read_catalog(SystemCollection::Collections, filter.clone()).await?;
-            let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
-            let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
-            // Finishing a rename changes two entries, so the whole list is read again.
-            let is_unsettled =
-                |stage: &Stage| matches!(stage, Stage::Dropping | Stage::Leaving(_) | Stage::Arriving(_));
-            let Some(unsettled) = entries.iter().find(|entry| is_unsettled(&entry.stage)) else {
-                entries.sort_by(|a, b| a.namespace.cmp(&b.namespace));
-                return Ok(entries);
-            };
-            self.load_finished(&unsettled.namespace).await?;
-        }
+        let documents = self.read_catalog(SystemCollection::Collections, filter).await?;
+        let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let continue_change = async |entry: &CollectionEntry| {
+            self.find_groups(&entry.holders()).await?;
+            self.continue_change(entry).await
+        };
+        let changing = entries.iter().filter(|entry| is_changing_name(entry));
+        stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await?;
+        Ok(entries)
     }
+}
+
+fn is_changing_name(entry: &CollectionEntry) -> bool {
+    matches!(entry.stage, Stage::Dropping | Stage::Leaving(_) | Stage::Arriving(_))
 }
 
 /// Makes a filter on the catalog's entries match only one database's.
