@@ -1,5 +1,6 @@
 //! Creating and dropping collections, and finishing whatever change is found half done.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bson::rawdoc;
@@ -54,13 +55,22 @@ impl Operation {
         self.change(namespace, async |worker, namespace| worker.drop_collection(namespace).await).await
     }
 
+    /// Drops the collections that it finds at first, each once, whatever they are called in the database by then.
     pub async fn drop_database(&mut self, database: &str) -> Result<()> {
         self.change(database, async |worker, database| {
+            let mut doomed = worker.list_entries(Some(database)).await?;
             for namespace in worker.list_views(Some(database)).await?.keys() {
                 worker.drop_view(namespace).await?;
             }
-            for entry in worker.list_entries(Some(database)).await? {
-                worker.drop_collection(&entry.namespace).await?;
+            while !doomed.is_empty() {
+                let mut missed = BTreeSet::new();
+                for entry in doomed {
+                    if worker.drop_if(&entry.namespace, |found| found.id == entry.id).await?.is_none() {
+                        missed.insert(entry.id);
+                    }
+                }
+                doomed = if missed.is_empty() { Vec::new() } else { worker.list_entries(Some(database)).await? };
+                doomed.retain(|entry| missed.contains(&entry.id));
             }
             Ok(())
         })
@@ -104,13 +114,26 @@ impl Worker {
     }
 
     pub(crate) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {
-        while let Some(route) = self.load_ready(namespace).await? {
-            if self.store_entry(&route.entry().begin_drop()).await? {
-                self.load_finished(namespace).await?;
-                return CollectionInfo::of(route.entry()).map(Some);
+        match self.drop_if(namespace, |_| true).await? {
+            Some(dropped) => CollectionInfo::of(dropped.entry()).map(Some),
+            None => self.drop_view(namespace).await.map(|()| None),
+        }
+    }
+
+    /// Gives the last route of what it dropped.
+    async fn drop_if(
+        &self,
+        namespace: &str,
+        is_meant: impl Fn(&CollectionEntry) -> bool,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        while let Some(route) = self.load_ready(namespace).await?.filter(|route| is_meant(route.entry())) {
+            let dropping = route.entry().begin_drop();
+            if self.store_entry(&dropping).await? {
+                self.continue_change(&dropping).await.map_err(unfinished)?;
+                return Ok(Some(route));
             }
         }
-        self.drop_view(namespace).await.map(|()| None)
+        Ok(None)
     }
 
     /// The collection's route, fresh from the catalog, if it exists.
