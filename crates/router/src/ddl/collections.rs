@@ -91,11 +91,10 @@ impl Worker {
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
     ) -> Result<(Arc<Route>, bool), Cause> {
         check_namespace(namespace)?;
-        let mut created = false;
         loop {
             let found = self.load_or_vacancy(namespace).await?;
             if found.entry().stage == Stage::Ready {
-                return Ok((found, created));
+                return Ok((found, false));
             }
             check_not_view(found.entry())?;
             let groups = self.active_groups().await?;
@@ -109,7 +108,9 @@ impl Worker {
             let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(found.entry())))?;
             entry.retries_after =
                 entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
-            created = self.store_entry(&entry).await?;
+            if self.store_entry(&entry).await? {
+                return Ok((Arc::new(Route::new(entry)?), true));
+            }
         }
     }
 

@@ -90,9 +90,9 @@ impl Worker {
     }
 
     pub(super) async fn drop_view(&self, namespace: &str) -> Result<(), Cause> {
-        while let Some(entry) = self.load_view(namespace).await? {
-            self.store_entry(&entry.with_view(None)).await?;
-        }
+        while let Some(entry) = self.load_view(namespace).await?
+            && !self.store_entry(&entry.with_view(None)).await?
+        {}
         Ok(())
     }
 

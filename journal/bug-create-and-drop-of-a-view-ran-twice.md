@@ -1,0 +1,13 @@
+# A `create`, or the `drop` of a view, could run twice
+
+**How it showed.** Found by reading. A router was paused just after its write to the catalog. If others then dropped the new
+collection it was created again, and if they defined the view again it was dropped again.
+
+**Cause.** Both went round their loop once more after a write that had succeeded, and acted on what they found.
+
+**Fix.** Each returns as soon as its write has succeeded.
+
+**Test.** `a_collection_that_others_have_dropped_is_not_created_again` and
+`a_view_that_others_have_made_again_is_not_dropped_again`, in `crates/router/tests/router/changes.rs`.
+
+**Cost.** None.
