@@ -188,7 +188,8 @@ impl CollectionEntry {
 
     /// Comes before `shard_in_place`. `None` withdraws the key.
     pub fn announce_shard_key(&self, key: Option<&Document>) -> Self {
-        Self { coming_shard_key: key.cloned(), ..self.with_new_rules() }
+        let next = if key.is_some() { self.redefined() } else { self.with_new_rules() };
+        Self { coming_shard_key: key.cloned(), ..next }
     }
 
     /// For a collection that holds data, and has the index that the key needs. Every range starts where the data is.

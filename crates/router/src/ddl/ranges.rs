@@ -10,6 +10,10 @@ use crate::operation::perform;
 use crate::reshape::MOVES_PER_GROUP;
 use crate::{Operation, Result, Worker};
 
+/// A move that fails with one of these takes nothing from the success of the sharding that wanted it.
+const OVERTAKEN: [Code; 5] =
+    [Code::BadValue, Code::NamespaceNotFound, Code::NamespaceNotSharded, Code::IllegalOperation, Code::ShardNotFound];
+
 impl Operation {
     pub async fn shard_collection(&mut self, namespace: &str, key: Document, unique: bool) -> Result<()> {
         self.change(namespace, async move |worker, namespace| worker.shard_collection(namespace, &key, unique).await)
@@ -52,27 +56,33 @@ impl Worker {
         Ok(())
     }
 
+    /// Follows the collection if it is renamed meanwhile, as if the rename had come second.
     async fn shard_collection(&self, namespace: &str, key: &Document, unique: bool) -> Result<(), Cause> {
-        Layout::parse_shard_key(trusted(key))?;
-        self.create_collection(namespace).await?;
-        let sharded = self.give_shard_key(namespace, key, unique).await;
+        let pattern = Layout::parse_shard_key(trusted(key))?;
+        let (first, _) =
+            self.create_with(namespace, &|new| new.index_for_shard_key(&pattern, unique).map(|_| new)).await?;
+        let sharded = self.give_shard_key(first.entry(), key, unique).await;
         while sharded.is_err()
-            && let Some(route) = self.load_ready(namespace).await?
+            && let Some(route) = self.load_same(first.entry()).await?
             && route.entry().coming_shard_key.as_ref() == Some(key)
         {
             let withdrawn = route.entry().announce_shard_key(None);
             if self.store_entry(&withdrawn).await? {
                 self.tell_rules(&withdrawn).await?;
+                break;
             }
         }
         sharded
     }
 
     /// An empty collection is given its whole layout at once.
-    async fn give_shard_key(&self, namespace: &str, key: &Document, unique: bool) -> Result<(), Cause> {
+    async fn give_shard_key(&self, first: &CollectionEntry, key: &Document, unique: bool) -> Result<(), Cause> {
         let (groups, mut in_use, mut announced) = (self.active_groups().await?, false, false);
+        let namespace = &first.namespace;
         loop {
-            let route = self.load_existing(namespace).await?;
+            let dropped =
+                || Cause::new(Code::NamespaceNotFound, format!("{namespace} was dropped while it was being sharded"));
+            let route = self.load_same(first).await?.ok_or_else(dropped)?;
             let entry = route.entry();
             match entry.begin_sharding(trusted(key), unique, &groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
@@ -134,8 +144,8 @@ impl Worker {
         let give = async |(place, &group): (usize, &GroupId)| {
             let (min, max) = (entry.layout.ranges[place].min.clone(), Some(entry.layout.max_of(place)?));
             match self.move_until_done(&entry.namespace, &RangeChoice::Bounds { min, max }, group, None).await {
-                // The balancer has got there first.
-                Err(cause) if cause.code == Code::BadValue => Ok(()),
+                // The balancer has got there first, the collection has been renamed, or the group is leaving.
+                Err(cause) if OVERTAKEN.contains(&cause.code) => Ok(()),
                 moved => moved,
             }
         };
