@@ -198,6 +198,8 @@ impl CollectionEntry {
         let mut next = if Layout::begins_with_hash(&key) { self.evened_over(&[]) } else { self.evened_over(groups) };
         (next.layout, next.version) = (Layout::sharded(&key, home, &vec![home; groups.len()])?, self.version + 1);
         next.coming_shard_key = None;
+        // A move of the whole collection would be left with no range.
+        next.moves.running.clear();
         Ok(next)
     }
 

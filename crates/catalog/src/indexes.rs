@@ -59,7 +59,8 @@ impl CollectionEntry {
     pub fn begin_indexes(&self, wanted: &[IndexSpec]) -> Result<(Option<Self>, Vec<IndexId>)> {
         let shard_key = self.layout.pattern()?;
         let mut present = self.specs()?;
-        let mut next = self.redefined();
+        // A build passes over the copies that are arriving.
+        let mut next = self.without_moves(|_| true);
         let (mut ids, build) = (Vec::new(), IndexId(self.last_index.0 + 1));
         for spec in wanted {
             if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {

@@ -136,14 +136,9 @@ impl CollectionEntry {
         self.moves.turn.is_some_and(|turn| turn.version != self.version)
     }
 
-    /// Whether the moves that this entry still shows must be called off before it is stored. An index's build passes
-    /// over the copies that are arriving, and a new shard key would leave a move of the whole collection with no range.
+    /// Whether the moves that this entry still shows must be called off before it is stored.
     pub fn disturbs_moves(&self) -> bool {
-        let lost_its_range = |running: &Move| self.layout.shard_key.is_some() && running.min == running.max;
-        self.moves
-            .running
-            .iter()
-            .any(|it| self.stage != Stage::Ready || !self.building().is_empty() || lost_its_range(it))
+        !self.moves.running.is_empty() && self.stage != Stage::Ready
     }
 
     pub fn without_moves(&self, is_chosen: impl Fn(&Move) -> bool) -> Self {

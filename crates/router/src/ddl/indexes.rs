@@ -103,7 +103,7 @@ impl Worker {
             };
         }
         let Some(next) = next else { return self.tell_rules(entry).await.map(|()| Some(0)) };
-        if !self.store_entry(&next).await? {
+        if !self.store_without_moves(entry, &next).await? {
             return Ok(None);
         }
         let build = next.builds().pop().unwrap_or_default();

@@ -78,7 +78,8 @@ impl Worker {
     /// An empty collection is given its whole layout at once.
     async fn give_shard_key(&self, first: &CollectionEntry, key: &Document, unique: bool) -> Result<(), Cause> {
         let (groups, mut in_use, mut announced) = (self.active_groups().await?, false, false);
-        let namespace = &first.namespace;
+        // A move may begin during the listing. That changes only the entry's revision, so the listing still holds.
+        let (namespace, mut listed_version) = (&first.namespace, None);
         loop {
             let dropped =
                 || Cause::new(Code::NamespaceNotFound, format!("{namespace} was dropped while it was being sharded"));
@@ -87,6 +88,9 @@ impl Worker {
             match entry.begin_sharding(trusted(key), unique, &groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
                 Some(_) if in_use || entry.moves.last != MoveId(0) => match &entry.coming_shard_key {
+                    Some(coming) if coming == key && listed_version != Some(entry.version) => {
+                        listed_version = self.list_by_announced_key(entry).await?.then_some(entry.version);
+                    }
                     Some(coming) if coming == key => {
                         if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
                             return self.spread(&sharded, &groups).await;
@@ -107,7 +111,17 @@ impl Worker {
         }
     }
 
-    /// Gives the collection its key where it is. `None` if that must be tried again.
+    /// False if the collection changed meanwhile.
+    async fn list_by_announced_key(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        // From here on the group refuses to write an array where the key would be. Listing finds those written before.
+        self.install_everywhere(entry).await?;
+        match self.list_by_coming_key(entry).await {
+            Err(cause) if cause.code == Code::Interrupted => self.settle_turn(entry, None).await.map(|()| false),
+            listed => listed.map(|()| true),
+        }
+    }
+
+    /// Gives a collection that has been listed its key where it is. `None` if that must be tried again.
     async fn shard_in_place(
         &self,
         entry: &CollectionEntry,
@@ -115,19 +129,13 @@ impl Worker {
         unique: bool,
         groups: &[GroupId],
     ) -> Result<Option<CollectionEntry>, Cause> {
-        // From here on the group refuses to write an array where the key would be. Listing finds those written before.
-        self.install_everywhere(entry).await?;
-        match self.list_by_coming_key(entry).await {
-            Err(cause) if cause.code == Code::Interrupted => return self.settle_turn(entry, None).await.map(|()| None),
-            listed => listed?,
-        }
         let index = entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?;
         let indexed = match (index, entry.builds().first()) {
             (Some(index), _) => self.add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?]).await.map(drop),
             (None, Some(build)) => self.finish_build(entry, build).await.map(drop),
             (None, None) => {
                 let next = entry.shard_in_place(trusted(key), groups)?;
-                return Ok(self.store_entry(&next).await?.then_some(next));
+                return Ok(self.store_without_moves(entry, &next).await?.then_some(next));
             }
         };
         match indexed {

@@ -275,7 +275,11 @@ impl Worker {
     }
 
     /// As `store_entry`, and tells the groups of the moves that `entry` had.
-    async fn store_without_moves(&self, entry: &CollectionEntry, next: &CollectionEntry) -> Result<bool, Cause> {
+    pub(crate) async fn store_without_moves(
+        &self,
+        entry: &CollectionEntry,
+        next: &CollectionEntry,
+    ) -> Result<bool, Cause> {
         let is_stored = self.store_entry(next).await?;
         for ended in entry.moves.running.iter().filter(|running| is_stored && next.moves.get(running.id).is_none()) {
             self.call_each(&[ended.donor, ended.recipient], |_| Request::Install(next.install())).detach();
