@@ -121,7 +121,8 @@ impl Route {
     /// Whether every key has the same owner in both, so that a request planned by one is right for the other.
     pub fn places_like(&self, other: &Route) -> bool {
         let placement = |entry: &CollectionEntry| (entry.id, entry.placed_at, entry.moved_at());
-        placement(&self.entry) == placement(&other.entry)
+        // A group that has closed gives up its place with no move.
+        placement(&self.entry) == placement(&other.entry) && self.groups == other.groups
     }
 
     pub fn owner(&self, document: &RawDocument) -> Result<GroupId> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::Error;
+use waybill_document::{Code, Error};
 
 use crate::{
     Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
@@ -208,6 +208,13 @@ pub enum Failure {
     /// For the client. Inside a transaction it ends the transaction; `WriteConflict`, `NoSuchTransaction`,
     /// `SnapshotTooOld` and `SnapshotUnavailable` mean that running it again may succeed.
     Error(Error),
+}
+
+impl Failure {
+    /// The answer of a group that has closed in order to leave the cluster, to a request that needs it to own keys.
+    pub fn closed() -> Error {
+        Error::new(Code::HostUnreachable, "the group is being removed from the cluster")
+    }
 }
 
 impl From<Error> for Failure {

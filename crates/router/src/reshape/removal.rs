@@ -227,6 +227,14 @@ impl Worker {
         Ok(())
     }
 
+    /// For a request that has met the closed group, and need not wait for the balancer.
+    pub(crate) async fn take_out_of(&self, closed: GroupId, namespace: &str) -> Result<(), Cause> {
+        match self.load_route(namespace).await? {
+            Some(route) if route.entry().involves(closed) => self.replace_in_entries(closed).await,
+            _ => Ok(()),
+        }
+    }
+
     async fn standing(&self, group: GroupId) -> Result<Standing, Cause> {
         self.standing_among(&self.load_groups().await?, group)
     }

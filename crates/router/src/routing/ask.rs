@@ -50,7 +50,11 @@ impl Operation {
         mut answer: Answer,
     ) -> Result<(Request, Reply), Fault> {
         loop {
-            let Answer { mut request, result } = answer;
+            let Answer { mut request, mut result } = answer;
+            if self.has_left(group, &request, &result) && route.entry().involves(group) {
+                self.worker.take_out_of(group, &route.entry().namespace).await?;
+                result = Err(Failure::StaleRouting);
+            }
             match result {
                 Ok(reply) => return Ok((request, reply)),
                 Err(Failure::Error(cause)) => return Err(cause.into()),
@@ -74,6 +78,15 @@ impl Operation {
                 }
             }
             answer = self.call(group, request).await;
+        }
+    }
+
+    /// Whether the request failed because the group has closed, or has been removed.
+    fn has_left(&self, group: GroupId, request: &Request, result: &Result<Reply, Failure>) -> bool {
+        match result {
+            Err(Failure::Error(cause)) => matches!(request, Request::Read(_)) && *cause == Failure::closed(),
+            Err(Failure::StaleRouting) => self.worker.process().directory.is_removed(group),
+            _ => false,
         }
     }
 

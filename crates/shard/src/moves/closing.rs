@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Rule, SessionId, Transferred};
+use waybill_protocol::{Failure, GroupId, Rule, SessionId, Transferred};
 use waybill_storage::{Scan, Store, Table};
 
 use crate::halt::{Result, fail};
@@ -25,7 +25,7 @@ const ROUTERS_HEARD_WITHIN: Duration = Duration::from_millis(500);
 impl Shard {
     pub(crate) fn check_not_closed(&self) -> Result<()> {
         if self.moves.closed {
-            return Err(fail(Code::HostUnreachable, "the group is being removed from the cluster"));
+            return Err(Failure::closed().into());
         }
         Ok(())
     }
