@@ -31,6 +31,8 @@ pub(crate) struct Cluster {
     groups: BTreeMap<GroupId, Group>,
     /// A router's place is also its link's id at every group. A dead one is `None`.
     workers: Vec<Option<Worker>>,
+    /// A router that does nothing, and finds its replies waiting when it goes on.
+    pub(crate) paused: Option<usize>,
     loss: Loss,
     doomed_replies: Vec<(usize, RequestId)>,
     /// Every request delivered to a group other than the catalog.
@@ -69,6 +71,7 @@ impl Cluster {
             now: Now { instant: Instant::default(), wall: Timestamp::new(1_000_000, 0) },
             groups: BTreeMap::new(),
             workers: Vec::new(),
+            paused: None,
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
             requests: Vec::new(),
@@ -226,7 +229,7 @@ impl Cluster {
     }
 
     fn run_router(&mut self, router: usize) {
-        let Some(worker) = self.workers[router].clone() else { return };
+        let Some(worker) = self.workers[router].clone().filter(|_| self.paused != Some(router)) else { return };
         let (mut dialled, mut sent) = (Vec::new(), Vec::new());
         let meter = WorkMeter::start();
         worker.run(self.now);

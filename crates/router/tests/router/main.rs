@@ -3,6 +3,7 @@
 mod advances;
 mod bounds;
 mod catalog;
+mod changes;
 mod client;
 mod cluster;
 mod crossings;

@@ -1,0 +1,491 @@
+//! A change to a collection takes effect once or not at all, and its caller is told which, wherever its router is
+//! paused and whatever the others do meanwhile.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::{Code, trusted};
+use waybill_protocol::Document;
+use waybill_router::*;
+
+use crate::client::*;
+use crate::cluster::{Cluster, SESSION_TIMEOUT};
+
+const A: &str = "freight.a";
+const B: &str = "freight.b";
+const C: &str = "freight.c";
+const BALANCER_PERIOD: Duration = Duration::from_millis(500);
+
+/// Pauses the first router after each number of round trips in turn, until its change has had time to finish.
+/// `meanwhile` uses the others, and what it returns goes to `check` with the change's outcome.
+fn pause_at_every_step<T: 'static, U>(
+    set_up: impl Fn() -> Cluster,
+    change: impl AsyncFnOnce(&mut Operation) -> Result<T> + Clone + 'static,
+    meanwhile: impl Fn(&mut Cluster) -> U,
+    check: impl Fn(&mut Cluster, Result<T, Code>, U),
+) {
+    for steps in 0.. {
+        let (mut cluster, change) = (set_up(), change.clone());
+        let pending = cluster.start(0, async |client| change(&mut client.begin().await?).await);
+        cluster.pass(steps);
+        if pending.is_done() {
+            return;
+        }
+        println!("paused after {steps} steps");
+        cluster.paused = Some(0);
+        let seen = meanwhile(&mut cluster);
+        cluster.paused = None;
+        let outcome = cluster.finish(pending).map_err(|error| error.cause.code);
+        check(&mut cluster, outcome, seen);
+    }
+}
+
+fn on<T: 'static>(
+    cluster: &mut Cluster,
+    router: usize,
+    work: impl AsyncFnOnce(&mut Operation) -> Result<T> + 'static,
+) -> Result<T, Code> {
+    cluster.run(router, async |client| work(&mut client.begin().await?).await).map_err(|error| error.cause.code)
+}
+
+fn put(cluster: &mut Cluster, router: usize, namespace: &'static str, document: RawDocumentBuf) -> Result<(), Code> {
+    let write =
+        async move |it: &mut Operation| Ok(it.write(namespace, vec![insert(document)], true).await?.remove(0).result?);
+    on(cluster, router, write).map(drop)
+}
+
+fn rename(cluster: &mut Cluster, from: &'static str, to: &'static str) -> Result<(), Code> {
+    on(cluster, 1, async move |it| it.rename_collection(from, to, false).await)
+}
+
+fn remove(cluster: &mut Cluster, group: &'static str) {
+    let is_removed = |_: &_| {
+        cluster.pass(100);
+        on(cluster, 1, async move |it| it.remove_group(group).await).unwrap().state == RemovalState::Completed
+    };
+    assert!((0..1000).find(is_removed).is_some(), "{group} is still there");
+}
+
+/// One group, in which `A` holds the document 1.
+fn with_a() -> Cluster {
+    let mut cluster = Cluster::new(1);
+    put(&mut cluster, 1, A, rawdoc! { "_id": 1, "port": 1 }).unwrap();
+    cluster
+}
+
+fn listing(cluster: &mut Cluster) -> Vec<CollectionInfo> {
+    on(cluster, 2, async |it| it.list_collections(None).await).unwrap()
+}
+
+/// The `_id`s in each collection.
+fn contents(cluster: &mut Cluster) -> BTreeMap<String, Vec<i32>> {
+    let listed = listing(cluster);
+    let read = |CollectionInfo { namespace, .. }| {
+        let name = namespace.clone();
+        let batch = on(cluster, 2, async move |it| it.find(&name, find(rawdoc! {}), Batching::default()).await);
+        (namespace, numbers(&batch.unwrap().documents, "_id"))
+    };
+    listed.into_iter().map(read).collect()
+}
+
+fn holding<const N: usize>(collections: [(&str, i32); N]) -> BTreeMap<String, Vec<i32>> {
+    collections.into_iter().map(|(name, id)| (name.to_owned(), vec![id])).collect()
+}
+
+fn index_names(collection: &CollectionInfo) -> Vec<&str> {
+    collection.indexes.iter().map(|spec| trusted(spec).get_str("name").unwrap()).collect()
+}
+
+fn unique_port() -> Document {
+    bytes(rawdoc! { "key": { "port": 1 }, "name": "port", "unique": true })
+}
+
+fn lifetime() -> Document {
+    bytes(rawdoc! { "key": { "at": 1 }, "name": "at", "expireAfterSeconds": 1 })
+}
+
+// Renames.
+
+#[test]
+fn a_rename_that_calls_off_a_drain_leaves_one_name_whenever_the_move_fails() {
+    for head_start in 20..60 {
+        let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+        put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+        on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+        let routers = [0, 1, 2].map(|router| cluster.worker(router).router().clone());
+        routers.iter().for_each(|router| router.hold(HoldPoint::MoveBegun, None).unwrap());
+        on(&mut cluster, 1, async |it| it.remove_group("g1").await).unwrap();
+        cluster.pass_until(|_| routers.iter().any(|router| router.parked(HoldPoint::MoveBegun) > 0));
+        // The move goes on 50 milliseconds after it was parked.
+        routers.iter().for_each(|router| router.lift(HoldPoint::MoveBegun));
+        cluster.pass(head_start);
+        on(&mut cluster, 1, async |it| it.rename_collection(A, B, true).await).unwrap();
+        assert_eq!(contents(&mut cluster), holding([(B, 1)]), "after {head_start} ms");
+    }
+}
+
+#[test]
+fn a_rename_that_others_finished_and_undid_does_not_run_again() {
+    let undo = |cluster: &mut Cluster| {
+        let is_undone = rename(cluster, A, A) == Err(Code::NamespaceNotFound);
+        if is_undone {
+            rename(cluster, B, A).unwrap();
+            put(cluster, 1, B, rawdoc! { "_id": 2 }).unwrap();
+        }
+        is_undone
+    };
+    pause_at_every_step(
+        with_a,
+        async |it| it.rename_collection(A, B, true).await,
+        undo,
+        |cluster, outcome, is_undone| {
+            let expected = if is_undone { holding([(A, 1), (B, 2)]) } else { holding([(B, 1)]) };
+            assert_eq!((outcome, contents(cluster)), (Ok(()), expected));
+        },
+    );
+}
+
+#[test]
+fn a_rename_that_was_overtaken_says_so() {
+    let overtake = |cluster: &mut Cluster| {
+        on(cluster, 1, async |it| it.create_collection(B).await).unwrap();
+        rename(cluster, A, C)
+    };
+    pause_at_every_step(
+        with_a,
+        async |it| it.rename_collection(A, B, false).await,
+        overtake,
+        |cluster, ours, theirs| {
+            assert_ne!(ours.is_ok(), theirs.is_ok());
+            assert_eq!(contents(cluster)[if ours.is_ok() { B } else { C }], [1]);
+        },
+    );
+}
+
+#[test]
+fn a_rename_whose_router_sleeps_until_all_is_forgotten_neither_runs_again_nor_is_refused() {
+    let undo = |cluster: &mut Cluster| {
+        let is_undone = rename(cluster, A, A) == Err(Code::NamespaceNotFound) && rename(cluster, B, A).is_ok();
+        cluster.pass(if is_undone { 4 * SESSION_TIMEOUT.as_millis() as u64 } else { 0 });
+        is_undone
+    };
+    pause_at_every_step(
+        with_a,
+        async |it| it.rename_collection(A, B, true).await,
+        undo,
+        |cluster, outcome, is_undone| {
+            assert!(matches!(outcome, Ok(()) | Err(Code::HostUnreachable)), "{outcome:?}");
+            assert_eq!(contents(cluster), holding([(if is_undone { A } else { B }, 1)]));
+        },
+    );
+}
+
+#[test]
+fn a_listing_ends_while_renames_never_do_and_shows_each_collection_once() {
+    const CLIENTS: usize = 40;
+    let (mut cluster, renames) = (Cluster::new(2), Rc::new(Cell::new(0)));
+    for number in 0..CLIENTS {
+        let (mut names, renames) = ([format!("tenant.a{number}"), format!("tenant.b{number}")], renames.clone());
+        let first = names[0].clone();
+        on(&mut cluster, 0, async move |it| it.create_collection(&first).await).unwrap();
+        cluster.start(number % 2, async move |client| {
+            loop {
+                client.begin().await.unwrap().rename_collection(&names[0], &names[1], false).await.unwrap();
+                renames.set(renames.get() + 1);
+                names.reverse();
+            }
+        });
+    }
+    for _ in 0..20 {
+        let (before, listed) =
+            (renames.get(), cluster.start(2, async |client| client.begin().await?.list_collections(None).await));
+        cluster.pass_until(|_| listed.is_done() || renames.get() > before + 20 * CLIENTS);
+        assert!(listed.is_done());
+        let mut ids: Vec<_> = cluster.finish(listed).unwrap().iter().map(|collection| collection.id).collect();
+        ids.sort_unstable();
+        assert!(ids.len() == CLIENTS && ids.is_sorted_by(|a, b| a < b), "{ids:?}");
+    }
+}
+
+// Indexes and options.
+
+/// Has any router that looks finish what it finds.
+fn look(cluster: &mut Cluster) {
+    on(cluster, 1, async |it| it.describe_collection(A).await).unwrap();
+    cluster.pass(200);
+}
+
+fn with_duplicates() -> Cluster {
+    let mut cluster = with_a();
+    put(&mut cluster, 1, A, rawdoc! { "_id": 2, "port": 1 }).unwrap();
+    cluster
+}
+
+#[test]
+fn indexes_that_were_asked_for_together_fail_together_whoever_finishes_them() {
+    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime(), unique_port()]).await;
+    let helpers: [fn(&mut Cluster); 3] = [
+        look,
+        |cluster| rename(cluster, A, B).unwrap(),
+        |cluster| {
+            on(cluster, 1, async |it| it.drop_indexes(A, IndexChoice::Names(vec!["port".into()])).await)
+                .map_or((), drop)
+        },
+    ];
+    for helper in helpers {
+        pause_at_every_step(with_duplicates, create, helper, |cluster, outcome, ()| {
+            look(cluster);
+            let listed = listing(cluster);
+            let first = listed.iter().min_by_key(|collection| collection.id).unwrap();
+            assert_eq!(index_names(first), ["_id_"]);
+            // It may have come after the rename, and made a new collection.
+            assert_eq!(outcome.is_ok(), listed.len() == 2);
+        });
+    }
+}
+
+#[test]
+fn indexes_that_a_rename_took_along_are_not_reported_as_failed() {
+    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime(), unique_port()]).await;
+    pause_at_every_step(
+        with_a,
+        create,
+        |cluster| rename(cluster, A, B),
+        |cluster, outcome, renamed| {
+            assert_eq!((outcome.map(drop), renamed), (Ok(()), Ok(())));
+            assert_eq!(listing(cluster).iter().filter(|collection| collection.indexes.len() == 3).count(), 1);
+        },
+    );
+}
+
+#[test]
+fn an_index_does_not_fail_with_another_command_that_asked_for_it_too() {
+    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime(), unique_port()]).await;
+    let rival = |cluster: &mut Cluster| on(cluster, 1, async |it| it.create_indexes(A, vec![lifetime()]).await);
+    pause_at_every_step(with_duplicates, create, rival, |cluster, ours, theirs| {
+        assert!(ours.is_err() && theirs.is_ok());
+        assert_eq!(index_names(&listing(cluster)[0]), ["_id_", "at"]);
+    });
+}
+
+#[test]
+fn a_refused_command_makes_no_collection() {
+    let (mut cluster, namesake) = (Cluster::new(1), bytes(rawdoc! { "key": { "other": 1 }, "name": "port" }));
+    on(&mut cluster, 0, async |it| it.create_indexes(A, vec![unique_port(), namesake]).await).unwrap_err();
+    on(&mut cluster, 0, async |it| it.shard_collection(A, bytes(rawdoc! { "port": "hashed" }), true).await)
+        .unwrap_err();
+    assert!(listing(&mut cluster).is_empty());
+}
+
+/// Kills the second router at each step of `change`. The third has the collection's route from before.
+fn die_during<T: 'static>(
+    change: impl AsyncFnOnce(&mut Operation) -> Result<T> + Clone + 'static,
+    check: impl Fn(&mut Cluster, bool),
+) {
+    for has_balancer in [false, true] {
+        for steps in 0.. {
+            let (mut cluster, change) =
+                (Cluster::with_balancer(1, has_balancer.then_some(BALANCER_PERIOD)), change.clone());
+            on(&mut cluster, 2, async |it| it.create_indexes(A, vec![unique_port()]).await).unwrap();
+            put(&mut cluster, 2, A, rawdoc! { "_id": 1, "port": 1 }).unwrap();
+            let pending = cluster.start(1, async |client| change(&mut client.begin().await?).await);
+            cluster.pass(steps);
+            cluster.kill_router(1);
+            cluster.pass(if has_balancer { 4 * BALANCER_PERIOD.as_millis() as u64 } else { 0 });
+            check(&mut cluster, has_balancer);
+            if pending.is_done() {
+                break;
+            }
+        }
+    }
+}
+
+/// Whether the third router's write is accepted, and what the first lists. Only a balancer lets the write come first.
+fn write_and_list(cluster: &mut Cluster, has_balancer: bool, document: RawDocumentBuf) -> (bool, CollectionInfo) {
+    let early = has_balancer.then(|| put(cluster, 2, A, document.clone()));
+    let listed = on(cluster, 0, async |it| it.list_collections(Some("freight")).await).unwrap().remove(0);
+    (early.unwrap_or_else(|| put(cluster, 2, A, document)).is_ok(), listed)
+}
+
+#[test]
+fn a_listed_validator_is_enforced_wherever_its_router_dies() {
+    let options = bytes(rawdoc! { "validator": { "port": { "$gte": 0 } } });
+    die_during(
+        async |it| it.modify_collection(A, Modification { options, index: None }).await,
+        |cluster, has_balancer| {
+            let (is_accepted, listed) = write_and_list(cluster, has_balancer, rawdoc! { "_id": 2, "port": -1 });
+            assert_eq!(is_accepted, trusted(&listed.options).is_empty());
+        },
+    );
+}
+
+#[test]
+fn a_dropped_index_is_not_enforced_wherever_its_router_dies() {
+    let drop_it = async |it: &mut Operation| it.drop_indexes(A, IndexChoice::Names(vec!["port".into()])).await;
+    die_during(drop_it, |cluster, has_balancer| {
+        let (is_accepted, listed) = write_and_list(cluster, has_balancer, rawdoc! { "_id": 2, "port": 1 });
+        assert_eq!(is_accepted, listed.indexes.len() == 1);
+    });
+    die_during(drop_it, |cluster, _| {
+        assert!(matches!(on(cluster, 0, drop_it), Ok(_) | Err(Code::IndexNotFound)));
+        put(cluster, 2, A, rawdoc! { "_id": 2, "port": 1 }).unwrap();
+    });
+}
+
+// `$out`.
+
+async fn out_to_b(operation: &mut Operation) -> Result<()> {
+    operation.aggregate(A, &[bytes(rawdoc! { "$out": "b" })], None, Batching::default()).await.map(drop)
+}
+
+#[test]
+fn out_keeps_or_yields_to_whatever_is_done_to_its_target_meanwhile() {
+    let changes: [fn(&mut Cluster); 3] = [
+        |cluster| on(cluster, 1, async |it| it.create_indexes(B, vec![unique_port()]).await).map(drop).unwrap(),
+        |cluster| {
+            let options = bytes(rawdoc! { "validator": { "port": 1 } });
+            on(cluster, 1, async |it| it.create_collection(B).await).unwrap();
+            on(cluster, 1, async |it| it.modify_collection(B, Modification { options, index: None }).await).unwrap();
+        },
+        |cluster| on(cluster, 1, async |it| it.shard_collection(B, bytes(rawdoc! { "_id": 1 }), false).await).unwrap(),
+    ];
+    let definition = |cluster: &mut Cluster| {
+        let it = on(cluster, 1, async |it| it.describe_collection(B).await).unwrap().unwrap();
+        (it.options, it.indexes, it.shard_key)
+    };
+    for (exists, change) in [false, true].into_iter().flat_map(|exists| changes.map(|change| (exists, change))) {
+        let set_up = || {
+            let mut cluster = with_a();
+            if exists {
+                put(&mut cluster, 1, B, rawdoc! { "_id": 2 }).unwrap();
+            }
+            cluster
+        };
+        let meanwhile = |cluster: &mut Cluster| {
+            change(cluster);
+            definition(cluster)
+        };
+        pause_at_every_step(set_up, out_to_b, meanwhile, |cluster, outcome, defined| {
+            assert_eq!(definition(cluster), defined);
+            assert_eq!(contents(cluster)[B] == [1], outcome.is_ok());
+        });
+    }
+}
+
+// Creating and dropping.
+
+#[test]
+fn a_dropped_database_keeps_no_collection_that_was_renamed_within_it() {
+    let set_up = || {
+        let mut cluster = with_a();
+        put(&mut cluster, 1, B, rawdoc! { "_id": 2 }).unwrap();
+        cluster
+    };
+    let dodge = |cluster: &mut Cluster| rename(cluster, B, C).ok();
+    pause_at_every_step(
+        set_up,
+        async |it| it.drop_database("freight").await,
+        dodge,
+        |cluster, outcome, _| {
+            assert_eq!((outcome, contents(cluster)), (Ok(()), holding([])));
+        },
+    );
+}
+
+#[test]
+fn a_collection_that_others_have_dropped_is_not_created_again() {
+    let drop_it = |cluster: &mut Cluster| on(cluster, 1, async |it| it.drop_collection(A).await).unwrap().is_some();
+    pause_at_every_step(
+        || Cluster::new(1),
+        async |it| it.create_collection(A).await,
+        drop_it,
+        |cluster, outcome, was_dropped| {
+            assert_eq!((outcome, listing(cluster).is_empty()), (Ok(true), was_dropped));
+        },
+    );
+}
+
+#[test]
+fn a_view_that_others_have_made_again_is_not_dropped_again() {
+    let define = |cluster: &mut Cluster, source: &str| {
+        let view = View { source: source.into(), stages: Vec::new() };
+        on(cluster, 1, async |it| it.define_view(B, view, ViewChange::Create).await).is_ok()
+    };
+    let set_up = || {
+        let mut cluster = Cluster::new(1);
+        assert!(define(&mut cluster, "a"));
+        cluster
+    };
+    pause_at_every_step(
+        set_up,
+        async |it| it.drop_collection(B).await,
+        |cluster| define(cluster, "c"),
+        |cluster, _, is_made| {
+            assert_eq!(on(cluster, 1, async |it| it.list_views(None).await).unwrap().len(), usize::from(is_made));
+        },
+    );
+}
+
+#[test]
+fn a_collection_that_was_made_in_a_removed_group_is_read_through_the_router_that_made_it() {
+    for steps in 0..12 {
+        let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+        // Not the first router, whose balancer would bring its route up to date.
+        let creating = cluster.start(2, async |client| client.begin().await?.create_collection(A).await);
+        cluster.pass(steps);
+        cluster.paused = Some(2);
+        remove(&mut cluster, "g0");
+        cluster.paused = None;
+        cluster.finish(creating).unwrap();
+        cluster.pass(8 * BALANCER_PERIOD.as_millis() as u64);
+        put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+        assert_eq!(on(&mut cluster, 2, async |it| it.count(A, query(rawdoc! {}), 0, None).await), Ok(1));
+    }
+}
+
+// Sharding.
+
+async fn shard_a(operation: &mut Operation) -> Result<()> {
+    operation.shard_collection(A, bytes(rawdoc! { "port": 1 }), false).await
+}
+
+#[test]
+fn sharding_follows_its_collection_to_a_new_name() {
+    pause_at_every_step(
+        with_a,
+        shard_a,
+        |cluster| rename(cluster, A, B),
+        |cluster, outcome, renamed| {
+            assert_eq!((outcome, renamed), (Ok(()), Ok(())));
+            let listed = listing(cluster);
+            assert_eq!(listed.iter().filter(|collection| collection.shard_key.is_some()).count(), 1);
+            let takes_arrays = put(cluster, 1, B, rawdoc! { "port": [1, 2] }).is_ok();
+            let renamed = listed.last().unwrap();
+            assert_eq!(
+                (takes_arrays, renamed.indexes.len() == 1),
+                (renamed.shard_key.is_none(), renamed.shard_key.is_none())
+            );
+        },
+    );
+}
+
+#[test]
+fn sharding_ends_though_each_move_that_it_calls_off_is_followed_by_another() {
+    const MOVERS: u64 = 40;
+    let mut cluster = Cluster::new(2);
+    let documents = (0..5000).map(|id| insert(rawdoc! { "_id": id, "port": id })).collect();
+    on(&mut cluster, 1, async |it| it.write(A, documents, true).await).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    let movers = cluster.worker(2).router().clone();
+    movers.hold(HoldPoint::MoveBegun, None).unwrap();
+    for _ in 0..MOVERS {
+        cluster.start(2, async |client| client.begin().await?.move_range(A, RangeChoice::Everything, "g0").await);
+        cluster.pass(1);
+    }
+    on(&mut cluster, 0, shard_a).unwrap();
+    let begun = movers.parked(HoldPoint::MoveBegun);
+    assert!(begun < MOVERS / 4, "it waited for {begun} moves");
+}
