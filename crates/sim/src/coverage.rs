@@ -121,6 +121,10 @@ paths! {
     BackedUp,
     LeaseRenewed,
     LeaseExpiredFirst,
+    // Where collections are changed.
+    Renamed,
+    RenameUnanswered,
+    BuildRefused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -52,6 +52,9 @@ pub const PIPELINE_SEEDS: std::ops::Range<u64> = 200_000_000..300_000_000;
 /// Those of them that take backups too.
 pub const BACKUP_SEEDS: std::ops::Range<u64> = 250_000_000..300_000_000;
 
+/// These also rename, index, modify and shard collections, with more pauses and late copies. The even ones move ranges too.
+pub const YARD_SEEDS: std::ops::Range<u64> = 800_000_000..900_000_000;
+
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
 /// A few of the passes that routers make every five seconds.
@@ -80,10 +83,11 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let runs_pipelines = PIPELINE_SEEDS.contains(&seed);
     let is_global = GLOBAL_INDEX_SEEDS.contains(&seed) || runs_pipelines && seed % 4 < 2;
     let takes_stock = STOCKTAKE_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(3);
+    let has_yards = YARD_SEEDS.contains(&seed);
     let has_heirs = HEIR_SEEDS.contains(&seed);
     let reshapes = RESHAPE_SEEDS.contains(&seed)
         || has_heirs
-        || (takes_stock || is_global || runs_pipelines) && seed.is_multiple_of(2);
+        || (takes_stock || is_global || runs_pipelines || has_yards) && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
@@ -111,6 +115,10 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     if MEMBERSHIP_SEEDS.contains(&seed) {
         weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);
     }
+    if has_yards {
+        weather.faults.extend([Fault::Pause, Fault::Pause, Fault::Pause, Fault::Storm]);
+        weather.stages.extend([Stage::Install; 8]);
+    }
     if GREY_SEEDS.contains(&seed) {
         weather.faults.truncate(dice.pick(&[0, 2, 6]));
         weather.faults.extend(dice.swarm(&Fault::GREY));
@@ -131,6 +139,15 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     if let Some(sharding) = pallets {
         let installer = spawn(&mut world, &workload, patient, |client| client.set_up_pallets(sharding));
         world.finish(&[installer], PROGRESS_LIMIT, "creating the pallets")?;
+    }
+
+    let mut yard_hands = Vec::new();
+    if has_yards {
+        let installer = spawn(&mut world, &workload, patient, Client::set_up_yards);
+        world.finish(&[installer], PROGRESS_LIMIT, "filling the yards")?;
+        // Long enough to hear from a router that was paused.
+        let habits = Habits { timeout: seconds(6), ..patient };
+        yard_hands.extend((0..5).map(|_| spawn(&mut world, &workload, habits, Client::work_in_yards)));
     }
 
     let mut lessees = Vec::new();
@@ -198,9 +215,11 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     world.finish(&[prover], PROGRESS_LIMIT, "after healing, a transaction over every account")?;
     world.finish(&clients, PROGRESS_LIMIT, "after healing, the clients' last operations")?;
     world.finish(&lessees, EXPIRY_LIMIT, "after healing, the expiry of overdue leases")?;
+    world.finish(&yard_hands, PROGRESS_LIMIT, "after healing, the last changes to collections")?;
     // Before the audit, so that it asks about the transactions of groups that have gone.
     operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
     last.push(spawn(&mut world, &workload, patient, Client::audit));
+    last.extend(has_yards.then(|| spawn(&mut world, &workload, brisk, Client::audit_yards)));
     world.finish(&last, seconds(120), "the audit")?;
     check(&world.ledger.borrow().history)?;
 

@@ -4,7 +4,8 @@ use std::num::NonZero;
 
 use waybill_sim::{
     BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS,
-    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, run, run_batch,
+    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, YARD_SEEDS, run,
+    run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -54,6 +55,8 @@ const PIPELINE_PATHS: [Path; 6] = [
     Path::LeaseExpiredFirst,
 ];
 
+const YARD_PATHS: [Path; 3] = [Path::Renamed, Path::RenameUnanswered, Path::BuildRefused];
+
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
@@ -63,7 +66,7 @@ fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
     let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500));
     let is_elsewhere =
-        |path: &Path| [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS].concat().contains(path);
+        |path: &Path| [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS].concat().contains(path);
     assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !is_elsewhere(path)));
 }
 
@@ -98,6 +101,11 @@ fn joins_out_expiry_and_backups_keep_the_promises() {
 fn one_state_explains_all_that_a_transaction_is_told() {
     let paths = [Path::SnapshotAdvanced, Path::LockedWhenRead, Path::SharedIncrement, Path::Pinned];
     assert_reached(&passing(SCENE_SEEDS.take(100)), paths.into_iter());
+}
+
+#[test]
+fn a_change_to_a_collection_takes_effect_once_or_not_at_all() {
+    assert_reached(&passing(YARD_SEEDS.take(60)), YARD_PATHS.into_iter());
 }
 
 #[test]

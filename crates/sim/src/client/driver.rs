@@ -12,7 +12,7 @@ use crate::dice::{Dice, millis};
 use crate::history::Outcome;
 use crate::model::Collection;
 use crate::violation::{Promise, Violation, ensure, violation};
-use crate::workload::PASSING;
+use crate::workload::{PASSING, YARD, YARD_REFUSALS};
 
 pub(crate) const DATABASE: &str = "larkspur";
 pub(crate) const ADMIN: &str = "admin";
@@ -293,6 +293,7 @@ impl Reply {
     fn is_expected(&self, command: &Document) -> bool {
         let sent = |field| command.contains_key(field);
         let subject = command.values().next().and_then(Bson::as_str).unwrap_or_default();
+        let is_in_yard = subject.starts_with(YARD) || command.get_str("$db").is_ok_and(|name| name.starts_with(YARD));
         match self.error() {
             None => self.0.is_none() || self.success().is_some(),
             Some(
@@ -306,6 +307,8 @@ impl Reply {
                 | Code::IngressRequestRateLimitExceeded
                 | Code::OutOfDiskSpace,
             ) => true,
+            // A move that is called off too often gives up.
+            Some(code) if is_in_yard => YARD_REFUSALS.contains(&code) || code == Code::Interrupted,
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
             Some(Code::CursorNotFound) => sent("getMore"),

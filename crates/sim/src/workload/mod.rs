@@ -12,6 +12,7 @@ mod schema;
 mod stocktake;
 mod transactions;
 mod writes;
+mod yards;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub(crate) use global::GlobalIndexes;
 pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
 pub(crate) use stocktake::{PALLETS, SITES, TWIN_ID};
+pub(crate) use yards::{YARD, YARD_REFUSALS};
 
 use crate::client::ClusterTime;
 use crate::coverage::Coverage;
@@ -93,6 +95,7 @@ pub(crate) struct Ledger {
     /// When the first documents were all there. A transaction that did not know could rightly find none.
     set_up_at: Option<ClusterTime>,
     writes: u16,
+    orders: Vec<yards::Order>,
 }
 
 pub(crate) type SharedLedger = Rc<RefCell<Ledger>>;
