@@ -51,7 +51,7 @@ impl Worker {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let (worker, number) = (self.worker.clone(), self.number);
+        let (worker, number) = (self.worker.under(None), self.number);
         self.worker.spawn(async move { drop(worker.remove_ticket(number).await) });
     }
 }

@@ -127,6 +127,10 @@ fn a_rename_that_calls_off_a_drain_leaves_one_name_whenever_the_move_fails() {
     }
 }
 
+async fn replace_b(operation: &mut Operation) -> Result<()> {
+    operation.rename_collection(A, B, true).await
+}
+
 #[test]
 fn a_rename_that_others_finished_and_undid_does_not_run_again() {
     let undo = |cluster: &mut Cluster| {
@@ -137,15 +141,10 @@ fn a_rename_that_others_finished_and_undid_does_not_run_again() {
         }
         is_undone
     };
-    pause_at_every_step(
-        with_a,
-        async |it| it.rename_collection(A, B, true).await,
-        undo,
-        |cluster, outcome, is_undone| {
-            let expected = if is_undone { holding([(A, 1), (B, 2)]) } else { holding([(B, 1)]) };
-            assert_eq!((outcome, contents(cluster)), (Ok(()), expected));
-        },
-    );
+    pause_at_every_step(with_a, replace_b, undo, |cluster, outcome, is_undone| {
+        let expected = if is_undone { holding([(A, 1), (B, 2)]) } else { holding([(B, 1)]) };
+        assert_eq!((outcome, contents(cluster)), (Ok(()), expected));
+    });
 }
 
 #[test]
@@ -172,15 +171,10 @@ fn a_rename_whose_router_sleeps_until_all_is_forgotten_neither_runs_again_nor_is
         cluster.pass(if is_undone { 4 * SESSION_TIMEOUT.as_millis() as u64 } else { 0 });
         is_undone
     };
-    pause_at_every_step(
-        with_a,
-        async |it| it.rename_collection(A, B, true).await,
-        undo,
-        |cluster, outcome, is_undone| {
-            assert!(matches!(outcome, Ok(()) | Err(Code::HostUnreachable)), "{outcome:?}");
-            assert_eq!(contents(cluster), holding([(if is_undone { A } else { B }, 1)]));
-        },
-    );
+    pause_at_every_step(with_a, replace_b, undo, |cluster, outcome, is_undone| {
+        assert!(matches!(outcome, Ok(()) | Err(Code::HostUnreachable)), "{outcome:?}");
+        assert_eq!(contents(cluster), holding([(if is_undone { A } else { B }, 1)]));
+    });
 }
 
 #[test]
