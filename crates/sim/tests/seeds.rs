@@ -4,8 +4,8 @@ use std::num::NonZero;
 
 use waybill_sim::{
     BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS,
-    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, YARD_SEEDS, run,
-    run_batch,
+    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, TYING_COUNTER_SEEDS,
+    YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -64,7 +64,7 @@ fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
 
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
-    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500));
+    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(TYING_COUNTER_SEEDS.take(80)));
     let is_elsewhere =
         |path: &Path| [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS].concat().contains(path);
     assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !is_elsewhere(path)));

@@ -19,7 +19,7 @@ pub(crate) use watch::{path_of_reply, path_of_request};
 
 use crate::client::Habits;
 use crate::dice::{Dice, millis, seconds};
-use crate::faults::{Nemesis, Weather};
+use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
 use crate::run::{PROGRESS_LIMIT, Report};
 use crate::violation::Violation;
@@ -32,6 +32,10 @@ use model::Record;
 pub const COUNTER_SEEDS: u64 = 1_000_000_000;
 /// These also move the counters between groups.
 pub const MOVING_COUNTER_SEEDS: std::ops::Range<u64> = 1_600_000_000..1_700_000_000;
+
+/// In these, many clients only transfer, between two distant groups whose clocks are wrong. So commit times are tied
+/// far more often than in the others.
+pub const TYING_COUNTER_SEEDS: std::ops::Range<u64> = 1_900_000_000..2_000_000_000;
 
 /// The audit reads at, and just before, this many commit times.
 const TIMES_AUDITED: usize = 40;
@@ -91,10 +95,21 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
-    let plan = Rc::new(Plan::draw(&mut dice.fork(), shape.groups));
+    let seeks_ties = TYING_COUNTER_SEEDS.contains(&seed);
+    if seeks_ties {
+        (shape.groups, shape.routers, shape.workers, shape.node.shard.share_increments) = (2, 3, 2, true);
+        (shape.latency_max, shape.router.lock_reads_after) = (millis(10), 16);
+    }
+    let mut plan = Plan::draw(&mut dice.fork(), shape.groups);
     let mut weather = Weather::draw(&mut dice.fork());
     // Once one clock is far ahead, the groups count up from it in single ticks, and often give out the same time.
     weather.clock_error_max_ms = dice.pick(&[weather.clock_error_max_ms, 30_000]);
+    if seeks_ties {
+        (plan.kinds, plan.sharding, plan.counters, plan.clients) = (vec![Kind::Transfer], Sharding::RangedSite, 10, 12);
+        plan.beat = millis(300);
+        (weather.faults, weather.clock_error_max_ms) = (vec![Fault::ResetLinks], 30_000);
+    }
+    let plan = Rc::new(plan);
     let mut world = World::new(shape, dice.fork(), print_trace)?;
     world.note(format_args!("{:?}\n{plan:?}\n{weather:?}", world.shape));
     world.register_groups(plan.groups)?;
