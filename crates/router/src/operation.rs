@@ -236,6 +236,15 @@ impl Operation {
         }
     }
 
+    /// The one time that all of its reads must be at, if that has been chosen.
+    pub(crate) fn snapshot(&self) -> Option<Timestamp> {
+        match &self.scope {
+            Scope::Transaction(transaction) => Some(transaction.snapshot),
+            Scope::Snapshot(at) => *at,
+            _ => None,
+        }
+    }
+
     /// For a reply that could be false at a later snapshot, with no reading to say so.
     pub(crate) fn fix_snapshot(&mut self) {
         if let Some(transaction) = self.transaction_mut() {

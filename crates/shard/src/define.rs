@@ -23,6 +23,10 @@ impl Shard {
     pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
         let id = install.collection.id;
         self.timeline.observe(install.floor);
+        if self.collections.known(id).is_none() && !install.collection.dropped {
+            // Nor may a successor date the first write beneath a snapshot that found no such collection.
+            self.timeline.cover(&mut self.overlay, self.now, install.floor);
+        }
         if self.collections.was_dropped(id) {
             return Ok(self.placement(Collection { dropped: true, ..install.collection.clone() }));
         }

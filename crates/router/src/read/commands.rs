@@ -117,22 +117,26 @@ impl Operation {
 
     /// `None` if there is no such collection.
     async fn scan(&mut self, namespace: &str, plan: ScanPlan) -> Result<Option<Scan>, Cause> {
-        while let Some(route) = self.route(namespace, false).await? {
-            if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan.clone()).await)? {
-                return Ok(Some(scan));
+        self.read_time = loop {
+            if let Some(route) = self.route(namespace, false).await? {
+                if let Some(scan) = Fault::unless_moved(Scan::open(self, route, plan.clone()).await)? {
+                    return Ok(Some(scan));
+                }
+                continue;
             }
-        }
+            let time = self.snapshot().unwrap_or_else(|| self.worker.tick());
+            // A session's later reads will be at this time, and the catalog's answer was for an earlier one.
+            let is_chosen_here = matches!(self.scope, Scope::Snapshot(None));
+            if !is_chosen_here || Box::pin(self.reading_at(time).route(namespace, false)).await?.is_none() {
+                break time;
+            }
+        };
         // No group will look at the query, and a bad one is an error all the same.
         Filter::parse(trusted(&plan.query.filter))?;
         plan.query.sort.map(|sort| Sort::parse(trusted(&sort))).transpose()?;
         if let Yield::Projected(projection) | Yield::Distinct(projection) = &plan.yields {
             Projection::parse(trusted(projection))?;
         }
-        self.read_time = match &self.scope {
-            Scope::Snapshot(Some(at)) => *at,
-            Scope::Transaction(transaction) => transaction.snapshot,
-            _ => self.worker.tick(),
-        };
         Ok(None)
     }
 }

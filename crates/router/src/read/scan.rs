@@ -22,7 +22,6 @@ use crate::Operation;
 use crate::error::{Cause, Fault};
 use crate::global::{Candidates, Narrowing};
 use crate::memory::Loan;
-use crate::operation::Scope;
 use crate::transaction::Limit;
 
 const PAGE_DOCUMENTS: u32 = 1000;
@@ -94,11 +93,7 @@ impl ScanPlan {
 
 impl Scan {
     pub(crate) async fn open(operation: &mut Operation, route: Arc<Route>, plan: ScanPlan) -> Result<Self, Fault> {
-        let time = match &operation.scope {
-            Scope::Transaction(transaction) => transaction.snapshot,
-            Scope::Snapshot(Some(at)) => *at,
-            _ => Timestamp::MAX,
-        };
+        let time = operation.snapshot().unwrap_or(Timestamp::MAX);
         let targets = route.targets_at(trusted(&plan.query.filter), time)?;
         if operation.transaction().is_some_and(|transaction| transaction.copies.has_deferred()) {
             Box::pin(operation.send_deferred(&route, &targets)).await?;
@@ -475,11 +470,7 @@ impl Scan {
 }
 
 fn first_time(operation: &Operation) -> ReadTime {
-    match &operation.scope {
-        Scope::Transaction(transaction) => ReadTime::At(transaction.snapshot),
-        Scope::Snapshot(Some(at)) => ReadTime::At(*at),
-        _ => ReadTime::Fresh { floor: operation.worker.floor() },
-    }
+    operation.snapshot().map_or_else(|| ReadTime::Fresh { floor: operation.worker.floor() }, ReadTime::At)
 }
 
 impl Stream {

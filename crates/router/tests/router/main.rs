@@ -16,6 +16,7 @@ mod permits;
 mod reads;
 mod receipts;
 mod reruns;
+mod snapshots;
 mod transactions;
 mod wide;
 mod writes;
