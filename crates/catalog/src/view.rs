@@ -3,14 +3,17 @@
 //! A view has no documents and no groups. It is kept in the options of an entry that is `Dropped`, so to everything
 //! that moves, measures or serves collections, its name is simply unused.
 
-use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, Timestamp};
+use bson::raw::CStr;
+use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{
     Access, Code, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces, trusted,
 };
-use waybill_protocol::Document;
+use waybill_protocol::{Document, Timestamp};
 
 use crate::fields::{list, shared};
 use crate::{CollectionEntry, Stage, check_namespace, database_of};
+
+const WAS_VIEW: &CStr = cstr!("wasView");
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
@@ -36,7 +39,8 @@ impl View {
     pub fn check_restored(&self, namespace: &str, resources: Resources) -> Result<()> {
         self.check_reach(namespace)?;
         let at = |seconds: u32| {
-            let (now, timestamp) = (DateTime::from_millis(seconds.into()), Timestamp { time: seconds, increment: 0 });
+            let (now, timestamp) =
+                (DateTime::from_millis(seconds.into()), bson::Timestamp { time: seconds, increment: 0 });
             self.stages_at(UpdateContext { now, timestamp })
         };
         let stages = at(0)?;
@@ -84,8 +88,19 @@ impl CollectionEntry {
         (self.stage == Stage::Dropped).then(|| View::from_options(trusted(&self.options)).ok())?
     }
 
-    /// Defines, changes or removes the view of an entry that is `Dropped`.
-    pub fn with_view(&self, view: Option<&View>) -> Self {
-        Self { options: shared(&view.map(View::to_options).unwrap_or_default()), ..self.revised() }
+    /// Defines or changes the view of an entry that is `Dropped`.
+    pub fn with_view(&self, view: &View) -> Self {
+        Self { options: shared(&view.to_options()), ..self.revised() }
+    }
+
+    /// The view may still be read at later times than `time`, until this is stored; see `was_view`.
+    pub fn without_view(&self, time: Timestamp) -> Self {
+        let options = shared(&RawDocumentBuf::from_iter([(WAS_VIEW, true)]));
+        Self { options, placed_at: self.placed_at.max(time), ..self.revised() }
+    }
+
+    /// If so, a collection that takes the name must be placed at a time from after this entry was read.
+    pub fn was_view(&self) -> bool {
+        trusted(&self.options).get_bool(WAS_VIEW).is_ok()
     }
 }

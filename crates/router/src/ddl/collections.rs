@@ -106,6 +106,9 @@ impl Worker {
                 _ => groups[id.0 as usize % groups.len()],
             };
             let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(found.entry())))?;
+            if found.entry().was_view() {
+                entry.placed_at = entry.placed_at.max(self.tick());
+            }
             entry.retries_after =
                 entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
             if self.store_entry(&entry).await? {

@@ -1,11 +1,13 @@
 //! Defining, listing and resolving views. No router caches one, so a change is seen everywhere at once.
+//!
+//! A snapshot reads the definitions that the catalog had at its own time.
 
 use std::collections::BTreeMap;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::Document;
+use waybill_protocol::{Document, Timestamp};
 
 use crate::error::Cause;
 use crate::operation::perform;
@@ -45,7 +47,7 @@ impl Operation {
                 if replace && entry.view().is_none() {
                     return Err(Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")));
                 }
-                if worker.store_entry(&entry.with_view(Some(&view))).await? {
+                if worker.store_entry(&entry.with_view(&view)).await? {
                     return Ok(());
                 }
             }
@@ -77,21 +79,33 @@ impl Worker {
     }
 
     /// The collection beneath any number of views, and the stages that lead from it to `namespace`.
-    pub(crate) async fn resolve_view(&self, namespace: &str) -> Result<(String, Vec<Document>), Cause> {
+    pub(crate) async fn resolve_view(
+        &self,
+        namespace: &str,
+        at: Option<Timestamp>,
+    ) -> Result<(String, Vec<Document>), Cause> {
         let (mut namespace, mut stages) = (namespace.to_owned(), Vec::new());
         for _ in 0..=DEPTH_MAX {
-            let Some(view) = self.load_view(&namespace).await?.and_then(|entry| entry.view()) else {
-                return Ok((namespace, stages));
+            let view = match at {
+                Some(time) => self.view_at(&namespace, time).await?,
+                None => self.load_view(&namespace).await?.and_then(|entry| entry.view()),
             };
+            let Some(view) = view else { return Ok((namespace, stages)) };
             stages.splice(..0, view.stages);
             namespace = format!("{}.{}", database_of(&namespace), view.source);
         }
         Err(too_deep())
     }
 
+    pub(crate) async fn view_at(&self, namespace: &str, time: Timestamp) -> Result<Option<View>, Cause> {
+        let found = self.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
+        let entry = found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()?;
+        Ok(entry.and_then(|entry| entry.view()))
+    }
+
     pub(super) async fn drop_view(&self, namespace: &str) -> Result<(), Cause> {
         while let Some(entry) = self.load_view(namespace).await?
-            && !self.store_entry(&entry.with_view(None)).await?
+            && !self.store_entry(&entry.without_view(self.tick())).await?
         {}
         Ok(())
     }

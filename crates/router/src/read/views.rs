@@ -10,6 +10,8 @@ use waybill_protocol::{Document, Query};
 
 use super::results::shared;
 use crate::error::Cause;
+use crate::operation::Scope;
+use crate::routing::replaced;
 use crate::{Batch, Batching, Find, Operation};
 
 impl Operation {
@@ -20,9 +22,18 @@ impl Operation {
         hint: Option<Document>,
         batching: Batching,
     ) -> Result<Batch, Cause> {
-        let (source, mut all) = self.worker.resolve_view(namespace).await?;
-        all.extend_from_slice(stages);
-        self.run_pipeline(namespace, &source, &all, hint, BTreeMap::new(), batching).await
+        let resolved = self.worker.resolve_view(namespace, self.snapshot()).await?;
+        let all = [&resolved.1, stages].concat();
+        let batch = self.run_pipeline(namespace, &resolved.0, &all, hint, BTreeMap::new(), batching).await?;
+        // A session's first read has only now found its time.
+        if let Scope::Snapshot(None) = self.scope {
+            let then = self.worker.resolve_view(namespace, Some(self.read_time)).await;
+            if then.as_ref() != Ok(&resolved) {
+                batch.cursor.into_iter().for_each(|cursor| _ = self.worker.kill_cursor(cursor));
+                return then.and(Err(replaced(namespace)));
+            }
+        }
+        Ok(batch)
     }
 
     pub(super) async fn find_in_view(

@@ -13,4 +13,4 @@ mod routes;
 pub(crate) use directory::Directory;
 pub use permit::Permit;
 pub(crate) use rosters::Rosters;
-pub(crate) use routes::{Loads, Routes};
+pub(crate) use routes::{Loads, Routes, replaced};

@@ -100,9 +100,10 @@ impl Operation {
             None => Box::pin(self.worker.fetch_route(namespace, create, |_| true)).await?,
         };
         if let Some(route) = &route {
-            // No group could be asked whether a view is the same at a later snapshot.
-            check_not_view(route.entry()).inspect_err(|_| self.fix_snapshot())?;
             self.check_history(namespace, route.entry().placed_at)?;
+            if !is_served(route) {
+                Box::pin(self.check_view(route.entry())).await?;
+            }
             if let Scope::Transaction(transaction) = &mut self.scope {
                 // It could read from before a move, but not write.
                 transaction.start_no_earlier_than(route.entry().moved_at());
@@ -125,11 +126,19 @@ impl Operation {
             Scope::Transaction(transaction) => transaction.start_no_earlier_than(placed_at),
             _ => true,
         };
-        if reachable {
-            return Ok(());
+        if reachable { Ok(()) } else { Err(replaced(namespace)) }
+    }
+
+    /// For a name that no collection has. It fails for a view, and for a name that was otherwise at the snapshot.
+    async fn check_view(&mut self, entry: &CollectionEntry) -> Result<(), Cause> {
+        // No group could be asked whether a view is the same at a later snapshot.
+        self.fix_snapshot();
+        if let Some(time) = self.snapshot().filter(|_| entry.view().is_some() || entry.was_view())
+            && self.worker.view_at(&entry.namespace, time).await?.is_some() != entry.view().is_some()
+        {
+            return Err(replaced(&entry.namespace));
         }
-        let message = format!("{namespace} was dropped, renamed or sharded after this snapshot was taken");
-        Err(Cause::new(Code::SnapshotUnavailable, message))
+        check_not_view(entry)
     }
 }
 
@@ -246,6 +255,11 @@ impl Drop for Loading<'_> {
     fn drop(&mut self) {
         self.0.0.loads.borrow_mut().remove(self.1);
     }
+}
+
+pub(crate) fn replaced(namespace: &str) -> Cause {
+    let message = format!("{namespace} was dropped, renamed, sharded or redefined after this snapshot was taken");
+    Cause::new(Code::SnapshotUnavailable, message)
 }
 
 /// Whether parsing this entry would only give the same route again.

@@ -1,11 +1,15 @@
 //! The time that a snapshot takes, and what a name means at that time.
 
 use bson::rawdoc;
+use waybill_catalog::View;
+use waybill_document::Code;
 use waybill_protocol::Timestamp;
 use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::Cluster;
+
+const RATES: &str = "freight.rates";
 
 /// How many documents there are, and when.
 async fn count_at(client: &Client, namespace: &str, at: Option<Timestamp>) -> Result<(u64, Timestamp)> {
@@ -14,7 +18,14 @@ async fn count_at(client: &Client, namespace: &str, at: Option<Timestamp>) -> Re
     Ok((count, operation.read_time()))
 }
 
-/// Whatever the first read overlapped, a second at its time must agree with it, or be refused.
+/// A second read at the first's time must agree with it, or be refused.
+fn check_repeats(cluster: &mut Cluster, namespace: &'static str, (count, time): (u64, Timestamp)) {
+    match cluster.run(0, async move |client| count_at(&client, namespace, Some(time)).await) {
+        Ok(again) => assert_eq!(again.0, count),
+        Err(error) => assert_eq!(error.cause.code, Code::SnapshotUnavailable),
+    }
+}
+
 fn check_repeats_after_each_step(set_up: impl Fn() -> Cluster, namespace: &'static str, change: impl Fn(&mut Cluster)) {
     for steps in 0.. {
         let mut cluster = set_up();
@@ -25,9 +36,8 @@ fn check_repeats_after_each_step(set_up: impl Fn() -> Cluster, namespace: &'stat
         change(&mut cluster);
         cluster.pass(5);
         cluster.paused = None;
-        let (count, time) = cluster.finish(first).unwrap();
-        let again = cluster.run(0, async move |client| count_at(&client, namespace, Some(time)).await);
-        assert!(again.as_ref().is_ok_and(|again| again.0 == count) || again.is_err(), "{count}, and then {again:?}");
+        let first = cluster.finish(first).unwrap();
+        check_repeats(&mut cluster, namespace, first);
         if was_done {
             return;
         }
@@ -38,4 +48,54 @@ fn check_repeats_after_each_step(set_up: impl Fn() -> Cluster, namespace: &'stat
 fn a_snapshot_that_finds_no_collection_is_from_before_its_first_write() {
     let fill = |cluster: &mut Cluster| drop(cluster.run(1, async |it| it.write(insert(rawdoc! {})).await).unwrap());
     check_repeats_after_each_step(|| Cluster::new(1), STOCK, fill);
+}
+
+/// `RATES` becomes a view of so many sites, or with none a collection of one document.
+async fn redefine(client: Client, sites: Option<i32>, is_dropped_first: bool) -> Result<()> {
+    let mut operation = client.begin().await?;
+    if is_dropped_first {
+        operation.drop_collection(RATES).await?;
+    }
+    let Some(sites) = sites else { return operation.write(RATES, vec![insert(rawdoc! {})], true).await.map(drop) };
+    let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })] };
+    operation.define_view(RATES, view, if is_dropped_first { ViewChange::Create } else { ViewChange::Replace }).await
+}
+
+/// What `RATES` is before and after, and whether it is dropped between.
+const REDEFINITIONS: [(Option<i32>, Option<i32>, bool); 4] =
+    [(None, Some(3), true), (Some(2), Some(3), true), (Some(2), Some(3), false), (Some(2), None, true)];
+
+fn with_rates(sites: Option<i32>) -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async move |client| redefine(client, sites, true).await).unwrap();
+    cluster
+}
+
+#[test]
+fn a_first_read_and_its_repeat_agree_on_what_a_name_means() {
+    for (before, after, drops) in REDEFINITIONS {
+        let change = |cluster: &mut Cluster| cluster.run(1, async move |it| redefine(it, after, drops).await).unwrap();
+        check_repeats_after_each_step(|| with_rates(before), RATES, change);
+    }
+}
+
+#[test]
+fn so_do_reads_on_either_side_of_a_change_that_was_paused() {
+    for (before, after, drops) in REDEFINITIONS {
+        for steps in 0.. {
+            let mut cluster = with_rates(before);
+            let change = cluster.start(1, async move |client| redefine(client, after, drops).await);
+            cluster.pass(steps);
+            let was_done = change.is_done();
+            cluster.paused = Some(1);
+            cluster.pass(5);
+            let (count, time) = cluster.run(0, async |client| count_at(&client, RATES, None).await).unwrap();
+            cluster.paused = None;
+            cluster.finish(change).unwrap();
+            check_repeats(&mut cluster, RATES, (count, time));
+            if was_done {
+                break;
+            }
+        }
+    }
 }
