@@ -135,6 +135,10 @@ impl Worker {
         };
         let mut operation = self.operation(scope);
         (operation.session, operation.limit) = (context.session, limit);
+        if let Scope::Snapshot(at) = operation.scope {
+            // Its driver will read at this time from now on, even if this command reads nothing.
+            operation.read_time = at.unwrap_or_else(|| self.floor());
+        }
         operation.sent_after = operation.retryable_id().map(|_| context.client_time);
         Ok(operation)
     }
@@ -185,6 +189,16 @@ impl Operation {
             let timestamp = bson::Timestamp { time: time.seconds(), increment: time.increment() };
             UpdateContext { now: self.worker.date(), timestamp }
         })
+    }
+
+    /// For something that can only be shown as it is now, and so in no transaction or snapshot.
+    pub fn check_reads_the_present(&self, what: &str) -> Result<(), Cause> {
+        let (code, place) = match self.scope {
+            Scope::Transaction(_) => (Code::OperationNotSupportedInTransaction, "in a transaction"),
+            Scope::Snapshot(_) => (Code::InvalidOptions, "with read concern snapshot"),
+            _ => return Ok(()),
+        };
+        Err(Cause::new(code, format!("{what} cannot be read {place}")))
     }
 
     /// The time that the last read was at, for a snapshot read's `atClusterTime`.

@@ -110,7 +110,7 @@ impl Operation {
             }
         };
         let pin = time.map(|time| (time, self.worker.process().pins.pin(time)));
-        self.read_time = time.unwrap_or_else(|| self.worker.cluster_time());
+        self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
         let pacer = &mut self.worker.pacer();
         pipeline.open(&mut Reader { operation: self, time, hint, pacer }).await?;
         let aggregation = Aggregation { pipeline, time: pin };

@@ -46,6 +46,7 @@ pub(super) async fn read_by(
 
 /// A collection that is not listed here is empty.
 async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<RawDocumentBuf>> {
+    operation.check_reads_the_present("the config database")?;
     Ok(match namespace {
         "config.shards" => shards(operation).await?,
         "config.version" => vec![rawdoc! { "_id": 1 }],

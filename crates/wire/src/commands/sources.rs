@@ -34,6 +34,7 @@ pub(super) async fn documents(
         let message = format!("Stage not supported inside of a multi-document transaction: {name}");
         return Err(Error::new(Code::OperationNotSupportedInTransaction, message).into());
     }
+    operation.check_reads_the_present(name)?;
     let stage = Arguments::empty(name, stage);
     let options = stage.nested(name, stage.convert(name, options)?)?;
     Ok(Some(match name {
