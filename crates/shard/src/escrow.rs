@@ -173,7 +173,7 @@ impl Shard {
         met: bool,
     ) -> Result<bool> {
         let Change::Update { target, update, image: None, .. } = change else { return Ok(false) };
-        let increment = Increment { filter: target.query.filter.clone(), update: update.clone(), wall: self.date() };
+        let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
         if self.escrow.stuck || target.query.sort.is_some() || increment.terms(&mut Roles::default()).is_none() {
             return Ok(false);
         }

@@ -10,7 +10,7 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waybill_document::{Error, Filter, Update, UpdateContext, field, trusted};
-use waybill_protocol::{Document, Timestamp};
+use waybill_protocol::Document;
 
 /// With these limits, no run of increments can make a document too large: applying one must never fail.
 const STATEMENT_BYTES_MAX: usize = 4 << 10;
@@ -24,8 +24,6 @@ pub(crate) struct Increment {
     pub(crate) filter: Document,
     #[serde(deserialize_with = "waybill_protocol::well_formed")]
     pub(crate) update: Document,
-    /// When the statement arrived, so that any primary gives `$currentDate` the same value.
-    pub(crate) wall: Timestamp,
 }
 
 /// What an increment does with a top-level field. All the increments pending on a document must agree.
@@ -69,11 +67,10 @@ impl Increment {
             for (name, value) in elements(fields.as_document()?) {
                 match operator {
                     _ if name.contains(['.', '$']) => return None,
-                    // A timestamp must be unique, and `wall` is not.
-                    "$currentDate" if value.as_document().is_some_and(is_timestamp) => return None,
                     "$inc" => terms.of(roles.cast(name, Role::Counter)?).added = integer(value)?,
-                    "$set" | "$currentDate" => drop(roles.cast(name, Role::Assigned)?),
+                    "$set" => drop(roles.cast(name, Role::Assigned)?),
                     "$setOnInsert" => {}
+                    // Not `$currentDate`: it would be applied after writes that read the clock later.
                     _ => return None,
                 }
             }
@@ -95,16 +92,10 @@ impl Increment {
     pub(crate) fn apply(&self, body: &[u8]) -> Result<Document, Error> {
         // Only a positional path would consult the filter, whose cost a decision could neither spread nor refuse.
         let (update, filter) = (Update::parse(trusted(&self.update))?, Filter::parse(&RawDocumentBuf::new())?);
-        let context = UpdateContext {
-            now: bson::DateTime::from_millis(self.wall.to_unix().as_millis() as i64),
-            timestamp: bson::Timestamp { time: self.wall.seconds(), increment: self.wall.increment() },
-        };
+        // Nothing in it reads the clock.
+        let context = UpdateContext { now: bson::DateTime::MIN, timestamp: bson::Timestamp { time: 0, increment: 0 } };
         Ok(update.apply(trusted(body), &filter, &context)?.into_bytes().into())
     }
-}
-
-fn is_timestamp(operand: &bson::RawDocument) -> bool {
-    field(operand, "$type").and_then(|kind| kind.as_str()) == Some("timestamp")
 }
 
 impl Roles {

@@ -48,7 +48,7 @@ pub(crate) fn convoy(request: &Request, present: Timestamp, now: Timestamp) -> O
     let waited_ms = now.to_unix().saturating_sub(age.to_unix()).as_millis() as u64;
     let stretch_ms = waited_ms.clamp(STRETCH_MS_MIN, STRETCH_MS_MAX).next_power_of_two();
     let rank = in_stretch(*age, stretch_ms).before(head_start(*age, *contended, now));
-    let is_all_increments = || statements.iter().all(|statement| is_increment(statement, now));
+    let is_all_increments = || statements.iter().all(is_increment);
     (rank < present && statements.len() <= STATEMENTS_MAX && is_all_increments()).then_some(rank)
 }
 
@@ -62,8 +62,8 @@ fn head_start(age: Timestamp, contended: bool, now: Timestamp) -> Duration {
     if contended { (2 * waited).clamp(*HEAD_START.start(), *HEAD_START.end()) } else { Duration::ZERO }
 }
 
-fn is_increment(statement: &Statement, wall: Timestamp) -> bool {
+fn is_increment(statement: &Statement) -> bool {
     let Change::Update { target, update, image: None, .. } = &statement.change else { return false };
-    let increment = Increment { filter: target.query.filter.clone(), update: update.clone(), wall };
+    let increment = Increment { filter: target.query.filter.clone(), update: update.clone() };
     increment.filter.len() + update.len() <= STATEMENT_BYTES_MAX && increment.terms(&mut Roles::default()).is_some()
 }

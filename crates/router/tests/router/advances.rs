@@ -255,3 +255,26 @@ fn a_reply_of_any_other_kind_fixes_the_snapshot() {
         assert!(!advances(&mut cluster, 1, 0));
     }
 }
+
+#[test]
+fn an_increment_that_reads_the_clock_never_turns_a_date_back() {
+    let stamp = || {
+        let change = rawdoc! { "$inc": { "count": 1 }, "$currentDate": { "changed": true } };
+        update(rawdoc! { "_id": 0, "site": 0 }, change, false, false)
+    };
+    let date = |cluster: &mut Cluster| {
+        let found = cluster.run(2, async |client| client.find(find(rawdoc! { "site": 0 })).await).unwrap();
+        waybill_document::trusted(&found[0]).get_datetime("changed").unwrap()
+    };
+    let mut cluster = Cluster::with_stock();
+    read(&mut cluster, 1, STOCK, find(rawdoc! { "_id": 2, "site": 2 }));
+    write_alone(&mut cluster, STOCK, vec![stamp()]);
+    write(&mut cluster, 1, STOCK, stamp());
+    cluster.pass(100);
+    let plain = cluster.start(1, async move |client| client.write(stamp()).await);
+    cluster.pass(100);
+    let seen = date(&mut cluster);
+    cluster.commit(0, id(1), None).unwrap();
+    cluster.finish(plain).unwrap();
+    assert!(date(&mut cluster) > seen);
+}
