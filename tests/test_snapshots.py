@@ -20,3 +20,18 @@ def test_a_snapshot_shows_nothing_as_it_is_now_and_takes_no_time_from_it(db, rea
         with pytest.raises(OperationFailure) as refusal:
             read(db, session)
         assert refusal.value.code == 263
+
+
+@pytest.mark.parametrize("command", [
+    {"createIndexes": "berths", "indexes": [{"key": {"vessel": 1}, "name": "vessel", "unique": True}]},
+    {"create": "berths", "validator": {"vessel": "Aurora"}},
+])
+def test_an_aborted_transaction_leaves_no_rule_behind(db, command):
+    with db.client.start_session() as session:
+        session.start_transaction()
+        with pytest.raises(OperationFailure) as refusal:
+            db.command(command, session=session)
+        assert refusal.value.code == 263
+        session.abort_transaction()
+    assert db.list_collection_names() == []
+    db.berths.insert_many([{"vessel": "Borealis"}, {"vessel": "Borealis"}])

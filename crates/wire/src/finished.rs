@@ -79,10 +79,10 @@ impl Finished {
     pub fn namespace(&self) -> String {
         let collection = match self.name() {
             "getMore" => field(self.body(), "collection"),
-            "count" | "drop" | "dropIndexes" | "listIndexes" => self.subject(),
-            _ => self.subject().filter(|_| {
-                self.command.is_some_and(|command| matches!(command.kind, Kind::Read | Kind::Write | Kind::Create))
-            }),
+            "count" | "create" | "createIndexes" | "drop" | "dropIndexes" | "listIndexes" => self.subject(),
+            _ => self
+                .subject()
+                .filter(|_| self.command.is_some_and(|command| matches!(command.kind, Kind::Read | Kind::Write))),
         };
         let parts = [field(self.body(), "$db"), collection].into_iter().flatten().filter_map(RawBsonRef::as_str);
         parts.map(|part| format!("{part:.255}")).collect::<Vec<_>>().join(".")

@@ -14,7 +14,7 @@ use crate::global::Builder;
 use crate::{CollectionInfo, Operation, Result, Worker};
 
 impl Operation {
-    /// Whether it was created, rather than there already. Allowed in a transaction, but not undone if that aborts.
+    /// Whether it was created, rather than there already.
     pub async fn create_collection(&mut self, namespace: &str) -> Result<bool> {
         self.change(namespace, async |worker, namespace| Ok(worker.create_collection(namespace).await?.1)).await
     }

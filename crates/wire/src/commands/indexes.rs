@@ -2,11 +2,11 @@
 
 use bson::RawBsonRef;
 use waybill_document::{Code, Error};
-use waybill_protocol::{Document, Query};
-use waybill_router::{Context, IndexChoice, Operation, Result, Worker};
+use waybill_protocol::Document;
+use waybill_router::{IndexChoice, Operation, Result};
 
 use super::reads::listing_cursor_option;
-use crate::arguments::{EMPTY_DOCUMENT, LooseBool};
+use crate::arguments::LooseBool;
 use crate::call::Call;
 use crate::reply;
 
@@ -32,26 +32,12 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
     if specs.is_empty() {
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());
     }
-    if call.options.in_transaction {
-        check_unused(call.worker(), &namespace).await?;
-    }
     let created = operation.create_indexes(&namespace, specs).await?;
     call.reply.count("numIndexesBefore", created.indexes_before as u64);
     call.reply.count("numIndexesAfter", created.indexes_after as u64);
     call.reply.boolean("createdCollectionAutomatically", created.created_collection);
     if created.indexes_before == created.indexes_after {
         call.reply.string("note", "all indexes already exist");
-    }
-    Ok(())
-}
-
-/// The catalog takes no part in transactions, so an index outlives one that aborts. That is harmless only on a
-/// collection that nothing has been committed to, which is also about where MongoDB allows it.
-async fn check_unused(worker: &Worker, namespace: &str) -> Result<()> {
-    let everything = Query { filter: EMPTY_DOCUMENT, sort: None, hint: None };
-    if worker.begin(Context::default()).await?.count(namespace, everything, 0, Some(1)).await? > 0 {
-        let message = format!("Cannot create indexes on {namespace} in a transaction, since it has documents");
-        return Err(Error::new(Code::OperationNotSupportedInTransaction, message).into());
     }
     Ok(())
 }

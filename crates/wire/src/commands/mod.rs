@@ -44,8 +44,6 @@ pub(crate) enum Kind {
     Read,
     /// Also in a transaction, and as a retryable write.
     Write,
-    /// Also in a transaction.
-    Create,
     /// Only at the end of a transaction.
     EndTransaction,
     /// Also as OP_QUERY.
@@ -112,7 +110,7 @@ commands! {
     "killAllSessions": Other, any, direct(sessions::kill_all_sessions);
     "killAllSessionsByPattern": Other, any, direct(sessions::kill_by_pattern);
 
-    "create": Create, any, operation(collections::create);
+    "create": Other, any, operation(collections::create);
     "drop": Other, any, operation(collections::drop);
     "dropDatabase": Other, any, operation(collections::drop_database);
     "renameCollection": Other, admin, operation(collections::rename_collection);
@@ -123,7 +121,7 @@ commands! {
     "collStats" | "collstats": Other, any, operation(statistics::coll_stats);
     "validate": Other, any, operation(statistics::validate);
 
-    "createIndexes": Create, any, operation(indexes::create_indexes);
+    "createIndexes": Other, any, operation(indexes::create_indexes);
     "dropIndexes" | "deleteIndexes": Other, any, operation(indexes::drop_indexes);
     "listIndexes": Other, any, operation(indexes::list_indexes);
 
