@@ -13,6 +13,7 @@ mod departure;
 mod pace;
 mod primary;
 mod tunnels;
+mod wall_clock;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -31,6 +32,7 @@ use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreE
 use crate::departure::Reason;
 use crate::primary::Primary;
 use crate::tunnels::Tunnels;
+use crate::wall_clock::WallClock;
 
 const WORKING_SHARE: f64 = 1.0 / 3.0;
 
@@ -49,6 +51,7 @@ pub struct Node<S, F: LogFiles, M> {
     announced: (Term, Option<MemberId>),
     announced_roster: u32,
     to_tell: BTreeSet<LinkId>,
+    wall_clock: WallClock,
     /// As of the last flush.
     date: Timestamp,
     /// What follows the `Leadership` that was polled last, and what is being relayed.
@@ -108,6 +111,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             tunnels: Tunnels::default(),
             announced: Default::default(),
             announced_roster: 0,
+            wall_clock: WallClock::default(),
             to_tell: BTreeSet::new(),
             date: now.wall,
             postscripts: VecDeque::new(),
@@ -239,7 +243,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
         let leadership = (self.replica.term(), self.replica.primary().filter(|_| self.starting.is_none()));
         let roster = self.replica.roster().version();
-        if (self.announced, self.announced_roster) != (leadership, roster) {
+        // Routers then hear of it before any write that it dates can have been acknowledged.
+        let has_jumped = self.wall_clock.has_jumped_ahead(now) && self.primary.is_some();
+        if has_jumped || (self.announced, self.announced_roster) != (leadership, roster) {
             (self.announced, self.announced_roster) = (leadership, roster);
             self.to_tell.clone_from(&self.links);
         }
@@ -274,12 +280,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         match self.to_tell.pop_first() {
             Some(link) => {
                 let clock = self.primary.as_ref().map(|primary| primary.shard.cluster_time()).unwrap_or_default();
+                let wall = self.primary.as_ref().map(|_| self.wall_clock.latest()).unwrap_or_default();
                 if self.announced_roster > 0 {
                     self.postscripts.push_back((link, NodeMessage::Roster(self.roster().clone())));
                 }
                 self.postscripts.extend(self.lead().map(|lead| (link, NodeMessage::Lead(lead))));
                 self.postscripts.extend(self.primary.as_ref().map(|_| (link, NodeMessage::Date(self.date))));
-                Some((link, NodeMessage::Leadership { term, primary, clock }))
+                Some((link, NodeMessage::Leadership { term, primary, clock, wall }))
             }
             None => self.primary.as_mut()?.shard.poll_message(),
         }

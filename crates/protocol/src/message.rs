@@ -123,6 +123,8 @@ pub enum NodeMessage {
         primary: Option<MemberId>,
         /// The cluster's time as a primary knows it, or else zero. It jumps in an election, and routers do best to hear of that at once.
         clock: Timestamp,
+        /// A primary's wall clock, or else zero. A primary also sends this message when that jumps ahead.
+        wall: Timestamp,
     },
     /// `clock` is at or above every time that the request saw or wrote.
     Reply {

@@ -56,6 +56,9 @@ pub struct Config {
     /// A shape of read takes locks once about this many transactions in a row have gone on to write what it found.
     /// With 0, every read in a transaction does, if it can.
     pub lock_reads_after: u8,
+    /// Whether its clock keeps up with the fastest primary's. Only how fresh a snapshot is depends on that, so the
+    /// simulator mostly does without, to keep clocks far apart.
+    pub follows_fastest_clock: bool,
     /// The memory and the disk that sorts, pipelines and cursors share.
     pub resources: Resources,
     /// The memory for pages, batches and replies on their way to clients.
@@ -149,6 +152,7 @@ impl Config {
             rounds_per_wear_check: 60,
             trim_margin: 3.5,
             lock_reads_after: 16,
+            follows_fastest_clock: true,
             session_idle_limit: Duration::from_secs(30 * 60),
             resources: Resources::default(),
             transit_bytes_max: 256 << 20,

@@ -119,8 +119,11 @@ impl Worker {
                 }
             }
             NodeMessage::Busy => self.0.links.borrow_mut().handle_busy(from),
-            NodeMessage::Leadership { term, primary, clock } => {
+            NodeMessage::Leadership { term, primary, clock, wall } => {
                 self.process().clock.observe(clock, now);
+                if self.process().config.follows_fastest_clock {
+                    self.process().clock.follow(wall, now);
+                }
                 self.0.links.borrow_mut().handle_leadership(now.instant, from, via, term, primary);
             }
             NodeMessage::Reply { id, clock, result } => {
@@ -291,6 +294,7 @@ impl Worker {
             }
             *due = now + HOUSEKEEPING_INTERVAL;
         }
+        process.clock.age_leads(self.now());
         self.expire_sessions();
         self.forget_dropped_if_due();
         self.spread_primaries();

@@ -29,6 +29,8 @@ mod counters;
 mod coverage;
 mod dice;
 mod disk;
+#[cfg(test)]
+mod fast_clock;
 mod faults;
 mod history;
 mod model;

@@ -55,6 +55,7 @@ impl Shape {
         shape.router.trim_margin = 0.0;
         shape.router.lock_reads_after = dice.pick(&[0, 1, 1, 16]);
         vary(dice, &mut shape.miss_chance, &[0.02, 0.3]);
+        shape.router.follows_fastest_clock = dice.chance(0.2);
         shape
     }
 }

@@ -1,6 +1,11 @@
 //! The hybrid logical clock that a router's threads share. It is at or above every time that a client has been shown.
+//!
+//! It also keeps up with the fastest wall clock of any primary, which dates that group's writes. Otherwise a snapshot could
+//! miss a write there, and yet show one that was made afterwards elsewhere. Coasting is not enough, at half speed. Only
+//! wall clocks are followed at full speed, so that nobody follows a follower, and a lead ends with the clock that had it.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use waybill_protocol::{Coasting, Now, Timestamp};
 
@@ -9,6 +14,9 @@ use waybill_protocol::{Coasting, Now, Timestamp};
 pub(crate) struct SharedClock {
     latest: AtomicU64,
     coasting_origin: AtomicU64,
+    /// What the fastest clock would have read when this process started, in nanoseconds: by the reports since the last
+    /// `age_leads`, and by those before it. Zero if none was ahead.
+    fastest_origins: [AtomicU64; 2],
 }
 
 impl SharedClock {
@@ -26,10 +34,29 @@ impl SharedClock {
         }
     }
 
+    pub(crate) fn follow(&self, wall: Timestamp, now: Now) {
+        if wall > now.wall {
+            self.fastest_origins[0].fetch_max(wall.to_unix().saturating_sub(now.instant.0).as_nanos() as u64, SeqCst);
+        }
+    }
+
+    /// Every primary that still leads must have been heard between two calls.
+    pub(crate) fn age_leads(&self, now: Now) {
+        let [recent, earlier] = &self.fastest_origins;
+        // It does not go back when a lead ends.
+        if earlier.load(SeqCst) > 0 {
+            self.observe(self.read(now), now);
+        }
+        earlier.store(recent.load(SeqCst), SeqCst);
+        recent.store(0, SeqCst);
+    }
+
     /// The time, without a tick.
     pub(crate) fn read(&self, now: Now) -> Timestamp {
         let coasting = Coasting { origin_nanoseconds: self.coasting_origin.load(SeqCst) };
-        self.latest().max(now.wall).max(coasting.read(now.instant))
+        let fastest_origin = self.fastest_origins[0].load(SeqCst).max(self.fastest_origins[1].load(SeqCst));
+        let fastest = Timestamp::from_unix(Duration::from_nanos(fastest_origin) + now.instant.0);
+        self.latest().max(now.wall).max(coasting.read(now.instant)).max(fastest)
     }
 
     pub(crate) fn tick(&self, now: Now) -> Timestamp {
@@ -42,8 +69,6 @@ impl SharedClock {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use waybill_protocol::Instant;
 
     use super::*;
@@ -60,5 +85,16 @@ mod tests {
         let written = (0..1000).map(|_| busy.tick(after(10))).max().unwrap();
         assert!(idle.tick(after(11)) > written);
         assert_eq!(idle.tick(after(1001)), after(1001).wall);
+    }
+
+    #[test]
+    fn a_fast_clock_is_followed_at_full_speed_until_it_is_no_longer_heard() {
+        let clock = SharedClock::default();
+        clock.follow(after(50).wall, after(0));
+        clock.age_leads(after(500));
+        assert_eq!(clock.read(after(1000)), after(1050).wall);
+        clock.age_leads(after(1500));
+        assert_eq!(clock.read(after(1500)), after(1550).wall);
+        assert_eq!(clock.read(after(2000)), after(2000).wall);
     }
 }

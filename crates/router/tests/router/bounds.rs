@@ -272,7 +272,7 @@ fn a_message_costs_no_more_for_the_requests_that_it_is_not_about() {
         let (term, primary) = (Term(n + 2), Some(other.member));
         let wound = NodeMessage::Wounded { id: id(0), attempt: stranger(n), stall: Stall::Waiting };
         worker.handle_message(now, NODE, wound);
-        worker.handle_message(now, other, NodeMessage::Leadership { term, primary, clock: now.wall });
+        worker.handle_message(now, other, NodeMessage::Leadership { term, primary, clock: now.wall, wall: now.wall });
         if n % 100 == 0 {
             worker.handle_message(now, NODE, NodeMessage::Suspect { id: RequestId(n), term });
         }

@@ -301,7 +301,12 @@ impl Group {
     }
 
     fn leadership(&self) -> NodeMessage {
-        NodeMessage::Leadership { term: self.term, primary: Some(MEMBER), clock: Default::default() }
+        NodeMessage::Leadership {
+            term: self.term,
+            primary: Some(MEMBER),
+            clock: Timestamp::ZERO,
+            wall: Timestamp::ZERO,
+        }
     }
 }
 
