@@ -3,6 +3,7 @@
 With WAYBILL_TEST_URI they run against MongoDB too.
 """
 
+import contextlib
 from datetime import UTC, datetime, timedelta
 
 import bson
@@ -111,3 +112,30 @@ def test_null_in_a_list_of_shard_keys_finds_undefined_in_another_group(db):
     undefined = bson.encode({"_id": 1, "depot": None}).replace(b"\x0adepot", b"\x06depot")
     db.things.insert_many([RawBSONDocument(undefined), {"_id": 2}, {"_id": 3, "depot": 7}])
     assert db.things.count_documents({"depot": {"$in": [None, 7]}}) == 3
+
+
+def test_pointing_a_view_elsewhere_does_not_drop_its_pipeline(db):
+    db.customers.insert_one({"_id": 1, "iban": "LV80"})
+    db.command("create", "public", viewOn="old", pipeline=[{"$unset": "iban"}])
+    with contextlib.suppress(OperationFailure):
+        db.command("collMod", "public", viewOn="customers")
+    assert db.public.count_documents({"iban": "LV80"}) == 0
+
+
+def test_the_list_of_views_is_never_read_as_empty(db):
+    db.things.insert_one({"_id": 1})
+    db.command("create", "public", viewOn="things", pipeline=[])
+    views = db["system.views"]
+    answer_or_refusal(lambda: len(list(views.find())), 1)
+    answer_or_refusal(views.estimated_document_count, 1)
+    answer_or_refusal(lambda: views.distinct("viewOn"), ["things"])
+    answer_or_refusal(lambda: len(list(db.things.aggregate([{"$unionWith": views.name}]))), 2)
+
+
+@pytest.mark.waybill_only
+def test_a_validator_knows_the_time(db):
+    """MongoDB 6.0.5 refuses every document."""
+    db.create_collection("events", validator={"$expr": {"$lte": ["$at", "$$NOW"]}}, validationLevel="moderate")
+    db.events.insert_one({"_id": 1, "at": datetime(2020, 1, 1)})
+    with fails(121):
+        db.events.update_one({"_id": 1}, {"$set": {"at": datetime(2999, 1, 1)}})

@@ -1,8 +1,10 @@
 //! A collection's rule for its documents, and the account of why one breaks it.
 
+use std::borrow::Cow;
+
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 
-use crate::{Error, Filter, Result, field, value::Value, work};
+use crate::{Error, Filter, Result, UpdateContext, Variables, field, value::Value, work};
 
 #[derive(Clone, Debug)]
 pub struct Validator {
@@ -12,6 +14,7 @@ pub struct Validator {
     moderate: bool,
     /// `validationAction: "warn"`.
     only_warns: bool,
+    may_name_now: bool,
 }
 
 impl Validator {
@@ -33,7 +36,18 @@ impl Validator {
         let Some(rule) = options.get("validator").present() else { return Ok(None) };
         let rule = rule.document().ok_or_else(|| error!(TypeMismatch, "'validator' must be an object"))?;
         let (filter, moderate) = (Filter::parse(rule)?, level == "moderate");
-        Ok((level != "off" && !rule.is_empty()).then(|| Self { rule: rule.to_owned(), filter, moderate, only_warns }))
+        let may_name_now = rule.as_bytes().windows(5).any(|text| text == b"$$NOW");
+        let validator = || Self { rule: rule.to_owned(), filter, moderate, only_warns, may_name_now };
+        Ok((level != "off" && !rule.is_empty()).then(validator))
+    }
+
+    /// The same rule with `$$NOW` given its value. Without one, a rule that names it cannot be evaluated.
+    pub fn at(&self, time: UpdateContext) -> Result<Cow<'_, Self>> {
+        if !self.may_name_now {
+            return Ok(Cow::Borrowed(self));
+        }
+        let rule = Variables::new(None, time)?.bind_filter(&self.rule)?.unwrap_or_else(|| self.rule.clone());
+        Ok(Cow::Owned(Self { filter: Filter::parse(&rule)?, rule, may_name_now: false, ..*self }))
     }
 
     pub fn only_warns(&self) -> bool {
@@ -128,7 +142,11 @@ fn explain_schema(schema: &RawDocument, value: RawBsonRef) -> RawArrayBuf {
             }
             ("required", RawBsonRef::Array(names), RawBsonRef::Document(object)) => {
                 let names = names.into_iter().flatten().filter_map(|name| name.as_str());
-                let missing: RawArrayBuf = names.filter(|name| field(object, name).is_none()).collect();
+                let is_missing = |name: &&str| match name.contains('.') {
+                    true => !passes(rawdoc! { "required": [*name] }),
+                    false => field(object, name).is_none(),
+                };
+                let missing: RawArrayBuf = names.filter(is_missing).collect();
                 rule.append(cstr!("specifiedAs"), alone);
                 rule.append(cstr!("missingProperties"), missing);
             }

@@ -180,6 +180,7 @@ impl Operation {
         let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
         let _pin = self.worker.process().pins.pin(self.read_time);
 
+        let validator = validator.as_ref().map(|validator| validator.at(self.time())).transpose()?;
         let mut found = Validation::default();
         // For each index, the documents that it should hold, and their keys.
         let mut expected = vec![(0, 0); specs.len()];

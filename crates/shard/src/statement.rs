@@ -56,9 +56,10 @@ impl Context<'_> {
         Self { snapshot, prepared_by: snapshot, ..self }
     }
 
-    fn validate(&self, old: Option<&Document>, new: &Document) -> Result<(), Error> {
+    fn validate(&self, old: Option<&Document>, new: &Document, wall: Timestamp) -> Result<(), Error> {
         let old = old.map(|old| trusted(old));
         let Some(validator) = self.validator else { return Ok(()) };
+        let validator = validator.at(update_context(wall, wall))?;
         if validator.allows(old, trusted(new))? {
             return Ok(());
         }
@@ -146,7 +147,7 @@ impl Shard {
                 let modified = new != old;
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
                 let edit = if modified {
-                    context.validate(Some(&old), &new)?;
+                    context.validate(Some(&old), &new, self.date())?;
                     meter.check()?;
                     if changes_shard_key(context.collection, &old, &new)? {
                         let deletion = self.checked_edit(context, key, before, None)?;
@@ -172,7 +173,7 @@ impl Shard {
                 let result =
                     StatementResult::Done { matched: false, modified: false, upserted_id: Some(id_of(&new)), image };
                 if !is_routed_here(context.collection, &search.filter, &new)? {
-                    context.validate(None, &new)?;
+                    context.validate(None, &new, self.date())?;
                     return Ok(depart(context, new, result, None));
                 }
                 (result, Some(self.insert(context, new, false)?))
@@ -184,10 +185,7 @@ impl Shard {
 
     fn update_context(&mut self, update: &Update) -> UpdateContext {
         let time = if update.stores_timestamp() { self.tick() } else { self.timeline.clock().max(self.now.wall) };
-        UpdateContext {
-            now: bson::DateTime::from_millis(self.date().to_unix().as_millis() as i64),
-            timestamp: bson::Timestamp { time: time.seconds(), increment: time.increment() },
-        }
+        update_context(self.date(), time)
     }
 
     fn own_writes(&self, attempt: Option<Attempt>) -> Option<&Writes> {
@@ -285,7 +283,7 @@ impl Shard {
 
     fn insert(&mut self, context: Context<'_>, document: Document, may_be_twin: bool) -> Result<Edit> {
         let first = key_of(context.collection, &document)?;
-        context.validate(None, &document)?;
+        context.validate(None, &document, self.date())?;
         // An earlier statement of the same batch may have made a twin.
         let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
         let is_duplicate =
@@ -442,6 +440,13 @@ impl Shard {
             scan.pass(other.bytes(), died);
         }
         Ok(holder)
+    }
+}
+
+fn update_context(wall: Timestamp, clock: Timestamp) -> UpdateContext {
+    UpdateContext {
+        now: bson::DateTime::from_millis(wall.to_unix().as_millis() as i64),
+        timestamp: bson::Timestamp { time: clock.seconds(), increment: clock.increment() },
     }
 }
 

@@ -1,11 +1,11 @@
 //! `$jsonSchema`: draft 4 of JSON Schema, with MongoDB's `bsonType`. A keyword about one type of value accepts values
-//! of every other type.
+//! of every other type. As in MongoDB, a property's name is a path.
 
 use std::collections::BTreeSet;
 
 use super::{Comparison, all, any};
 use crate::{
-    Error, Result, key,
+    Error, Result, key, path,
     regex::Regex,
     value::{Kind, Kinds, Number, Value},
     work,
@@ -39,6 +39,8 @@ enum Keyword {
         patterns: Vec<(Regex, Schema)>,
         others: Schema,
     },
+    /// The properties whose names are dotted.
+    Paths(Vec<(String, Schema)>),
     /// If a document has that field, it must fit the schema.
     Dependencies(Vec<(String, Schema)>),
 }
@@ -54,8 +56,13 @@ impl Schema {
         let operand = |name| Operand { name, value: schema.get(name) };
         keywords.push(items(operand("items"), operand("additionalItems").schema_or_flag()?)?);
         let patterns = operand("patternProperties").named(Self::parse)?.into_iter();
+        let mut named = operand("properties").named(Self::parse)?;
+        // A field that has such a name itself is not checked, but nor is it an additional one.
+        let dotted = named.iter_mut().filter(|(name, _)| is_dotted(name));
+        let paths: Vec<_> = dotted.map(|(name, schema)| (name.clone(), std::mem::take(schema))).collect();
+        keywords.extend((!paths.is_empty()).then_some(Keyword::Paths(paths)));
         keywords.push(Keyword::Properties {
-            named: operand("properties").named(Self::parse)?,
+            named,
             patterns: patterns
                 .map(|(pattern, schema)| Ok((Regex::new(&pattern, "")?, schema)))
                 .collect::<Result<_>>()?,
@@ -67,6 +74,48 @@ impl Schema {
     pub(super) fn accepts(&self, value: Value) -> Result<bool> {
         all(&self.0, |keyword| keyword.accepts(value))
     }
+
+    /// For the values at a path through arrays. As in MongoDB, each keyword is content with any one that it is about.
+    fn accepts_some(&self, values: &[Value]) -> Result<bool> {
+        all(&self.0, |keyword| {
+            work::charge(work::STEP_WORK * values.len());
+            let count = |schemas: &[Schema]| {
+                schemas.iter().map(|schema| schema.accepts_some(values).map(usize::from)).sum::<Result<usize>>()
+            };
+            Ok(match keyword {
+                Keyword::AllOf(schemas) => count(schemas)? == schemas.len(),
+                Keyword::AnyOf(schemas) => count(schemas)? > 0,
+                Keyword::OneOf(schemas) => count(schemas)? == 1,
+                Keyword::Not(schema) => !schema.accepts_some(values)?,
+                _ => {
+                    let mut concerned = values.iter().filter(|value| keyword.is_about(**value)).peekable();
+                    concerned.peek().is_none() || any(concerned, |value| keyword.accepts(*value))?
+                }
+            })
+        })
+    }
+}
+
+/// The values at a path. It goes through arrays, but takes one at its end whole.
+fn values_at<'a>(document: Value<'a>, path: &str) -> Vec<Value<'a>> {
+    let mut values = vec![document];
+    for name in path.split('.') {
+        work::charge(work::STEP_WORK * (1 + values.len()));
+        let beneath = |value: Value<'a>| {
+            let items = value.items().filter(move |item| value.is_array() && item.is_document());
+            std::iter::once(value).chain(items).filter_map(|holder| holder.get(name).present())
+        };
+        values = values.into_iter().flat_map(beneath).collect();
+    }
+    values
+}
+
+fn has(document: Value, name: &str) -> bool {
+    if is_dotted(name) { !values_at(document, name).is_empty() } else { !document.get(name).is_missing() }
+}
+
+fn is_dotted(name: &str) -> bool {
+    path::split(name).1.is_some()
 }
 
 fn items(items: Operand, additional: Schema) -> Result<Keyword> {
@@ -81,6 +130,17 @@ fn items(items: Operand, additional: Schema) -> Result<Keyword> {
 }
 
 impl Keyword {
+    fn is_about(&self, value: Value) -> bool {
+        match self {
+            Self::Bound(..) | Self::MultipleOf(_) => value.number().is_some(),
+            Self::Length(kind, ..) => value.kind == *kind,
+            Self::Pattern(_) => value.kind == Kind::String,
+            Self::Items { .. } | Self::UniqueItems => value.is_array(),
+            Self::Required(_) | Self::Properties { .. } | Self::Paths(_) | Self::Dependencies(_) => value.is_document(),
+            Self::Type(_) | Self::Enum(_) | Self::AllOf(_) | Self::AnyOf(_) | Self::OneOf(_) | Self::Not(_) => true,
+        }
+    }
+
     fn accepts(&self, value: Value) -> Result<bool> {
         Ok(match self {
             Self::Type(kinds) => kinds.contains(value.kind),
@@ -107,7 +167,11 @@ impl Keyword {
             Self::UniqueItems if value.is_array() => {
                 value.items().map(unordered).collect::<BTreeSet<_>>().len() == value.len()
             }
-            Self::Required(names) if value.is_document() => names.iter().all(|name| !value.get(name).is_missing()),
+            Self::Required(names) if value.is_document() => names.iter().all(|name| has(value, name)),
+            Self::Paths(paths) if value.is_document() => all(paths, |(path, schema)| {
+                let values = values_at(value, path);
+                Ok(values.is_empty() || schema.accepts_some(&values)?)
+            })?,
             Self::Properties { named, patterns, others } if value.is_document() => {
                 all(value.fields(), |(name, field)| {
                     work::charge(work::STEP_WORK + named.len() * (2 + name.len() / 32));
@@ -124,7 +188,7 @@ impl Keyword {
                 })?
             }
             Self::Dependencies(dependencies) if value.is_document() => {
-                all(dependencies, |(name, schema)| Ok(value.get(name).is_missing() || schema.accepts(value)?))?
+                all(dependencies, |(name, schema)| Ok(!has(value, name) || schema.accepts(value)?))?
             }
             _ => true,
         })

@@ -71,6 +71,6 @@ impl Operation {
             return Some(false);
         }
         let validator = constraints.validator.as_ref().filter(|_| !self.unvalidated);
-        validator.map_or(Some(true), |validator| validator.allows(Some(old), new).ok())
+        validator.map_or(Some(true), |validator| validator.at(self.time()).ok()?.allows(Some(old), new).ok())
     }
 }

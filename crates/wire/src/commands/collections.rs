@@ -45,7 +45,13 @@ pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Opera
 /// `collMod`.
 pub(super) async fn modify(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let namespace = call.writable_namespace()?;
+    let has_pipeline = call.arguments.peek("pipeline").is_some();
     if let Some(view) = take_view(call)? {
+        // An empty pipeline would show all that the view was made to hide. MongoDB refuses this too, if it has users.
+        if !has_pipeline {
+            let message = "Must specify both 'viewOn' and 'pipeline' when modifying a view";
+            return Err(Error::new(Code::InvalidOptions, message).into());
+        }
         return operation.define_view(&namespace, view, ViewChange::Replace).await;
     }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;

@@ -19,6 +19,7 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     let (mut find, batching) = read_find(&mut call.arguments)?;
     variables::bind_find(&variables::take(call, operation)?, &mut find)?;
     call.finish_arguments()?;
+    check_kept(operation, &namespace).await?;
     let batch = if call.database == CONFIG_DATABASE {
         // Boxed, so that this rare path does not enlarge the future of every find.
         let documents = Box::pin(config::find(operation, &namespace, &find)).await?;
@@ -28,6 +29,21 @@ pub(super) async fn find(call: &mut Call<'_>, operation: &mut Operation) -> Resu
     };
     reply::first_batch(call.reply, &namespace, &batch, snapshot_time(call, operation));
     Ok(())
+}
+
+/// MongoDB keeps views, users and roles in collections that Waybill lacks. Read as empty, they would say that there are none.
+async fn check_kept(operation: &mut Operation, namespace: &str) -> Result<()> {
+    let command = match namespace.split_once('.') {
+        Some((_, "system.views")) => "listCollections",
+        Some(("admin", "system.users")) => "usersInfo",
+        Some(("admin", "system.roles")) => "rolesInfo",
+        _ => return Ok(()),
+    };
+    // One that a client has made under such a name is an ordinary collection.
+    match Box::pin(operation.describe_collection(namespace)).await? {
+        Some(_) => Ok(()),
+        None => Err(Error::unsupported(format_args!("reading {namespace}; use {command}")).into()),
+    }
 }
 
 pub(super) fn read_find(arguments: &mut Arguments) -> Result<(Find, Batching), Error> {
@@ -79,6 +95,10 @@ pub(super) async fn aggregate(call: &mut Call<'_>, operation: &mut Operation) ->
     if call.options.is_linearizable() && stages.last().is_some_and(writes) {
         return Err(Error::new(Code::InvalidOptions, "$out and $merge cannot have read concern linearizable").into());
     }
+    check_kept(operation, &namespace).await?;
+    for (joined, _) in namespaces(call.database, stages.iter().map(|stage| trusted(stage))) {
+        check_kept(operation, &joined).await?;
+    }
     let batch = if let Some(documents) = Box::pin(sources::documents(call, operation, stages.first())).await? {
         operation.aggregate_over(&namespace, [(namespace.clone(), documents)].into(), &stages[1..], batching).await?
     } else if call.database == CONFIG_DATABASE {
@@ -96,6 +116,7 @@ pub(super) async fn count(call: &mut Call<'_>, operation: &mut Operation) -> Res
     let mut find = read_count(&mut call.arguments)?;
     variables::bind_find(&variables::take(call, operation)?, &mut find)?;
     call.finish_arguments()?;
+    check_kept(operation, &namespace).await?;
     let count = if call.database == CONFIG_DATABASE {
         config::find(operation, &namespace, &find).await?.len() as u64
     } else {
@@ -127,6 +148,7 @@ pub(super) async fn distinct(call: &mut Call<'_>, operation: &mut Operation) -> 
     if call.database == CONFIG_DATABASE {
         return Err(Error::unsupported("distinct on the config database").into());
     }
+    check_kept(operation, &namespace).await?;
     let values = operation.distinct(&namespace, path, query).await?;
     call.reply.whole_array("values", &values);
     if let Some(time) = snapshot_time(call, operation) {

@@ -1,0 +1,11 @@
+# A validator that named `$$NOW` refused every document
+
+**How it showed.** `{$expr: {$lte: ["$at", "$$NOW"]}}` refused a date in the past. MongoDB 6.0.5 does too.
+
+**Cause.** The variable had no value there, and a rule that cannot be evaluated is broken.
+
+**Fix.** `Validator::at` writes the time into such a rule before it is used.
+
+**Test.** `test_a_validator_knows_the_time` in `tests/test_same_answers.py`.
+
+**Cost.** Such a rule is parsed again for each document; not measured.
