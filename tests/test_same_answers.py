@@ -139,3 +139,30 @@ def test_a_validator_knows_the_time(db):
     db.events.insert_one({"_id": 1, "at": datetime(2020, 1, 1)})
     with fails(121):
         db.events.update_one({"_id": 1}, {"$set": {"at": datetime(2999, 1, 1)}})
+
+
+@pytest.mark.parametrize(("pattern", "options"), [(r"^\p{Lu}", "i"), (r"(?i)^[\p{Lu}]", "")])
+def test_a_capital_is_a_capital_even_when_case_is_ignored(db, pattern, options):
+    db.sites.insert_one({"name": "riga"})
+    answer_or_refusal(lambda: db.sites.count_documents({"name": {"$regex": pattern, "$options": options}}), 0)
+
+
+def with_repeats(*fields):
+    body = b"".join(bson.encode({name: value})[4:-1] for name, value in fields)
+    return RawBSONDocument((len(body) + 5).to_bytes(4, "little") + body + b"\0")
+
+
+def test_the_first_of_two_arguments_of_one_name_is_not_heeded(db):
+    db.things.insert_many([{"_id": 1, "a": 1}, {"_id": 2, "a": 2}])
+    first = lambda *stages: next(db.things.aggregate(list(stages)))["a"]
+    answer_or_refusal(lambda: first({"$sort": with_repeats(("a", 1), ("a", -1))}), 2)
+    choice = with_repeats(("if", True), ("then", 1), ("then", 2), ("else", 3))
+    answer_or_refusal(lambda: first({"$set": {"a": {"$cond": choice}}}), 2)
+    with fails(15948):
+        first({"$group": with_repeats(("_id", None), ("_id", "$a"))})
+
+
+def test_a_replacement_cannot_begin_like_a_reference(db):
+    db.things.insert_one({"_id": 1})
+    reply = db.command("update", "things", updates=[{"q": {}, "u": {"$ref": "sites", "$id": 1}}])
+    assert (reply["writeErrors"][0]["code"], db.things.find_one()) == (9, {"_id": 1})

@@ -45,6 +45,18 @@ impl Sort {
         self.fields.iter().map(|field| &*field.path)
     }
 
+    /// As `key`, for `$top` and its kin, to which a path means what it does in an expression. They take an array whole, but
+    /// put an empty one first.
+    pub(crate) fn key_of_whole_values(&self, document: Value) -> Vec<u8> {
+        let mut key = Vec::new();
+        for field in &self.fields {
+            let value = crate::expression::follow(document, Some(&field.path));
+            let value = value.view();
+            field.append(if value.is_array() && value.is_empty() { Value::UNDEFINED } else { value }, &mut key);
+        }
+        key
+    }
+
     /// Bytes that order documents as this sort does. An array counts as whichever of its items comes first.
     pub fn key(&self, document: &RawDocument) -> Result<Vec<u8>> {
         work::bounded(|| {

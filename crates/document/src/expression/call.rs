@@ -1,9 +1,12 @@
 //! What an operator is, and what it is given.
 
+use std::collections::BTreeSet;
+
 use super::{Expression, Scope, parse::Parser};
 use crate::{
-    Result,
+    Error, Result,
     value::{Value, ValueBuf},
+    work,
 };
 
 #[derive(Debug)]
@@ -52,6 +55,7 @@ impl Names {
             let known = self.names.iter().any(|(known, _)| *known == name);
             ensure!(known, self.unknown_name, "Unrecognized parameter to {operator}: {name}");
         }
+        check_distinct_names(operator, operand)?;
         let argument = |&(name, absent): &(&str, i32)| {
             let value = operand.get(name);
             ensure!(absent == OPTIONAL || !value.is_missing(), { absent }, "Missing '{name}' parameter to {operator}");
@@ -59,6 +63,18 @@ impl Names {
         };
         self.names.iter().map(argument).collect()
     }
+}
+
+/// Of an argument that is given twice, as Go's `bson.D` allows, MongoDB mostly heeds the last. Everything here reads the first.
+pub(crate) fn check_distinct_names(owner: &str, arguments: Value) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    for (name, _) in arguments.fields() {
+        work::charge(work::ENTRY_WORK);
+        if !seen.insert(name) {
+            return Err(Error::unsupported(format_args!("giving {owner} the name '{name}' twice")));
+        }
+    }
+    Ok(())
 }
 
 pub(super) struct Call<'a> {

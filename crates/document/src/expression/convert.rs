@@ -80,10 +80,10 @@ fn to_number(value: Value, kind: Kind) -> Option<Number> {
         (Kind::Date, Kind::Int) => return None,
         (Kind::Date, _) => Number::Long(value.date()?),
         (Kind::String, Kind::Int | Kind::Long) => Number::Long(value.str()?.parse().ok()?),
-        (Kind::String, Kind::Double) if Decimal::parse(value.str()?)?.fits_double() => {
+        (Kind::String, Kind::Double) if Decimal::parse_within_range(value.str()?)?.fits_double() => {
             Number::Double(value.str()?.parse().ok()?)
         }
-        (Kind::String, Kind::Decimal) => Number::Decimal(Decimal::parse(value.str()?)?),
+        (Kind::String, Kind::Decimal) => Number::Decimal(Decimal::parse_within_range(value.str()?)?),
         _ => value.number()?,
     };
     Some(match (kind, number) {

@@ -99,6 +99,7 @@ fn to_parts(call: &Call) -> Result<ValueBuf> {
 /// The seven parts, the zone, and whether the parts are ISO's.
 fn parse_from_parts(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
     ensure!(operand.is_document(), 40519, "$dateFromParts only supports an object as its argument");
+    super::check_distinct_names("$dateFromParts", operand)?;
     let names = || operand.fields().map(|(name, _)| name).filter(|name| *name != "timezone");
     if let Some(name) = names().find(|name| !PARTS.contains(name) && !ISO_PARTS.contains(name)) {
         bail!(40518, "Unrecognized argument to $dateFromParts: {name}");

@@ -93,9 +93,25 @@ fn logarithm(call: &Call) -> Result<ValueBuf> {
     let (number, base) = (positive(call, number, 28758)?, positive(call, base, 28759)?);
     ensure!(base.exact() != Some(1), 28759, "$log's base must be a positive number not equal to 1");
     Ok(match number.widen(base) {
-        Pair::Decimals(number, base) if !number.is_nan() && !base.is_nan() => ln(number).divide(ln(base)).into(),
+        Pair::Decimals(number, base) if !number.is_nan() && !base.is_nan() => decimal_logarithm(number, base).into(),
         _ => (number.to_double().ln() / base.to_double().ln()).into(),
     })
+}
+
+/// One rounded logarithm over another may be out in its last digit, which would put a whole answer beside its integer.
+fn decimal_logarithm(number: Decimal, base: Decimal) -> Decimal {
+    let quotient = ln(number).divide(ln(base));
+    let whole = quotient.quantize(0, dec::Rounding::HalfEven);
+    if whole.is_zero() || whole.whole().is_none() {
+        return quotient;
+    }
+    work::charge(EXP_WORK);
+    let mut is_exact = false;
+    let power = base.binary(whole, |context, base, exponent| {
+        context.pow(base, exponent);
+        is_exact = !context.status().inexact();
+    });
+    if is_exact && power.magnitude() == number.magnitude() { whole } else { quotient }
 }
 
 fn power(call: &Call) -> Result<ValueBuf> {

@@ -35,7 +35,7 @@ mod traversal;
 
 use self::call::{Call, Form, Operator};
 pub(crate) use self::{
-    call::{Names, OPTIONAL},
+    call::{Names, OPTIONAL, check_distinct_names},
     parse::check_variable_name,
     summary::positive_count,
 };
@@ -156,6 +156,23 @@ impl Expression {
             return Ok(None);
         }
         self.evaluate(&Scope::new(Value::EMPTY_DOCUMENT, None)).map(Some)
+    }
+
+    /// Fails if a part that is the same for every document does, even one that no document would reach. Returns whether the
+    /// whole is such a part.
+    pub(crate) fn check_constants(&self) -> Result<bool> {
+        fn each<'a>(parts: impl IntoIterator<Item = &'a Expression>) -> Result<bool> {
+            parts.into_iter().try_fold(true, |all, part| Ok(part.check_constants()? && all))
+        }
+        match self {
+            Self::Constant(_) | Self::Pattern(..) => Ok(true),
+            Self::Path(..) => Ok(false),
+            Self::Array(items) => each(items),
+            Self::Document(fields) => each(fields.iter().map(|(_, field)| field)),
+            // MongoDB drops the dead branches of the one unread, and the other is for its effect.
+            Self::Call(operator, _) if matches!(operator.name, "$switch" | "$_testFault") => Ok(false),
+            Self::Call(_, arguments) => Ok(each(arguments)? && self.constant()?.is_some()),
+        }
     }
 
     /// Values such that the expression is true only if the document has one of them at that path, outside any array.

@@ -3,7 +3,7 @@
 use super::{
     Call, Expression,
     Form::{Custom, Exactly},
-    Names, OPTIONAL, Operator, Variable, collect,
+    Names, OPTIONAL, Operator, collect,
     parse::Parser,
 };
 use crate::{
@@ -87,7 +87,8 @@ fn parse_get(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
     const NAMES: Names = Names::new(&[("field", 3041702), ("input", 3041703)], OPTIONAL, 3041701);
     const CODES: [i32; 3] = [5654600, 5654601, 5654602];
     if !operand.is_document() || operand.is_operator() {
-        return Ok(vec![constant_name(parser, operand, CODES)?, Expression::Path(Variable::Root, None)]);
+        let name = constant_name(parser, operand, CODES)?;
+        return Ok(vec![name, parser.expression(ValueBuf::from("$$CURRENT").view())?]);
     }
     let given = NAMES.read("$getField", operand)?;
     Ok(vec![constant_name(parser, given[0], CODES)?, parser.expression(given[1])?])

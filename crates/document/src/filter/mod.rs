@@ -52,6 +52,16 @@ impl Filter {
         work::bounded(|| self.root.matches(document.into()))
     }
 
+    /// Fails if an `$expr` has a constant part that does, as MongoDB's optimiser would before anything was matched.
+    pub fn check_constants(filter: &RawDocument) -> Result<()> {
+        let mut check = |expression: Value| Expression::parse(expression)?.check_constants().map(drop);
+        match work::bounded(|| for_each_expression(filter.into(), &mut check)) {
+            // This evaluates inner parts again and again, so it may be too much work when the filter is not.
+            Err(error) if error.code == crate::Code::ExceededMemoryLimit => Ok(()),
+            checked => checked,
+        }
+    }
+
     /// The value that every match must equal at that path.
     pub fn equality(&self, path: &str) -> Option<RawBsonRef<'_>> {
         self.equal_value(path)?.as_raw()
@@ -159,4 +169,13 @@ fn any<T>(items: impl IntoIterator<Item = T>, mut holds: impl FnMut(T) -> Result
 
 fn all<T>(items: impl IntoIterator<Item = T>, mut holds: impl FnMut(T) -> Result<bool>) -> Result<bool> {
     Ok(!any(items, |item| Ok(!holds(item)?))?)
+}
+
+/// Visits the operand of each `$expr` in a filter as it is written.
+pub(crate) fn for_each_expression(filter: Value, visit: &mut dyn FnMut(Value) -> Result<()>) -> Result<()> {
+    filter.elements().try_for_each(|element| match element.name {
+        b"$and" | b"$or" | b"$nor" => element.value.items().try_for_each(|clause| for_each_expression(clause, visit)),
+        b"$expr" => visit(element.value),
+        _ => Ok(()),
+    })
 }

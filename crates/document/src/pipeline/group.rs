@@ -87,7 +87,10 @@ impl Group {
         let buckets = Buckets::parse(given[1], given[2])?;
         let outputs = match given[3] {
             output if output.is_missing() => vec![Output::count("count")],
-            output if output.is_document() => output.fields().map(Output::parse).collect::<Result<_>>()?,
+            output if output.is_document() => {
+                ensure!(output.get("_id").is_missing(), 15948, "a group's _id may only be specified once");
+                output.fields().map(Output::parse).collect::<Result<_>>()?
+            }
             _ => bail!(40196, "The $bucket 'output' field must be an object"),
         };
         Ok(Self::new(Expression::parse(given[0])?, Some(buckets), outputs, context))

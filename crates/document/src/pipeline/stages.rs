@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    expression::{Expression, Scope},
+    expression::{Expression, Scope, check_distinct_names},
     filter::{Condition, Parser},
     value::{Value, ValueBuf, Writer},
     work,
@@ -32,7 +32,16 @@ pub(super) fn split(stages: Value<'_>) -> Result<Vec<Spec<'_>>> {
 fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
     ensure!(stage.is_document(), TypeMismatch, "Each element of the 'pipeline' array must be an object");
     let only = stage.fields().next().filter(|_| stage.len() == 1);
-    only.ok_or_else(|| error!(40323, "A pipeline stage specification object must contain exactly one field."))
+    let (name, operand) =
+        only.ok_or_else(|| error!(40323, "A pipeline stage specification object must contain exactly one field."))?;
+    // A filter heeds every repeat, and projections and expressions have errors of their own.
+    let takes_names = !matches!(name, "$match" | "$project" | "$addFields" | "$set" | "$replaceWith" | "$sortByCount");
+    if takes_names && operand.is_document() {
+        let ids = operand.fields().filter(|(field, _)| name == "$group" && *field == "_id");
+        ensure!(ids.count() <= 1, 15948, "a group's _id may only be specified once");
+        check_distinct_names(name, operand)?;
+    }
+    Ok((name, operand))
 }
 
 /// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.

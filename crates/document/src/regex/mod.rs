@@ -66,6 +66,9 @@ impl Regex {
         if pattern.contains("(*scs:") || pattern.contains("(*scan_substring:") {
             return Err(Error::unsupported("scan_substring in a regular expression"));
         }
+        if may_fold_case_property(pattern, options) {
+            return Err(Error::unsupported(r"\p{Lu}, \p{Ll} or \p{Lt} in a regular expression that ignores case"));
+        }
         let source = with_literal_braces(pattern);
         let compiled = Compiled::new(&source, flags)
             .map_err(|error| error!(51091, "Regular expression is invalid: {}", pcre::message(error)))?;
@@ -159,6 +162,19 @@ fn with_literal_braces(pattern: &str) -> String {
         rest = &rest[length..];
     }
     source + rest
+}
+
+/// Since 10.45, PCRE2 takes each of these properties for any cased letter when it ignores case. MongoDB's does not.
+fn may_fold_case_property(pattern: &str, options: &str) -> bool {
+    let names_case = |rest: &str| {
+        let name = rest.bytes().filter(|byte| !b"^ \t_-".contains(byte)).take(3).map(|byte| byte.to_ascii_lowercase());
+        matches!(name.collect::<Vec<_>>()[..], [b'l', b'u' | b'l' | b't', b'}'])
+    };
+    let sets_option = |rest: &str| {
+        rest.bytes().take_while(|&byte| byte.is_ascii_alphabetic() || byte == b'^').any(|byte| byte == b'i')
+    };
+    [r"\p{", r"\P{"].iter().any(|start| pattern.split(start).skip(1).any(names_case))
+        && (options.contains('i') || pattern.split("(?").skip(1).any(sets_option))
 }
 
 fn gave_up(error: i32) -> Error {

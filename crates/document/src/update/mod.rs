@@ -15,7 +15,7 @@ use self::modifications::Modifications;
 use crate::{
     DOCUMENT_BYTES_MAX, Error, Filter, Result,
     expression::Scope,
-    filter::Condition,
+    filter::{Condition, for_each_expression},
     pipeline::Reshape,
     validate::{check_depth, check_id, with_id},
     value::{Kind, Value, ValueBuf},
@@ -46,7 +46,7 @@ impl Update {
             let statement = Value::from(statement);
             let (update, array_filters) = (statement.get("u"), statement.get("arrayFilters"));
             Ok(Self(match update.kind {
-                Kind::Document if is_replacement(update) => Form::Replacement(crate::trusted(update.bytes).to_owned()),
+                Kind::Document if !update.is_operator() => Form::Replacement(crate::trusted(update.bytes).to_owned()),
                 Kind::Document => Form::Operators(Modifications::parse(update, array_filters)?),
                 Kind::Array => {
                     ensure!(
@@ -73,15 +73,8 @@ impl Update {
 
     /// An upsert's filter may have no `$expr`: it would insert whenever that is false of the document that was meant.
     pub fn check_upsert_filter(filter: &RawDocument) -> Result<()> {
-        fn has_expression(filter: Value) -> bool {
-            filter.elements().any(|element| match element.name {
-                b"$and" | b"$or" | b"$nor" => element.value.items().any(has_expression),
-                name => name == b"$expr",
-            })
-        }
-        let is_legal = work::bounded(|| Ok(!has_expression(filter.into())))?;
-        ensure!(is_legal, QueryFeatureNotAllowed, "$expr is not allowed in the query predicate for an upsert");
-        Ok(())
+        let refusal = || error!(QueryFeatureNotAllowed, "$expr is not allowed in the query predicate for an upsert");
+        work::bounded(|| for_each_expression(filter.into(), &mut |_| Err(refusal())))
     }
 
     /// The filter is the one that the document matched, which the positional operator consults.
@@ -131,10 +124,6 @@ impl Update {
             }
         }
     }
-}
-
-fn is_replacement(update: Value) -> bool {
-    !update.is_operator() || matches!(update.first_key(), Some("$ref" | "$id" | "$db"))
 }
 
 fn replace(old: Value, new: Value) -> Result<RawDocumentBuf> {

@@ -66,6 +66,14 @@ impl Decimal {
         context().parse(text).ok().map(Self::pack)
     }
 
+    /// As `parse`, but nothing for a number that is too large or too small, in place of infinity or zero.
+    pub(crate) fn parse_within_range(text: &str) -> Option<Self> {
+        work::charge(DECIMAL_WORK + 2 * text.len());
+        let mut context = context();
+        let number = context.parse(text).ok()?;
+        (!context.status().overflow() && !context.status().underflow()).then(|| Self::pack(number))
+    }
+
     pub(crate) fn to_double(self) -> f64 {
         self.to_string().parse().unwrap_or(f64::NAN)
     }

@@ -174,7 +174,7 @@ impl Operation {
                 transaction.watched_reads.note_write(route.entry().id, query);
             }
             let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
-            let checked = filled.and_then(|()| write.check_upsert());
+            let checked = filled.and_then(|()| write.check_expressions());
             if checked.is_ok()
                 && let Some(applied) = self.defer(route, &round, write)
             {

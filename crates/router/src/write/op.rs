@@ -108,10 +108,10 @@ impl WriteOp {
     }
 
     /// What must be refused whether or not anything matches, and that no group refuses.
-    pub(super) fn check_upsert(&self) -> Result<(), Cause> {
+    pub(super) fn check_expressions(&self) -> Result<(), Cause> {
         match self {
             WriteOp::Update { query, upsert: true, .. } => Update::check_upsert_filter(trusted(&query.filter)),
-            _ => Ok(()),
+            _ => self.query().map_or(Ok(()), |query| Filter::check_constants(trusted(&query.filter))),
         }
     }
 

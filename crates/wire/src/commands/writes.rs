@@ -193,6 +193,9 @@ pub(super) fn read_find_and_modify(
     if new && projection.as_ref().is_some_and(|(projection, _)| projection.is_positional()) {
         return Err(Error::new(Code::BadValue, "cannot use a positional projection and return the new document"));
     }
+    if let Some(RawBsonRef::Null) = arguments.peek("update") {
+        return Err(Error::new(Code::FailedToParse, "Update argument must be either an object or an array"));
+    }
     let mut write = match arguments.optional("update")? {
         Some(update) if !remove => {
             let image = Some(if new { Image::After } else { Image::Before });

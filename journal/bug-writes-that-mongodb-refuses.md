@@ -1,0 +1,14 @@
+# Writes that MongoDB refuses were carried out
+
+**How it showed.** `findAndModify` with `remove` and `update: null`; a replacement that starts with `$ref`; `$out:
+{coll}` with no `db`; a delete whose `$expr` has an invalid constant in a branch that no document reaches.
+
+**Cause.** Each was read leniently. Constants are not folded here, so nothing met the last.
+
+**Fix.** Each is refused with MongoDB's code. The router evaluates the constant parts of the `$expr` of every update and
+delete. A read still fails only if a document reaches the part.
+
+**Test.** `test_a_replacement_cannot_begin_like_a_reference` in `tests/test_same_answers.py`, and cases in
+`tests/differential/cases/found.jsonl`.
+
+**Cost.** A write with `$expr` parses it once more; not measured.

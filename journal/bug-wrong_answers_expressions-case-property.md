@@ -1,0 +1,11 @@
+# `\p{Lu}` matched small letters
+
+**How it showed.** With the `i` option it did, and in MongoDB it does not.
+
+**Cause.** PCRE2 changed in 10.45.
+
+**Fix.** A pattern that names `Lu`, `Ll` or `Lt` and ignores case anywhere is refused with 238.
+
+**Test.** `test_a_capital_is_a_capital_even_when_case_is_ignored` in `tests/test_same_answers.py`.
+
+**Cost.** Those patterns are missing. An older backup whose validator or view has one is refused by name.

@@ -1,0 +1,11 @@
+# Text beyond a decimal's range converted
+
+**How it showed.** "12E7000" became infinity and "1E-7000" zero, past `onError`.
+
+**Cause.** The library's status was ignored.
+
+**Fix.** Overflow and underflow fail the conversion.
+
+**Test.** Cases in `tests/differential/cases/found.jsonl`.
+
+**Cost.** None.

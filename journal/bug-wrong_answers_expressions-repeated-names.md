@@ -1,0 +1,14 @@
+# Names that were given twice
+
+**How it showed.** `$sort` and `$lookup` heeded the first of two arguments of one name, and MongoDB the last. `$group`
+and `$bucket` took a second `_id`.
+
+**Cause.** Nothing looked for repeats.
+
+**Fix.** A second `_id` is refused as in MongoDB. Any other repeat, in a stage or an operator with named arguments, is
+refused with 238: privileges are checked on the first, so heeding the last is not safe.
+
+**Test.** `test_the_first_of_two_arguments_of_one_name_is_not_heeded` in `tests/test_same_answers.py`, and a case in
+`tests/differential/cases/found.jsonl`.
+
+**Cost.** An older backup whose view or validator has such a repeat is refused by name.
