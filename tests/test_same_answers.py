@@ -166,3 +166,19 @@ def test_a_replacement_cannot_begin_like_a_reference(db):
     db.things.insert_one({"_id": 1})
     reply = db.command("update", "things", updates=[{"q": {}, "u": {"$ref": "sites", "$id": 1}}])
     assert (reply["writeErrors"][0]["code"], db.things.find_one()) == (9, {"_id": 1})
+
+
+def test_natural_order_is_never_that_of_the_ids(db):
+    db.events.insert_many({"_id": name} for name in ("loaded", "sailed", "arrived"))
+    answer_or_refusal(lambda: db.events.find_one(sort=[("$natural", -1)]), {"_id": "arrived"})
+    answer_or_refusal(lambda: db.events.find_one(hint=[("$natural", -1)]), {"_id": "arrived"})
+    answer_or_refusal(lambda: db.events.find_one_and_delete({}, sort=[("$natural", 1)]), {"_id": "loaded"})
+
+
+@pytest.mark.parametrize(("mode", "filled"), [("replace", 2), ("merge", 0), ([{"$set": {"seen": True}}], 1)], ids=str)
+def test_merge_gives_the_time_to_empty_timestamps_in_whole_documents(db, mode, filled):
+    db.source.insert_many([{"_id": 1}, {"_id": 2}])
+    db.target.insert_one({"_id": 1})
+    empty = bson.Timestamp(0, 0)
+    db.source.aggregate([{"$set": {"at": empty}}, {"$merge": {"into": "target", "whenMatched": mode}}])
+    assert db.target.count_documents({"at": {"$gt": empty}}) == filled

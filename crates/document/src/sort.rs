@@ -4,7 +4,7 @@ use bson::RawDocument;
 
 use crate::{
     Code, Error, Result,
-    index::{Field, IndexSpec, Order, for_each_tuple},
+    index::{Field, Order, for_each_tuple},
     path,
     value::Value,
     work,
@@ -13,8 +13,6 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Sort {
     pub(crate) fields: Vec<Field>,
-    /// Set for `$natural`, the order of storage, which here is that of `_id`.
-    pub(crate) natural: Option<Order>,
 }
 
 const FIELDS_MAX: usize = 32;
@@ -23,12 +21,9 @@ impl Sort {
     pub fn parse(sort: &RawDocument) -> Result<Self> {
         let sort = Value::from(sort);
         if sort.first_key() == Some("$natural") {
-            let order = direction(sort.item(0)).ok().filter(|_| sort.len() == 1);
-            let order =
-                order.ok_or_else(|| error!(BadValue, "$natural sort cannot be set to a value other than -1 or 1."))?;
-            let fields =
-                IndexSpec::primary().pattern().paths().map(|path| Field { path: path.into(), order }).collect();
-            return Ok(Self { fields, natural: Some(order) });
+            let is_legal = direction(sort.item(0)).is_ok() && sort.len() == 1;
+            ensure!(is_legal, BadValue, "$natural sort cannot be set to a value other than -1 or 1.");
+            return Err(no_natural_order());
         }
         let mut fields = Vec::new();
         for (path, order) in sort.fields() {
@@ -37,7 +32,7 @@ impl Sort {
             path::check(path)?;
             fields.push(Field { path: path.into(), order });
         }
-        Ok(Self { fields, natural: None })
+        Ok(Self { fields })
     }
 
     /// The paths that `key` reads.
@@ -83,6 +78,11 @@ impl Sort {
             }
         })
     }
+}
+
+/// Documents are stored by `_id`, so "the latest" would be another one unless `_id`s rise.
+pub(crate) fn no_natural_order() -> Error {
+    Error::unsupported("$natural order, since it does not keep the order of insertion; sort by _id or by a time")
 }
 
 fn direction(order: Value) -> Result<Order> {

@@ -85,7 +85,8 @@ fn hints_are_obeyed_or_refused() {
     assert_eq!(hinted("a_1".into()), Ok((Some(0), false)));
     assert_eq!(hinted((&rawdoc! { "a": 1.0 }).into()), Ok((Some(0), false)));
     assert_eq!(hinted("_id_".into()), Ok((None, false)));
-    assert_eq!(hinted((&rawdoc! { "$natural": -1 }).into()), Ok((None, true)));
+    assert_eq!(hinted((&rawdoc! { "$natural": 1 }).into()), Ok((None, false)));
+    assert_eq!(hinted((&rawdoc! { "$natural": -1 }).into()), Err(Code::NotImplemented));
     assert_eq!(hinted("b_1".into()), Err(Code::BadValue));
 }
 

@@ -144,7 +144,7 @@ impl Shard {
                     update.apply(trusted(&old), &search.filter, &self.update_context(&update))?.into_bytes(),
                 );
                 meter.check()?;
-                let modified = new != old;
+                let modified = new != old || update.rewrites(trusted(&old));
                 let image = image.map(|image| if image == Image::Before { old.clone() } else { new.clone() });
                 let edit = if modified {
                     context.validate(Some(&old), &new, self.date())?;

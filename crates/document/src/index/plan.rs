@@ -84,17 +84,10 @@ pub fn plan(filter: &Filter, sort: Option<&Sort>, hint: Option<RawBsonRef>, cand
             return Ok(Plan::of_id(key::of(id.view())));
         }
         let filter = &filter.root;
-        let by_id = || consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false });
-        let natural = sort.and_then(|sort| sort.natural);
-        Ok(match (hint, natural) {
-            (Some(Hint::Index(_)), Some(_)) => bail!(BadValue, "index hint not allowed with $natural sort order"),
-            (Some(Hint::Index(index)), None) => consider(filter, sort, Some(index), candidates[index]).1,
-            (_, Some(order)) => Plan { reverse: order == Order::Descending, ordered: true, ..by_id().1 },
-            (Some(Hint::Natural(order)), None) if sort.is_none_or(|sort| sort.fields.is_empty()) => {
-                Plan { reverse: order == Order::Descending, ..by_id().1 }
-            }
-            (Some(_), None) => by_id().1,
-            (None, None) => best(filter, sort, candidates),
+        Ok(match hint {
+            Some(Hint::Index(index)) => consider(filter, sort, Some(index), candidates[index]).1,
+            Some(Hint::Id) => consider(filter, sort, None, Candidate { spec: IndexSpec::primary(), multikey: false }).1,
+            None => best(filter, sort, candidates),
         })
     })
 }
@@ -185,7 +178,6 @@ fn direction(filter: &Condition, sort: &Sort, candidate: Candidate) -> Option<bo
 enum Hint {
     Index(usize),
     Id,
-    Natural(Order),
 }
 
 impl Hint {
@@ -205,8 +197,9 @@ impl Hint {
             RawBsonRef::String(name) => find(&|spec| spec.name() == name),
             RawBsonRef::Document(pattern) if pattern.is_empty() => return Ok(None),
             RawBsonRef::Document(pattern) => match Value::from(pattern).get("$natural").integer() {
-                Some(1) => Some(Self::Natural(Order::Ascending)),
-                Some(-1) => Some(Self::Natural(Order::Descending)),
+                // Forwards it is the way to ask for a scan of the collection. Backwards it can only be for the order.
+                Some(1) => Some(Self::Id),
+                Some(-1) => return Err(crate::sort::no_natural_order()),
                 _ => KeyPattern::parse(pattern).map_or(Ok(None), find_only)?,
             },
             _ => bail!(FailedToParse, "hint must be either a string or nested object"),

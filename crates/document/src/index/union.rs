@@ -21,9 +21,6 @@ impl Union {
     /// A plan for each branch of one of the filter's `$or`s, if every branch narrows an index. It is worth asking when
     /// the filter as a whole narrows none.
     pub fn plan(filter: &Filter, sort: Option<&Sort>, candidates: &[Candidate]) -> Option<(Self, Vec<Plan>)> {
-        if sort.is_some_and(|sort| sort.natural.is_some()) {
-            return None;
-        }
         let ordered = sort.is_none_or(|sort| sort.fields.is_empty());
         let serve = |(conjunct, condition): (usize, &Condition)| {
             let Condition::Or(branches) = condition else { return None };

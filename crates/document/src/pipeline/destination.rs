@@ -90,10 +90,15 @@ impl Merge {
         Ok(Some(statement.finish()))
     }
 
+    /// Whether a result is stored by setting its fields one by one, and not whole.
+    pub fn sets_fields(&self) -> bool {
+        matches!(self.matched, Matched::Keep | Matched::Merge)
+    }
+
     /// What is inserted for a result that matched nothing. Where MongoDB sets its fields one by one, they are in order
     /// of their names, and a name is a path.
     pub fn insertion(&self, result: &RawDocument, context: &UpdateContext) -> Result<RawDocumentBuf> {
-        if !matches!(self.matched, Matched::Keep | Matched::Merge) {
+        if !self.sets_fields() {
             return Ok(result.to_owned());
         }
         let mut statement = Writer::new();

@@ -72,7 +72,23 @@ impl Reshape {
         stages::split(pipeline)?.into_iter().map(stage).collect()
     }
 
-    pub(crate) fn apply(&self, scope: &Scope) -> Result<RawDocumentBuf> {
+    /// An update's stages. As in MongoDB, a field that one removes and a later one sets returns to its old place.
+    pub(crate) fn apply_all(stages: &[Self], document: Value, now: bson::DateTime) -> Result<RawDocumentBuf> {
+        let (mut current, mut with_holes) = (crate::trusted(document.bytes).to_owned(), None);
+        for stage in stages {
+            let scope = Scope::new((&current).into(), Some(now));
+            (current, with_holes) = match stage {
+                Self::Project(projection) if projection.keeps_others() && stages.len() > 1 => {
+                    let next = projection.reshape(with_holes.as_ref().unwrap_or(&current).into(), &scope, true)?;
+                    (Value::from(&next).without_holes(), Some(next))
+                }
+                _ => (stage.apply(&scope)?, None),
+            };
+        }
+        Ok(current)
+    }
+
+    fn apply(&self, scope: &Scope) -> Result<RawDocumentBuf> {
         match self {
             Self::Project(projection) => projection.apply_in(scope, &Filter::default()),
             Self::Replace(expression) => {

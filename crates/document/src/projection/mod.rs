@@ -75,13 +75,19 @@ impl Projection {
                 narrow(scope.root, path, position, &mut narrowed).map(|()| narrowed.finish())
             })
             .transpose()?;
-        let mut selected = Writer::with_capacity(if self.keeps_others { scope.root.bytes.len() } else { 128 });
-        self.select_fields(&self.root, narrowed.as_ref().map_or(scope.root, Value::from), &mut selected)?;
+        self.reshape(narrowed.as_ref().map_or(scope.root, Value::from), scope, false)
+    }
+
+    /// Expressions read `scope`, and not `document`, which may have holes if it `leaves_holes` itself.
+    pub(crate) fn reshape(&self, document: Value, scope: &Scope, leaves_holes: bool) -> Result<RawDocumentBuf> {
+        let capacity = if self.keeps_others { document.bytes.len() } else { 128 };
+        let mut selected = Writer::with_capacity(capacity).leaving_holes(leaves_holes);
+        self.select_fields(&self.root, document, &mut selected)?;
         if !self.root.computes {
             return Ok(selected.finish_tight());
         }
         let selected = selected.finish();
-        let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64);
+        let mut computed = Writer::with_capacity(selected.as_bytes().len() + 64).leaving_holes(leaves_holes);
         self.root.compute_fields((&selected).into(), scope, &mut computed)?;
         let computed = computed.finish_tight();
         check_computed_depth((&computed).into())?;
@@ -120,7 +126,8 @@ impl Projection {
         for element in document.elements() {
             match level.rule(element.name) {
                 None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) if self.keeps_others => out.raw(element.raw),
-                None | Some(Rule::Exclude | Rule::Computed(_) | Rule::ItemMatch(_)) => {}
+                None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) => {}
+                Some(Rule::Exclude) => out.field(element.name, Value::MISSING),
                 Some(Rule::Include) => out.raw(element.raw),
                 Some(Rule::Nested(level)) => drop(self.select(level, element.name, element.value, out)?),
                 Some(Rule::Slice { skip, limit }) => {
@@ -174,9 +181,8 @@ impl Level {
             }
         }
         work::charge(self.rules.len());
-        for (name, rule) in
-            self.rules.iter().filter(|(name, rule)| rule.computes() && document.get(&**name).is_missing())
-        {
+        let has_place = |name: &str| document.elements().any(|element| element.name == name.as_bytes());
+        for (name, rule) in self.rules.iter().filter(|(name, rule)| rule.computes() && !has_place(name)) {
             rule.compute(name.as_bytes(), Value::MISSING, scope, out)?;
         }
         Ok(())

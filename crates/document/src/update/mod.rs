@@ -14,7 +14,6 @@ use bson::{RawBsonRef, RawDocument, RawDocumentBuf, oid::ObjectId};
 use self::modifications::Modifications;
 use crate::{
     DOCUMENT_BYTES_MAX, Error, Filter, Result,
-    expression::Scope,
     filter::{Condition, for_each_expression},
     pipeline::Reshape,
     validate::{check_depth, check_id, with_id},
@@ -64,6 +63,12 @@ impl Update {
 
     pub fn is_replacement(&self) -> bool {
         matches!(self.0, Form::Replacement(_))
+    }
+
+    /// Whether MongoDB counts it as a modification even if the result is the same: a replacement, unless it is written
+    /// just as the document is.
+    pub fn rewrites(&self, document: &RawDocument) -> bool {
+        matches!(&self.0, Form::Replacement(replacement) if replacement.as_bytes() != document.as_bytes())
     }
 
     /// Whether it stores the time as a timestamp, which must differ from one document to the next.
@@ -116,10 +121,7 @@ impl Update {
             }
             Form::Operators(modifications) => modifications.apply(document, filter, context),
             Form::Pipeline(stages) => {
-                let step = |input: RawDocumentBuf, stage: &Reshape| {
-                    stage.apply(&Scope::new((&input).into(), Some(context.now)))
-                };
-                let output = stages.iter().try_fold(crate::trusted(document.bytes).to_owned(), step)?;
+                let output = Reshape::apply_all(stages, document, context.now)?;
                 replace(document, (&output).into())
             }
         }

@@ -8,6 +8,7 @@ use crate::work;
 #[derive(Clone, Debug)]
 pub(crate) struct Writer {
     bytes: Vec<u8>,
+    leaves_holes: bool,
 }
 
 /// A container that has been opened and not yet closed.
@@ -22,12 +23,18 @@ impl Writer {
     pub(crate) fn with_capacity(capacity: usize) -> Self {
         let mut bytes = Vec::with_capacity(capacity);
         bytes.extend_from_slice(&[0; 4]);
-        Self { bytes }
+        Self { bytes, leaves_holes: false }
+    }
+
+    /// If `leaves_holes`, a missing value is written too, as a name with no type that keeps the field's place. That is not
+    /// BSON: see `Value::without_holes`.
+    pub(crate) fn leaving_holes(self, leaves_holes: bool) -> Self {
+        Self { leaves_holes, ..self }
     }
 
     /// Appends a field, unless the value is missing.
     pub(crate) fn field(&mut self, name: impl AsRef<[u8]>, value: Value) {
-        if !value.is_missing() {
+        if !value.is_missing() || self.leaves_holes {
             self.header(value.kind, name.as_ref());
             self.raw(value.bytes);
         }
@@ -78,6 +85,26 @@ impl Writer {
         self.bytes.push(kind as u8);
         self.bytes.extend_from_slice(name);
         self.bytes.push(0);
+    }
+}
+
+impl Value<'_> {
+    /// A document of a writer that was `leaving_holes`, as BSON.
+    pub(crate) fn without_holes(self) -> RawDocumentBuf {
+        fn copy(container: Value, out: &mut Writer) {
+            for element in container.elements().filter(|element| !element.value.is_missing()) {
+                if element.value.is_container() {
+                    let open = out.open(element.name, element.value.kind);
+                    copy(element.value, out);
+                    out.close(open);
+                } else {
+                    out.raw(element.raw);
+                }
+            }
+        }
+        let mut out = Writer::with_capacity(self.bytes.len());
+        copy(self, &mut out);
+        out.finish()
     }
 }
 

@@ -42,7 +42,7 @@ impl Operation {
             return None;
         }
 
-        let (attempt, modified) = (transaction.attempt(), old != new);
+        let (attempt, modified) = (transaction.attempt(), old != new || update.rewrites(trusted(&old)));
         let image = image.map(|image| if image == Image::Before { old } else { new.clone() });
         let copy = self.transaction_mut()?.copies.update(place, new);
         let (group, key) = (copy.group, copy.key.clone());

@@ -99,6 +99,7 @@ impl Operation {
     }
 
     async fn merge_into(&mut self, mut results: Aggregation, merge: &Merge) -> Result<(), Cause> {
+        self.fills_timestamps &= !merge.sets_fields();
         let on = identifying_fields(self.worker.load_ready(&merge.namespace).await?.as_deref(), merge.on.as_deref())?;
         while let Some(mut batch) = self.gather(&mut results).await? {
             for result in batch.iter_mut().filter(|result| field(trusted(result), "_id").is_none()) {

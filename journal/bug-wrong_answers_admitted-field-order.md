@@ -1,0 +1,13 @@
+# A field that was removed and set again went last
+
+**How it showed.** An update of `$unset` and then `$set` stored the fields in another order than MongoDB, and equality
+of documents heeds order.
+
+**Cause.** MongoDB keeps a hole where a field was, and each stage here gave plain BSON to the next.
+
+**Fix.** An update's stages keep a second copy with holes. **An aggregation's do not**, so there the field still goes
+last, also in what `$out` and `$merge` store.
+
+**Test.** Cases in `tests/differential/cases/found.jsonl`.
+
+**Cost.** An update of several stages copies its document once more for each; not measured.
