@@ -12,5 +12,6 @@ the session's receipt group, as an upsert without the key does.
 `test_a_retry_of_an_insert_without_ids_adds_nothing` guards what the old scheme was for.
 
 **Cost.** In a collection sharded on `_id`, a retryable insert of documents without one takes a transaction for each,
-one after another. That was not measured, and will be many times slower for a large batch. Drivers add an `_id`
-themselves, except to raw BSON or when told not to.
+one after another. An ordered batch of 2,000 over three groups took 5.3 s against 1.9 s, in one run on a busy machine
+and with a less optimised build. An unordered batch, which went to all groups at once, loses more; that was not
+measured. Drivers add an `_id` themselves, except to raw BSON or when told not to.
