@@ -14,7 +14,7 @@ Keeping the mark somewhere else, such as in System V memory, would only hide it 
 mark would stop a group whenever one process was killed while another member was away, and would not cure what follows.
 
 **Test.** `a_mark_that_has_been_put_back_is_no_mark`, and the case `restored` of
-`test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write`.
+`test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write`. Under load, the promises drill's fault `nasty-old-mark` now holds with the seed that showed it, 9237.
 
 **The cost.** The mark's format is 3. An `fstat` after each sync takes the place of a `pwrite`, and a start without a mark takes 20 ms
 more. Changing the file's owner, mode or name costs what a reboot does, and truncating it kills a running node. Speed was not measured.

@@ -101,15 +101,18 @@ Every target then ran for an hour on `43b7b1c`, going on from those 23 minutes' 
 The code went on changing meanwhile. `messages` and `commands` also ran for about a quarter of an hour on each of `0e3a5d6` and `154fefa`, the second time with
 `log` and `restart`, and found nothing.
 
-**A second hour, on `f98e6bb`, was not clean.** Seven targets found nothing. These two inputs, in base64, are neither explained nor fixed, and may replay only on that commit.
+**A second hour, on `f98e6bb`, was not clean.** Seven targets found nothing. These two inputs, in base64, have since been explained.
 
-`restart` made raft-rs panic with "term should be set when sending MsgRequestPreVoteResponse", which suggests a member at term 0 refusing a pre-vote:
+`restart` made raft-rs panic with "term should be set when sending MsgRequestPreVoteResponse", because a member's stored term had been set to 0.
+That [now counts as damage](bug-stored-term-below-its-entries.md). The input names places in the log, so it has drifted with the format:
 
 ```text
 5uWIkXNddzRkxm6MOSQIUnZFFgVaM5kCNQ==
 ```
 
-`inflated` took far longer than the work that was counted, three times running, on a machine with nine fuzzers for eight cores:
+`inflated` took far longer than the work that was counted, three times running, on a machine with nine fuzzers for eight cores. That was the
+machine and the instrumentation. It takes 0.28 s in a release build. Under the fuzzer, at a load average of 50 on 32 cores, five replays took 2.9 to 4.2 s,
+and none was a finding, since the limit is 2 s more than its counted work allows. It is closed with no change:
 
 ```text
 ggAAAANleHByZXNzaW9uAHEAAAAEY29ubmVjdFRvRmllbGQAMQAAAAMwAB4AAAAEJHRvVXBwZXIADwAAAAIwAAMAAAAxMgAAABExAP///38AAAAAABNpZ25v

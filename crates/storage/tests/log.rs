@@ -216,6 +216,17 @@ fn a_read_error_is_never_taken_for_the_end_of_the_log() {
 }
 
 #[test]
+fn a_stored_term_below_the_last_entrys_is_damage() {
+    for (term, base) in [(0, None), (1, None), (1, Some(position(2, 500))), (0, Some(position(0, 500)))] {
+        let (mut log, mut files) = lived(10);
+        base.into_iter().for_each(|base| log.reset(base));
+        log.set_standing(Standing { term: Term(term), ..log.standing() });
+        log.take_job().unwrap().run(&mut files).unwrap();
+        assert!(matches!(open(files).1, Found::Damaged(_)), "term {term}, base {base:?}");
+    }
+}
+
+#[test]
 fn a_missing_segment_is_damage_unless_the_store_is_past_it() {
     let (log, mut files) = lived(5);
     assert!(files.list().unwrap().len() > 1);

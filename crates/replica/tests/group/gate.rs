@@ -1,8 +1,8 @@
 //! Members that return on empty, old and unmarked disks.
 
-use waybill_protocol::{GroupId, MemberId, Rule};
+use waybill_protocol::{GroupId, MemberId, Rule, Term};
 use waybill_replica::{Replica, ReplicaConfig, State};
-use waybill_storage::ReplicaStore;
+use waybill_storage::{Log, LogConfig, LogPosition, Mark, ReplicaStore, Standing};
 
 use crate::disk::Image;
 use crate::harness::{ALL, Group};
@@ -209,6 +209,37 @@ fn a_member_whose_writes_two_old_disks_lack_keeps_them_and_says_so() {
     group.run(5000);
     waits_for(&group, holder, "the primary lacks writes");
     assert_eq!(group.members[holder].disk.0.borrow().store.1, kept);
+}
+
+/// raft-rs panics if a member in term 0 refuses a pre-vote, as this one would the laggard's.
+#[test]
+fn a_member_whose_stored_term_is_below_its_entries_catches_up_as_a_damaged_one() {
+    (0..50).for_each(return_with_term_zero);
+}
+
+fn return_with_term_zero(seed: u64) {
+    let mut group = Group::new(seed, |_| {});
+    group.write(10);
+    let [primary, spoilt, laggard] = group.roles();
+    group.isolate(laggard);
+    group.write(10);
+    group.crash(primary);
+    group.lose_power(spoilt);
+    let mut disk = group.members[spoilt].disk.clone();
+    let config = LogConfig { segment_bytes: 1 << 20, cache_bytes: 0, salt: 0 };
+    let (mut log, _) = Log::open(disk.clone(), config, LogPosition::default()).unwrap();
+    log.set_standing(Standing { term: Term(0), ..log.standing() });
+    log.take_job().unwrap().run(&mut disk).unwrap();
+    let mark = Mark { token: log.standing().token, syncs: log.durable_sync() };
+    group.members[spoilt].mark.0.replace(Some(mark));
+    group.run(2000 + 20 * seed);
+    group.heal();
+    group.start(spoilt);
+    group.run(5000);
+    waits_for(&group, spoilt, "damaged");
+    group.start(primary);
+    group.write(10);
+    group.settle();
 }
 
 #[test]

@@ -12,7 +12,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 
-use waybill_protocol::{FORMAT_VERSION, unknown_format};
+use waybill_protocol::{FORMAT_VERSION, LogIndex, unknown_format};
 
 use super::frame::{FRAME_HEADER_BYTES, FrameHeader, Record, State};
 use super::index::Index;
@@ -120,6 +120,11 @@ pub(super) fn recover(
         return Ok(end.discard(Found::Damaged(why)));
     };
     index.drop_through(floor);
+    // A member takes up a term no later than in the frame that holds its first entry of that term.
+    let (term, last) = (state.standing.term, LogIndex(index.last()));
+    if last.0 > 0 && index.terms().term(last).is_some_and(|of_entry| term < of_entry || term.0 == 0) {
+        return Ok(end.discard(Found::Damaged(format!("its term, {term}, is before that of entry {last}"))));
+    }
     // Segments with no entries yet begin where the log ends.
     cut_from(&mut replay.segments, index.last() + 1);
     Ok(Recovered {
