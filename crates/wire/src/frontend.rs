@@ -36,6 +36,8 @@ pub struct Service(pub(crate) Arc<Shared>);
 /// Where the router runs, for the commands that ask.
 #[derive(Clone, Debug, Default)]
 pub struct Machine {
+    /// The name that the router was given with `--cluster`.
+    pub cluster: String,
     /// `host:port`.
     pub address: String,
     pub pid: u32,

@@ -86,6 +86,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     ]);
     let router = Router::new(core_config, process::random());
     let machine = Machine {
+        cluster: config.cluster.clone(),
         address: format!("{}:{}", crate::config::host_name(), config.listen.port()),
         pid: std::process::id(),
         cores: std::thread::available_parallelism().map_or(1, usize::from),

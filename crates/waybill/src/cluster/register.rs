@@ -53,7 +53,7 @@ pub(crate) fn removed(layout: &Layout) -> anyhow::Result<Vec<GroupId>> {
     Ok(layout.data_groups().filter(|&group| names.contains(&GroupName(group).to_string().into())).collect())
 }
 
-/// To the router on this port, with every privilege.
+/// To the router on this port, with every privilege. Any cluster's may be listening there, so it is asked whose it is.
 pub(crate) fn connect(layout: &Layout, port: u16) -> anyhow::Result<Connection> {
     let socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
     socket.set_read_timeout(Some(Duration::from_secs(60)))?;
@@ -68,6 +68,10 @@ pub(crate) fn connect(layout: &Layout, port: u16) -> anyhow::Result<Connection> 
     };
     if let Some(secrets) = layout.secrets() {
         log_in(&mut router, &secrets.operator_password()?).context("cannot log in to the router")?;
+    }
+    if run(&mut router, doc! { "serverStatus": 1 })?.get_str("cluster").ok() != Some(&layout.name) {
+        let dir = layout.dir.display();
+        bail!(Refused(format!("port {port} is in use by another cluster than the one in {dir}, so it was not asked")));
     }
     Ok(router)
 }

@@ -148,6 +148,7 @@ pub(super) async fn server_status(call: &mut Call<'_>) -> Result<()> {
         "host": machine.address.as_str(),
         "version": COMPATIBLE_VERSION,
         "process": "mongos",
+        "cluster": machine.cluster.as_str(),
         "pid": i64::from(machine.pid),
         "uptime": uptime.as_secs_f64(),
         "uptimeMillis": uptime.as_millis() as i64,
