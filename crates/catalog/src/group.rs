@@ -2,13 +2,15 @@
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
-use waybill_protocol::GroupId;
+use waybill_protocol::{Founding, GroupId};
 
 use crate::fields::{list, malformed, number};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupEntry {
     pub id: GroupId,
+    /// Nodes of any other are not this group, though they have its name and addresses.
+    pub founding: Founding,
     /// In the order of the members' ids.
     pub addresses: Vec<String>,
     /// Of the group's roster, when `addresses` were last corrected by it. The group has the last word.
@@ -67,6 +69,7 @@ impl GroupEntry {
         rawdoc! {
             "_id": i64::from(self.id.0),
             "name": Self::name_of(self.id),
+            "founding": self.founding.0.cast_signed(),
             "addresses": addresses,
             "roster_version": i64::from(self.roster_version),
             "joining": self.joining,
@@ -79,6 +82,7 @@ impl GroupEntry {
         let standing = Standing::ALL.into_iter().find(|known| known.name() == standing);
         Ok(Self {
             id: GroupId(number(document, "_id")?),
+            founding: Founding(document.get_i64("founding")?.cast_unsigned()),
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
             roster_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,

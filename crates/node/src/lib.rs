@@ -19,7 +19,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
-    GroupId, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, Timestamp, encode,
+    GroupId, Identity, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, Timestamp,
+    encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -286,7 +287,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
                 }
                 self.postscripts.extend(self.lead().map(|lead| (link, NodeMessage::Lead(lead))));
                 self.postscripts.extend(self.primary.as_ref().map(|_| (link, NodeMessage::Date(self.date))));
-                Some((link, NodeMessage::Leadership { term, primary, clock, wall }))
+                Some((link, NodeMessage::Leadership { term, primary, clock, wall, identity: self.identity() }))
             }
             None => self.primary.as_mut()?.shard.poll_message(),
         }
@@ -358,6 +359,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             self.starting = Some((term, now.instant, definitions));
         }
         Ok(())
+    }
+
+    fn identity(&self) -> Identity {
+        let cluster = self.primary.as_ref().and_then(|primary| primary.shard.cluster());
+        Identity {
+            founding: self.replica.founding(),
+            members: self.replica.group_size(),
+            is_primary: self.primary.is_some(),
+            cluster,
+        }
     }
 
     fn lead(&self) -> Option<Lead> {

@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, GroupId, InDoubt, IndexId, IndexTraffic,
-    Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post, Read, RequestId,
-    Roster, RouterId, Seal, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult,
-    Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, Founding, GroupId, InDoubt, IndexId,
+    IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post,
+    Read, RequestId, Roster, RouterId, Seal, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
+    StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +81,9 @@ pub enum Request {
     /// Lets a group keep a list of the old collections that are left, and not a bit for each that is gone. Answered
     /// with `Done`.
     DropAllBut(Survivors),
+    /// Makes the group part of the cluster whose catalog has this founding, for good. Answered with `Done`, or with an
+    /// error if it is part of another.
+    Enrol(Founding),
     /// Answered with `Placement`.
     Install(Install),
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
@@ -125,6 +128,7 @@ pub enum NodeMessage {
         clock: Timestamp,
         /// A primary's wall clock, or else zero. A primary also sends this message when that jumps ahead.
         wall: Timestamp,
+        identity: Identity,
     },
     /// `clock` is at or above every time that the request saw or wrote.
     Reply {
@@ -173,6 +177,18 @@ pub enum NodeMessage {
         from: MemberId,
         message: Bytes,
     },
+}
+
+/// Which group a node is a member of. Its name and its address do not say: both can be used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Absent while its disk is empty.
+    pub founding: Option<Founding>,
+    /// How many members the group has.
+    pub members: usize,
+    pub is_primary: bool,
+    /// The founding of the catalog that enrolled the group, if one has. Only a primary knows it.
+    pub cluster: Option<Founding>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -299,6 +299,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.raft.state
     }
 
+    pub fn group_size(&self) -> usize {
+        self.config.members.len()
+    }
+
     /// How many other members make a majority with this one.
     pub(crate) fn peers_needed(&self) -> usize {
         self.config.members.len() / 2

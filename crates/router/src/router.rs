@@ -15,7 +15,7 @@ use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, Pins};
 use crate::reshape::Sparing;
-use crate::routing::{Directory, Rosters, Routes};
+use crate::routing::{Directory, Foundings, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
 use crate::transaction::{Habits, Holds, Sessions};
@@ -100,6 +100,7 @@ pub(crate) struct Process {
     pub(crate) secrets: Secrets,
     pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
+    pub(crate) foundings: Foundings,
     pub(crate) rosters: Rosters,
     pub(crate) spread: Spread,
     pub(crate) routes: Routes,
@@ -176,6 +177,7 @@ impl Router {
             secrets: Secrets::default(),
             accounts: Accounts::default(),
             directory: Directory::default(),
+            foundings: Foundings::default(),
             rosters: Rosters::default(),
             spread: Spread::default(),
             routes: Routes::new(),

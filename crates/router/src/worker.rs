@@ -19,7 +19,7 @@ use crate::error::Cause;
 use crate::expiry::EXPIRY_INTERVAL;
 use crate::router::Process;
 use crate::routing::Loads;
-use crate::runtime::{Executor, Links, Pace, Timers, lock};
+use crate::runtime::{Executor, Introduction, Links, Pace, Timers, lock};
 use crate::{Effect, NodeId, Permit, Result, Router, TaskId};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
@@ -119,13 +119,22 @@ impl Worker {
                 }
             }
             NodeMessage::Busy => self.0.links.borrow_mut().handle_busy(from),
-            NodeMessage::Leadership { term, primary, clock, wall } => {
-                self.process().clock.observe(clock, now);
-                if self.process().config.follows_fastest_clock {
-                    self.process().clock.follow(wall, now);
+            NodeMessage::Leadership { term, primary, clock, wall, identity } => {
+                let is_foreign = self.process().foundings.is_foreign(from.group, identity);
+                let mut links = self.0.links.borrow_mut();
+                links.handle_introduction(now.instant, from, via, Introduction { identity, is_foreign });
+                if !is_foreign {
+                    self.process().clock.observe(clock, now);
+                    if self.process().config.follows_fastest_clock {
+                        self.process().clock.follow(wall, now);
+                    }
+                    links.handle_leadership(now.instant, from, via, term, primary);
                 }
-                self.0.links.borrow_mut().handle_leadership(now.instant, from, via, term, primary);
             }
+            // These come unasked, so they may be from a stranger.
+            NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::InDoubt(_)
+                if !self.0.links.borrow().is_trusted(NodeId { member: via.unwrap_or(from.member), ..from }) => {}
+            NodeMessage::InDoubt(_) if self.process().foundings.of(from.group).is_none() => {}
             NodeMessage::Reply { id, clock, result } => {
                 self.process().clock.observe(clock, now);
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);

@@ -10,6 +10,7 @@
 //!            c, collection                            its definition, and the state of its indexes
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
+//!            g                                        the cluster that has enrolled the group
 //!            h                                        the horizon
 //!            k, collection, generation                what a keeper knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
@@ -36,6 +37,7 @@ use waybill_document::{Error, encode_id};
 use waybill_protocol::{CollectionId, IndexId, MoveId, SessionId, Timestamp};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
+pub(crate) const ENROLMENT: &[u8] = b"g";
 pub(crate) const CEILING: &[u8] = b"t";
 pub(crate) const CLOSED: &[u8] = b"y";
 pub(crate) const MARKS: &[u8] = b"m";

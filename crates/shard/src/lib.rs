@@ -23,6 +23,7 @@ mod drain;
 mod dropped;
 mod edit;
 mod effort;
+mod enrolment;
 mod entries;
 mod escrow;
 mod filters;

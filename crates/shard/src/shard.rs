@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, CollectionId, Failure, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request, RequestId,
-    RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
+    Attempt, CollectionId, Failure, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request,
+    RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -16,6 +16,7 @@ use crate::contention::Contention;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
+use crate::enrolment::Enrolment;
 use crate::escrow::Escrow;
 use crate::filters::ParsedFilters;
 use crate::global::{Newcomers, Traffic, keeper};
@@ -95,6 +96,7 @@ pub struct Shard {
     newcomers: Newcomers,
     pub(crate) moves: Moves,
     pub(crate) marks: Marks,
+    enrolment: Enrolment,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
     testimony: Testimony,
@@ -202,6 +204,7 @@ impl Shard {
             load: Load::new(now.instant),
             newcomers: Newcomers::default(),
             marks: Marks::load(store)?,
+            enrolment: Enrolment::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
             testimony: Testimony::default(),
@@ -268,6 +271,11 @@ impl Shard {
     /// Adds the keys of documents that this request is likely to read from the store.
     pub fn foresee(&self, request: &Request, documents: &mut Vec<Vec<u8>>) {
         crate::foresight::note_uncached(&self.documents, request, documents);
+    }
+
+    /// The founding of the catalog that has enrolled this group.
+    pub fn cluster(&self) -> Option<Founding> {
+        self.enrolment.cluster()
     }
 
     pub fn handle_link_closed(&mut self, store: &dyn Store, now: Now, link: LinkId) -> Result<(), StoreError> {
@@ -496,6 +504,10 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::Enrol(cluster) => {
+                self.enrolment.enrol(&mut self.overlay, *cluster)?;
+                (Reply::Done, self.gate_on_all())
+            }
             Request::DropAllBut(survivors) => {
                 self.drop_all_but(survivors)?;
                 (Reply::Done, self.gate_on_all())

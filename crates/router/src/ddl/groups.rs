@@ -5,14 +5,17 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_catalog::{GroupEntry, Standing, SystemCollection};
 use waybill_document::Code;
-use waybill_protocol::GroupId;
+use waybill_protocol::{Founding, GroupId, Identity, Request};
 
-use crate::error::Cause;
+use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
+use crate::runtime::usurped;
 use crate::{Operation, Result, Worker};
 
 const MEMBERS_MAX: usize = 7;
 const PRIMARY_PAUSE: Duration = Duration::from_millis(10);
+/// For the other members, once the primary has answered.
+const BACKUP_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupInfo {
@@ -45,7 +48,13 @@ impl Operation {
 
     /// `addShard`. The name is `g` and the group's number. May be repeated.
     pub async fn add_group(&mut self, name: &str, addresses: Vec<String>) -> Result<()> {
-        self.change(name, async |worker, name| worker.add_group(GroupEntry::id_of(name)?, addresses).await).await
+        self.change(name, async |worker, name| worker.add_group(GroupEntry::id_of(name)?, addresses, false).await).await
+    }
+
+    /// The same, except that a listed group which has been formed again takes its own old place. All that it held is
+    /// given up, and its ranges are empty.
+    pub async fn add_group_again(&mut self, name: &str, addresses: Vec<String>) -> Result<()> {
+        self.change(name, async |worker, name| worker.add_group(GroupEntry::id_of(name)?, addresses, true).await).await
     }
 }
 
@@ -58,35 +67,43 @@ impl Worker {
             .ok_or_else(|| Cause::new(Code::ShardNotFound, "the cluster has no groups yet: add one with addShard"))
     }
 
-    async fn add_group(&self, id: GroupId, addresses: Vec<String>) -> Result<(), Cause> {
+    async fn add_group(&self, id: GroupId, addresses: Vec<String>, accepts_loss: bool) -> Result<(), Cause> {
         let (groups, name) = (SystemCollection::Groups, GroupEntry::name_of(id));
         let refuse = |message: String| Err(Cause::new(Code::IllegalOperation, message));
         if !(1..=MEMBERS_MAX).contains(&addresses.len()) {
             return refuse(format!("a group has from 1 to {MEMBERS_MAX} members"));
         }
-        let entry = GroupEntry { id, addresses, roster_version: 0, joining: true, standing: Standing::Active };
         loop {
             let listed = self.load_groups().await?;
             let others = listed.iter().filter(|other| other.id != id).flat_map(|other| &other.addresses);
             let catalog = self.catalog_addresses();
-            if let Some(taken) = others.chain(&catalog).find(|a| entry.addresses.contains(a)) {
+            if let Some(taken) = others.chain(&catalog).find(|a| addresses.contains(a)) {
                 return refuse(format!("{taken} is a member of another group"));
             }
             match listed.iter().find(|other| other.id == id) {
-                Some(other) if !other.is_named_by(&entry.addresses) => {
+                Some(other) if !other.is_named_by(&addresses) => {
                     return refuse(format!("group {name} already has the members {}", other.addresses.join(",")));
                 }
+                Some(other) if accepts_loss && self.adopt_successor(other).await? => {}
+                Some(_) if !accepts_loss && self.0.links.borrow().is_usurped(id) => return refuse(usurped(id)),
                 Some(other) if other.joining => break,
                 Some(_) => return Ok(()),
                 None if self.process().directory.is_removed(id) => {
                     return refuse(format!("group {name} has been removed, and a name is never used again"));
                 }
                 None => {
-                    self.reach(&entry).await?;
+                    self.forget_roster(id);
+                    let (founding, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
+                    // Of two clusters that add it at once, only one may list it.
+                    self.enrol(id).await?;
+                    let standing = Standing::Active;
+                    let entry = GroupEntry { id, founding, addresses, roster_version: 0, joining: true, standing };
                     self.insert_in_catalog(groups, entry.to_document()).await?;
                 }
             }
         }
+        // A successor could not be asked until it was listed.
+        self.enrol(id).await?;
         self.pass_on_fences(id).await?;
         // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
         if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
@@ -97,20 +114,75 @@ impl Worker {
         self.replace_in_catalog(groups, filter, joined).await.map(drop)
     }
 
-    /// A listed group is needed until it is removed, so a mistyped address must be caught before it is listed.
-    async fn reach(&self, group: &GroupEntry) -> Result<(), Cause> {
-        let deadline = self.now().instant + self.process().config.election_wait;
+    /// A listed group is needed until it is removed, so a wrong address must be caught before it is listed. Returns the
+    /// founding of the group whose members are exactly these, in this order.
+    async fn identify(&self, id: GroupId, given: &[String]) -> Result<Founding, Cause> {
+        let mut deadline = self.now().instant + self.process().config.election_wait;
         loop {
-            let addresses = self.current_addresses(group.id, &group.addresses);
-            self.0.links.borrow_mut().add_group(self.now().instant, group.id, &addresses);
-            if self.0.links.borrow().serving_term(group.id).is_some() {
-                return Ok(());
+            let (now, addresses) = (self.now().instant, self.current_addresses(id, given));
+            self.0.links.borrow_mut().add_group(now, id, &addresses);
+            let identities = self.0.links.borrow().identities(id);
+            check_identities(&identities, self.cluster()?)?;
+            let silent = identities.iter().position(|identity| identity.is_none_or(|it| it.founding.is_none()));
+            // Only a primary can say whether the group is another cluster's.
+            let has_primary = identities.iter().flatten().any(|identity| identity.is_primary);
+            if has_primary {
+                if let (None, Some(Identity { founding: Some(founding), .. })) = (silent, identities[0]) {
+                    return Ok(founding);
+                }
+                deadline = deadline.min(now + BACKUP_WAIT);
             }
-            if self.now().instant >= deadline {
-                let message = format!("no primary answered at {}", group.addresses.join(","));
+            if now >= deadline {
+                let message = match silent.filter(|_| has_primary) {
+                    None => format!("no primary answered at {}", given.join(",")),
+                    Some(place) => format!(
+                        "member {} does not answer at {}; all the members must be up, and be given in the order of their numbers",
+                        place + 1,
+                        addresses[place]
+                    ),
+                };
                 return Err(Cause::new(Code::HostUnreachable, message));
             }
             self.sleep(PRIMARY_PAUSE).await;
         }
     }
+
+    /// Known once the catalog has been read.
+    fn cluster(&self) -> Result<Founding, Cause> {
+        self.process().foundings.of(GroupId::CATALOG).ok_or_else(unexpected_reply)
+    }
+
+    async fn enrol(&self, id: GroupId) -> Result<(), Cause> {
+        self.call(id, Request::Enrol(self.cluster()?), None).await.reply().map(drop)
+    }
+
+    /// Lists the group that is now at the entry's addresses in its place, if that is another. Says whether it is.
+    async fn adopt_successor(&self, entry: &GroupEntry) -> Result<bool, Cause> {
+        let founding = self.identify(entry.id, &entry.addresses).await?;
+        if founding != entry.founding {
+            let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
+            let fields = rawdoc! { "founding": founding.0.cast_signed(), "roster_version": 0_i64, "joining": true };
+            self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": fields }).await?;
+        }
+        Ok(founding != entry.founding)
+    }
+}
+
+/// Of the nodes that have answered so far.
+fn check_identities(identities: &[Option<Identity>], cluster: Founding) -> Result<(), Cause> {
+    let heard = || identities.iter().flatten();
+    let mut foundings = heard().filter_map(|identity| identity.founding);
+    let first = foundings.next();
+    let mistake = if let Some(Identity { members, .. }) = heard().find(|it| it.members != identities.len()) {
+        format!("the group has {members} members; give the addresses of all, in the order of their numbers")
+    } else if foundings.any(|other| Some(other) != first) {
+        "these nodes have the same name, but were not formed as one group".to_owned()
+    } else if heard().any(|identity| identity.cluster.is_some_and(|other| other != cluster)) {
+        "the group has been added to another cluster, or to this one before its catalog was formed again, and may hold \
+         that one's documents; add a group that has been formed on empty directories"
+            .to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(Cause::new(Code::IllegalOperation, mistake))
 }

@@ -43,7 +43,12 @@ impl Worker {
         let documents = self.read_catalog(SystemCollection::Groups, rawdoc! {}).await?;
         let entries = documents.iter().map(|document| GroupEntry::from_document(trusted(document)));
         let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
-        entries.iter_mut().for_each(|entry| self.correct_addresses(entry));
+        for entry in &mut entries {
+            if self.process().foundings.list(entry.id, entry.founding) {
+                self.forget_roster(entry.id);
+            }
+            self.correct_addresses(entry);
+        }
         entries.sort_by_key(|entry| entry.id);
         let removed = entries.iter().filter(|entry| entry.standing == Standing::Removed);
         lock(&self.process().directory.1).extend(removed.map(|entry| entry.id));

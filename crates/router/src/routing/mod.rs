@@ -6,11 +6,13 @@
 mod ask;
 mod catalog;
 mod directory;
+mod foundings;
 mod permit;
 mod rosters;
 mod routes;
 
 pub(crate) use directory::Directory;
+pub(crate) use foundings::Foundings;
 pub use permit::Permit;
 pub(crate) use rosters::Rosters;
 pub(crate) use routes::{Loads, Routes, replaced};

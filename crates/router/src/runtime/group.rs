@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Attempt, Instant, MemberId, RouterMessage, Sighting, Term};
+use waybill_protocol::{Attempt, Founding, Identity, Instant, MemberId, RouterMessage, Sighting, Term};
 
 use super::detour::Detour;
 
@@ -20,9 +20,21 @@ const SILENCE_MAX: Duration = Duration::from_millis(15);
 const COMPLAIN_AFTER: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_millis(50);
 
+/// What a node has said of itself.
+#[derive(Clone, Copy)]
+pub(crate) struct Introduction {
+    pub(crate) identity: Identity,
+    /// It is not of the group that the catalog means, and nothing else that it says is heeded.
+    pub(crate) is_foreign: bool,
+}
+
 pub(super) struct Group {
     pub(super) addresses: Vec<String>,
     up: Vec<bool>,
+    /// From each member, on its present link.
+    pub(super) introductions: Vec<Option<Introduction>>,
+    /// The one whose terms it is counting.
+    founding: Option<Founding>,
     /// The latest in which some member is known to have led.
     pub(super) term: Term,
     /// Kept while it is merely silent, since it may still hear us.
@@ -50,6 +62,8 @@ impl Group {
         Self {
             addresses: addresses.to_vec(),
             up: vec![false; addresses.len()],
+            introductions: vec![None; addresses.len()],
+            founding: None,
             term: Term(0),
             primary: None,
             detour: Detour::default(),
@@ -66,6 +80,10 @@ impl Group {
     }
 
     pub(super) fn move_to(&mut self, addresses: &[String]) {
+        self.introductions.resize(addresses.len(), None);
+        for ((introduction, old), new) in self.introductions.iter_mut().zip(&self.addresses).zip(addresses) {
+            introduction.take_if(|_| old != new);
+        }
         self.addresses = addresses.to_vec();
         self.up.resize(addresses.len(), false);
         self.unanswered_in_trouble.resize(addresses.len(), 0);
@@ -77,12 +95,43 @@ impl Group {
 
     pub(super) fn handle_link(&mut self, now: Instant, member: MemberId, up: bool) {
         if let Some(link) = self.up.get_mut(place_of(member)) {
-            *link = up;
+            (*link, self.introductions[place_of(member)]) = (up, None);
         }
         // Whatever was sent on the old link may be lost, and is resent when the primary is next heard from.
         if self.detour.via().or(self.primary) == Some(member) {
             self.lose_primary(now);
         }
+    }
+
+    /// Comes before each `handle_leadership`, or in its place if the node is foreign.
+    pub(super) fn handle_introduction(
+        &mut self,
+        now: Instant,
+        from: MemberId,
+        via: Option<MemberId>,
+        new: Introduction,
+    ) {
+        if via.is_none() && self.is_up(from) {
+            self.introductions[place_of(from)] = Some(new);
+        }
+        if new.is_foreign {
+            if self.primary == Some(from) && self.detour.via() == via {
+                self.lose_primary(now);
+            }
+        } else if new.identity.founding.is_some_and(|new| self.founding.replace(new).is_some_and(|old| old != new)) {
+            self.term = Term(0);
+            self.lose_primary(now);
+        }
+    }
+
+    pub(super) fn introduction(&self, member: MemberId) -> Option<Introduction> {
+        *self.introductions.get(place_of(member))?
+    }
+
+    /// Other nodes answer in the places of most of its members.
+    pub(super) fn is_usurped(&self) -> bool {
+        let foreign = self.introductions.iter().flatten().filter(|it| it.is_foreign);
+        self.troubled_since.is_some() && foreign.count() > self.up.len() / 2
     }
 
     /// Whether requests must now be sent again.

@@ -15,12 +15,12 @@ use rustc_hash::FxHashMap;
 use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
-    Attempt, Failure, GroupId, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage, Sighting, Stall,
-    Term, Timestamp, check_size, encode,
+    Attempt, Failure, GroupId, Identity, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage,
+    Sighting, Stall, Term, Timestamp, check_size, encode,
 };
 
 use super::flights::Flights;
-use super::group::Group;
+use super::group::{Group, Introduction};
 use super::removed::{StandIn, stand_in};
 use crate::error::Cause;
 
@@ -329,6 +329,30 @@ impl Links {
         self.groups.get_mut(&from.group).into_iter().for_each(|group| group.handle_busy(from.member));
     }
 
+    pub(crate) fn handle_introduction(&mut self, now: Instant, from: NodeId, via: Option<MemberId>, new: Introduction) {
+        let Some(group) = self.groups.get_mut(&from.group) else { return };
+        if new.is_foreign && group.introduction(from.member).is_none_or(|old| !old.is_foreign) && via.is_none() {
+            let (group, member) = (GroupEntry::name_of(from.group), from.member.0);
+            tracing::warn!(group, member, "that node is another cluster's, or its group has been formed again");
+        }
+        group.handle_introduction(now, from.member, via, new);
+    }
+
+    /// The node on that link has said who it is, and is not foreign.
+    pub(crate) fn is_trusted(&self, node: NodeId) -> bool {
+        self.groups.get(&node.group).and_then(|group| group.introduction(node.member)).is_some_and(|it| !it.is_foreign)
+    }
+
+    /// What the node at each of the group's addresses says of itself, if it answers as that member.
+    pub(crate) fn identities(&self, group: GroupId) -> Vec<Option<Identity>> {
+        let introductions = self.groups.get(&group).into_iter().flat_map(|group| &group.introductions);
+        introductions.map(|introduction| introduction.map(|it| it.identity)).collect()
+    }
+
+    pub(crate) fn is_usurped(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(Group::is_usurped)
+    }
+
     /// `via` is the member that relayed it, if any did.
     pub(crate) fn handle_leadership(
         &mut self,
@@ -487,6 +511,7 @@ impl Links {
             let (name, wait) = (GroupEntry::name_of(group), self.election_wait);
             let cause = match self.cut_off_since {
                 Some(_) => cut_off(),
+                None if self.is_usurped(group) => Cause::new(Code::HostUnreachable, usurped(group)),
                 None => Cause::new(Code::HostUnreachable, format!("group {name} has had no primary for {wait:?}")),
             };
             self.answer(id, Err(cause.into()));
@@ -558,6 +583,17 @@ impl Links {
 
 fn relay(to: MemberId, message: &RouterMessage) -> RouterMessage {
     RouterMessage::Relay { to, message: encode(message).into() }
+}
+
+pub(crate) fn usurped(group: GroupId) -> String {
+    let remedy = match group {
+        GroupId::CATALOG => "restart this router",
+        _ => "to give up all that the group held, repeat its addShard with acceptDataLoss: true",
+    };
+    let name = GroupEntry::name_of(group);
+    format!(
+        "the nodes at the addresses of group {name} are another cluster's, or have been formed again; if that was meant, {remedy}"
+    )
 }
 
 pub(crate) fn cut_off() -> Cause {

@@ -267,12 +267,17 @@ fn a_message_costs_no_more_for_the_requests_that_it_is_not_about() {
     worker.handle_message(now, NODE, NodeMessage::StillOpen((0..REQUESTS).map(|n| (id(0), stranger(n))).collect()));
     worker.run(now);
 
+    let identity = cluster.identity(GroupId(1));
     let (began, other) = (std::time::Instant::now(), NodeId { group: GroupId(1), ..NODE });
     for n in 0..REQUESTS {
         let (term, primary) = (Term(n + 2), Some(other.member));
         let wound = NodeMessage::Wounded { id: id(0), attempt: stranger(n), stall: Stall::Waiting };
         worker.handle_message(now, NODE, wound);
-        worker.handle_message(now, other, NodeMessage::Leadership { term, primary, clock: now.wall, wall: now.wall });
+        worker.handle_message(
+            now,
+            other,
+            NodeMessage::Leadership { term, primary, clock: now.wall, wall: now.wall, identity },
+        );
         if n % 100 == 0 {
             worker.handle_message(now, NODE, NodeMessage::Suspect { id: RequestId(n), term });
         }

@@ -42,6 +42,7 @@ pub(crate) struct Cluster {
 }
 
 struct Group {
+    founding: Founding,
     store: MemoryStore,
     /// Absent during an election.
     shard: Option<Shard>,
@@ -102,8 +103,20 @@ impl Cluster {
         self.run(0, async move |client| client.begin().await?.add_group(&name, vec![name.clone()]).await).unwrap();
     }
 
+    /// Its nodes are wiped and started as a new group, at the same addresses.
+    pub(crate) fn form_again(&mut self, id: GroupId) {
+        self.workers.iter().flatten().for_each(|worker| worker.handle_link_down(self.now, node(id)));
+        self.start_group(id);
+        self.workers.iter().flatten().for_each(|worker| worker.handle_link_up(self.now, node(id)));
+    }
+
+    pub(crate) fn identity(&self, id: GroupId) -> Identity {
+        self.groups[&id].identity()
+    }
+
     fn start_group(&mut self, id: GroupId) {
-        let group = Group { store: MemoryStore::default(), shard: None, term: Term(0), lead: Duration::ZERO };
+        let founding = Founding(self.groups.values().map(|group| group.founding.0 + 1).max().unwrap_or(0));
+        let group = Group { founding, store: MemoryStore::default(), shard: None, term: Term(0), lead: Duration::ZERO };
         self.groups.insert(id, group);
         self.elect(id);
     }
@@ -306,7 +319,13 @@ impl Group {
             primary: Some(MEMBER),
             clock: Timestamp::ZERO,
             wall: Timestamp::ZERO,
+            identity: self.identity(),
         }
+    }
+
+    fn identity(&self) -> Identity {
+        let cluster = self.shard.as_ref().and_then(Shard::cluster);
+        Identity { founding: Some(self.founding), members: 1, is_primary: self.shard.is_some(), cluster }
     }
 }
 

@@ -7,6 +7,7 @@ mod changes;
 mod client;
 mod cluster;
 mod crossings;
+mod foundings;
 mod global;
 mod lookups;
 mod medley;

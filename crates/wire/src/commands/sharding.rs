@@ -12,10 +12,12 @@ use crate::writer::Writer;
 /// How a range is moved, in MongoDB. None of them changes where it ends up.
 const MOVE_TUNING: &[&str] = &["_secondaryThrottle", "secondaryThrottle", "forceJumbo"];
 
-/// `{addShard: "g3/host:port,host:port,host:port"}`, with the members in the order of their numbers.
+/// `{addShard: "g3/host:port,host:port,host:port"}`, with the members in the order of their numbers. With
+/// `acceptDataLoss`, a listed group that has been formed again takes its old place.
 pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let subject: &str = call.subject()?;
     let given_name: Option<&str> = call.arguments.optional("name")?;
+    let accepts_loss = call.arguments.flag("acceptDataLoss")?;
     call.finish_arguments()?;
     let (name, members) = match (subject.split_once('/'), given_name) {
         (Some((name, members)), _) if given_name.is_none_or(|given| given == name) => (name, members),
@@ -24,7 +26,12 @@ pub(super) async fn add_shard(call: &mut Call<'_>, operation: &mut Operation) ->
             return Err(Error::new(Code::BadValue, "give a group under one name, as g0/host:port,host:port,...").into());
         }
     };
-    operation.add_group(name, members.split(',').map(str::to_owned).collect()).await?;
+    let members = members.split(',').map(str::to_owned).collect();
+    if accepts_loss {
+        operation.add_group_again(name, members).await?;
+    } else {
+        operation.add_group(name, members).await?;
+    }
     call.reply.string("shardAdded", name);
     Ok(())
 }

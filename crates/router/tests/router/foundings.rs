@@ -1,0 +1,64 @@
+//! Groups that have been wiped and formed again under their old names and addresses.
+
+use std::time::Duration;
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::GroupId;
+use waybill_router::{RemovalState, Result};
+
+use crate::client::*;
+use crate::cluster::Cluster;
+
+fn fill(cluster: &mut Cluster) {
+    let documents = (0..10).map(|id| insert(rawdoc! { "_id": id })).collect();
+    cluster.run(0, async move |client| client.write_all(documents, false).await).unwrap();
+}
+
+fn found(cluster: &mut Cluster, router: usize) -> Result<usize> {
+    cluster.run(router, async |client| client.find(find(rawdoc! {})).await).map(|documents| documents.len())
+}
+
+#[test]
+fn a_stale_route_is_not_followed_to_a_removed_group_that_was_formed_again() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    fill(&mut cluster);
+    cluster.add_group(1);
+    // Either could be the balancer's, and so hear of the move.
+    assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [10; 2]);
+    while cluster.run(0, async |client| client.begin().await?.remove_group("g0").await).unwrap().state
+        != RemovalState::Completed
+    {
+        cluster.pass(100);
+    }
+    cluster.form_again(G0);
+    assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [10; 2]);
+}
+
+#[test]
+fn a_listed_group_that_was_formed_again_serves_only_once_its_loss_is_accepted() {
+    let mut cluster = Cluster::new(1);
+    fill(&mut cluster);
+    cluster.elect(G0);
+    cluster.form_again(G0);
+    let cause = found(&mut cluster, 1).unwrap_err().cause;
+    assert!(cause.code == Code::HostUnreachable && cause.to_string().contains("formed again"), "{cause}");
+    let repeated = cluster.run(0, async |client| client.begin().await?.add_group("g0", vec!["g0".into()]).await);
+    assert_eq!(repeated.unwrap_err().cause.code, Code::IllegalOperation);
+
+    for _ in 0..2 {
+        cluster.run(0, async |client| client.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    }
+    assert_eq!(cluster.identity(G0).cluster, cluster.identity(GroupId::CATALOG).founding);
+    assert_eq!(found(&mut cluster, 1).unwrap(), 0);
+    fill(&mut cluster);
+    assert_eq!(found(&mut cluster, 2).unwrap(), 10);
+}
+
+#[test]
+fn a_running_router_does_not_take_a_new_catalog_for_its_own() {
+    let mut cluster = Cluster::new(1);
+    cluster.form_again(GroupId::CATALOG);
+    let cause = cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap_err().cause;
+    assert!(cause.to_string().contains("restart this router"), "{cause}");
+}
