@@ -8,6 +8,13 @@ for those of the second, was later elected, and writes acknowledged after the la
 **Fix.** An era now begins above both the known terms and the wall clock in microseconds, at a random distance
 (`replica/src/given_up.rs`). The clock puts it above an era that the disk has forgotten, and chance keeps two apart if the clock reads the same.
 
-**Test.** `a_second_vouching_for_the_same_disks_begins_a_later_era`, in `replica/tests/group/identity.rs`.
+The clock alone was not enough: if it had gone back, the returning member had the later era, and won. So each member's
+[admission](bug-old_machine_returns_after_its_name_was_taken.md) names its latest vouching, and what that knew. Where two vouchings knew nothing of
+each other, a member with writes of one goes over to the other only if both its peers are in that era (`replica/src/dispute.rs`), and a vouched
+disk does not yield its place to the other. A member that is left out in this way keeps its data, and waits for an operator.
 
-**Cost.** After a vouching, terms have sixteen digits, and take eight bytes in a message.
+**Tests.** `a_second_vouching_for_the_same_disks_begins_a_later_era` and
+`if_the_clock_went_back_between_the_two_the_member_that_missed_the_second_is_kept_out`, in `replica/tests/group/identity.rs`.
+
+**Cost.** After a vouching, terms have sixteen digits, and take eight bytes in a message; the vouching takes up to 16 more. A member that missed
+such a second vouching rejoins only while both others are up, and a copy of the vouched disk from between the two must be emptied by hand.

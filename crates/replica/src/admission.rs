@@ -10,11 +10,12 @@
 //! numbers is at the gate itself, where the third tells it.
 //!
 //! A run that is told of a later admission than its own may have an old disk, and goes back to the gate. There it waits for
-//! as long as its rival is running, or the two would turn each other out for ever.
+//! as long as its rival is running, or the two would turn each other out for ever. It never yields to a vouching that is
+//! at odds with its own; see `dispute`.
 
 use rand::Rng;
 use waybill_protocol::{Instant, MemberId, Rule};
-use waybill_storage::{Admission, Admissions, LogFiles, MarkFile, ReplicaStore};
+use waybill_storage::{Admission, Admissions, LogFiles, MarkFile, ReplicaStore, Vouching};
 
 use crate::Replica;
 use crate::gate::{Gate, not_new};
@@ -25,8 +26,8 @@ use crate::replication::Following;
 #[derive(Default)]
 pub(crate) struct Claim {
     admission: Admission,
-    /// The highest number that a peer has preferred to it.
-    outranked_by: Option<u64>,
+    /// The highest that a peer has preferred to it.
+    outranked_by: Option<Admission>,
     /// Until then, a rival counts as running.
     contested_until: Instant,
 }
@@ -48,12 +49,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.log().admissions().get(&member).copied().unwrap_or_default()
     }
 
-    /// Asks for an admission above this number, and above any that this run has held, asked for or heard of.
-    pub(crate) fn claim_above(&mut self, number: u64) {
-        let held = self.admission_of(self.config.member).number;
-        let highest = number.max(held).max(self.claim.admission.number).max(self.claim.outranked_by.unwrap_or(0));
-        let admission = Admission { number: highest.saturating_add(1), draw: self.random.random(), is_held: false };
-        self.claim = Claim { admission, ..Claim::default() };
+    /// Asks for an admission above any that this run has held, asked for or heard of.
+    pub(crate) fn claim_admission(&mut self) {
+        let known = [self.claim.admission].into_iter().chain(self.claim.outranked_by);
+        let highest = known.fold(self.admission_of(self.config.member), higher);
+        let (number, draw) = (highest.number.saturating_add(1), self.random.random());
+        self.claim = Claim { admission: Admission { number, draw, is_held: false, ..highest }, ..Claim::default() };
+    }
+
+    /// A silent peer may know of admissions that this disk has forgotten, as it may of terms. So the number leaps too.
+    pub(crate) fn claim_by_vouching(&mut self, vouching: Vouching) {
+        self.claim_admission();
+        let claimed = &mut self.claim.admission;
+        (claimed.number, claimed.vouching) = (claimed.number.max(vouching.first.0), Some(vouching));
     }
 
     /// As it leaves the gate.
@@ -74,6 +82,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.forget_run(peer);
                 self.peer_mut(peer).active_at = Some(self.now);
             }
+            if admission.vouching != known.vouching {
+                // What they have reported may be at odds with it.
+                let others: Vec<_> =
+                    self.peers.iter().map(|other| other.member).filter(|other| *other != peer).collect();
+                others.into_iter().for_each(|other| self.forget_run(other));
+            }
         }
         admission.is_same_as(self.admission_of(peer))
     }
@@ -87,7 +101,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
     }
 
-    pub(crate) fn tell_outranked(&mut self, peer: MemberId, run: Incarnation) {
+    pub(crate) fn tell_outranked(&mut self, peer: MemberId, run: Incarnation, admission: Admission) {
+        if admission.is_at_odds_with(self.admission_of(peer)) {
+            self.note_dispute();
+        }
         let active_at = self.peer_mut(peer).active_at;
         let is_active = active_at.is_some_and(|at| self.now - at < self.election_timeouts(ACTIVE_FOR));
         let rival = Rival { admission: self.admission_of(peer), is_active };
@@ -102,10 +119,13 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.is_founder() && rival.admission.is_held {
             return self.stop(not_new("another member knows of an earlier disk in this one's place").0);
         }
+        if own.is_at_odds_with(rival.admission) {
+            return self.note_dispute();
+        }
         if !self.gate.is_closed() {
             self.return_to_gate(rival.admission);
         }
-        self.claim.outranked_by = self.claim.outranked_by.max(Some(rival.admission.number));
+        self.claim.outranked_by = self.claim.outranked_by.into_iter().chain([rival.admission]).reduce(higher);
         if rival.is_active {
             self.claim.contested_until = self.now + CONTESTED_FOR * self.config.heartbeat;
         }
@@ -131,7 +151,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// Every tick, so that both peers have had time to object.
     pub(crate) fn raise_claim_if_outranked(&mut self) {
         if self.is_outranked() && !self.is_contested() {
-            self.claim_above(0);
+            self.claim_admission();
             self.discard_reports();
         }
     }
@@ -152,4 +172,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let member = self.config.member;
         self.is_contested().then(|| format!("the other node that is running as member {member} to be stopped"))
     }
+}
+
+fn higher(one: Admission, other: Admission) -> Admission {
+    if other.outranks(one) { other } else { one }
 }

@@ -12,7 +12,7 @@
 
 use rand::Rng;
 use waybill_protocol::{MemberId, Now, Rule};
-use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, ReplicaStore, Standing};
+use waybill_storage::{Floor, Found, LogFiles, LogPosition, Mark, MarkFile, ReplicaStore, Standing, Vouching};
 
 use crate::given_up::first_of_new_era;
 use crate::message::Report;
@@ -155,19 +155,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         tracing::warn!("an operator vouched for this member's disk");
         self.counters.proven_by_operator += 1;
-        let latest = self.reports().map(|report| report.term).fold(self.term(), Ord::max);
-        let term = first_of_new_era(latest, now.wall, self.random.random());
-        self.become_follower(term);
-        if closed {
-            // A silent peer may know of admissions that this disk has forgotten, as it may of terms.
-            self.claim_above(term.0);
-            // Peers that have answered are still heeded, so that no more is lost than has to be.
-            let end = self.reports().map(|report| report.end).max().unwrap_or_default();
-            self.membership.must_ask_again = false;
-            self.bind(Floor { end, learner: false });
-        } else {
-            self.set_floor(None);
-        }
+        let after = self.reports().map(|report| report.term).fold(self.term(), Ord::max);
+        let first = first_of_new_era(after, now.wall, self.random.random());
+        self.become_follower(first);
+        self.claim_by_vouching(Vouching { after, first });
+        // At the gate, peers that have answered are still heeded, so that no more is lost than has to be.
+        let end = self.reports().map(|report| report.end).max().filter(|_| closed).unwrap_or_default();
+        self.membership.must_ask_again = false;
+        self.bind(Floor { end, learner: false });
         true
     }
 

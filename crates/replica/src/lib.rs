@@ -12,6 +12,7 @@ mod apply;
 mod config;
 mod confirm;
 mod consensus;
+mod dispute;
 mod donor;
 mod echo;
 mod election;

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use waybill_protocol::{Instant, LogIndex, MemberId, Rule};
+use waybill_protocol::{Instant, LogIndex, MemberId, Rule, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
@@ -27,6 +27,8 @@ pub(crate) struct Peer {
     pub(crate) active_at: Option<Instant>,
     /// Its latest message was from another founding of the group.
     pub(crate) is_foreign: bool,
+    /// From its latest answer, even one that was not heeded.
+    pub(crate) reported_term: Term,
     /// Its latest answer to a probe from this run.
     pub(crate) report: Option<Report>,
     /// It is resyncing, and needs the entries after this one until then.
@@ -44,6 +46,7 @@ impl Peer {
             told_outranked: None,
             active_at: None,
             is_foreign: false,
+            reported_term: Term(0),
             report: None,
             pin: None,
         }
@@ -110,7 +113,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         if !self.note_admission(message.from, message.admission) {
             if self.peer_mut(message.from).told_outranked.replace(message.sender) != Some(message.sender) {
-                self.tell_outranked(message.from, message.sender);
+                self.tell_outranked(message.from, message.sender, message.admission);
             }
             return None;
         }
@@ -133,6 +136,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn forget_run(&mut self, member: MemberId) {
         let peer = self.peer_mut(member);
         (peer.incarnation, peer.probed, peer.active_at, peer.report, peer.pin) = (None, None, None, None, None);
+        peer.reported_term = Term(0);
         self.forget_progress(member);
         self.suspect_primary(member);
     }
@@ -143,7 +147,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return self.ask_to_join_or_leave();
         }
         self.raise_claim_if_outranked();
-        let wanted = self.wants_reports();
+        let wanted = self.wants_reports() || self.is_in_dispute();
         for place in 0..self.peers.len() {
             let is_admitted = self.admission_of(self.peers[place].member).is_held;
             let peer = &mut self.peers[place];

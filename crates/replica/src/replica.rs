@@ -44,6 +44,7 @@ pub struct Replica<S, F: LogFiles, M> {
 
     pub(crate) gate: Gate,
     pub(crate) claim: Claim,
+    pub(crate) disputed_until: Instant,
     pub(crate) membership: Membership,
     pub(crate) peers: Vec<Peer>,
     pub(crate) outbox: Outbox,
@@ -98,6 +99,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             raft: start_raft(&config, log)?,
             gate: Gate::Closed { lost: None },
             claim: Claim::default(),
+            disputed_until: now,
             membership: Membership::default(),
             echoes: Echoes::new(others.clone().copied()),
             peers: others.map(|member| Peer::new(*member, random.random())).collect(),
@@ -123,7 +125,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if stored.is_ok() {
             replica.examine_store()?;
         }
-        replica.claim_above(0);
+        replica.claim_admission();
         replica.recall_roster();
         replica.adopt_store(applied);
         match stored {
@@ -147,8 +149,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.stop_straying(&addresses)
             }
             Body::Report { nonce, report, admissions, .. } => {
-                self.note_admissions(&admissions);
-                self.handle_report(from, message.sender, nonce, report);
+                if self.may_heed(from, report, &admissions) {
+                    self.note_admissions(&admissions);
+                    self.handle_report(from, message.sender, nonce, report);
+                }
             }
             Body::Outranked { rival, .. } => self.handle_outranked(rival),
             Body::Append(append) => self.handle_append(from, append),

@@ -17,7 +17,7 @@ pub use format_samples::format_samples;
 pub use fs::{LogDirectory, TmpfsMark};
 pub use log::{
     Admission, Admissions, FileNumber, Floor, Found, Log, LogConfig, LogError, LogFiles, LogJob, LogStep, Standing,
-    TermHistory, Unreadable,
+    TermHistory, Unreadable, Vouching,
 };
 pub use mark::{Mark, MarkFile};
 pub use memory::MemoryStore;

@@ -1,7 +1,9 @@
 //! Machines and disks that have the right name, and are not the member or the group that it stands for.
 
+use std::time::Duration;
+
 use rand::Rng;
-use waybill_protocol::{GroupId, MemberId, Rule};
+use waybill_protocol::{GroupId, Instant, MemberId, Rule};
 use waybill_replica::{Replica, ReplicaConfig, State};
 use waybill_storage::ReplicaStore;
 
@@ -171,48 +173,85 @@ fn a_store_of_another_group_or_founding_is_refused() {
     }
 }
 
-/// Two members are put back to the same images and vouched for, twice. Returns the group, with the third member down and
-/// holding writes from between the two.
-fn vouched_twice(seed: u64, does_clock_go_back: bool) -> (Group, usize) {
+/// The same old images are vouched for twice, and the third member then returns with writes from between the two. For
+/// some seeds only one member is put back, and the other is cut off until the second time. For some of those, the first
+/// vouching is for the third member.
+fn vouched_twice(seed: u64, clock_back_ms: u64) -> (Group, usize) {
     let mut group = Group::new(seed, |_| {});
     group.write(10);
     group.settle();
-    let [third, restored @ ..] = group.roles();
-    let (images, shared) = (restored.map(|member| image_of(&group, member)), group.history.len());
-    let start = group.now();
+    let [third, first, second] = group.roles();
+    let is_one_sound = !seed.is_multiple_of(3);
+    let (images, shared) = (ALL.map(|member| image_of(&group, member)), group.history.len());
+    group.run(clock_back_ms);
     for is_second in [false, true] {
-        ALL.into_iter().for_each(|member| group.lose_power(member));
+        let restored = match seed % 3 {
+            0 => vec![first, second],
+            1 if !is_second => vec![third],
+            _ => vec![first],
+        };
+        // The sound member is never restarted, so that it still knows the third's run.
+        group.heal();
+        if is_second || is_one_sound {
+            group.isolate(if is_second { third } else { second });
+        }
+        group.members[third].has_other_history = is_second;
+        let survivors = [third, first].into_iter().filter(|member| !restored.contains(member));
+        survivors.for_each(|member| group.members[member].paused = true);
         group.history.truncate(shared);
-        for (member, image) in restored.into_iter().zip(&images) {
-            group.members[member].disk.0.replace(image.clone());
+        for &member in &restored {
+            group.lose_power(member);
+            group.members[member].disk.0.replace(images[member].clone());
             group.start(member);
         }
         group.run(2000);
-        let reading = if is_second && does_clock_go_back { start } else { group.now() };
-        assert!(restored.into_iter().all(|member| group.vouch_with_clock_at(member, reading)));
-        if !is_second {
-            group.start(third);
-            group.write(100);
-            group.settle();
-        }
+        let reading = Instant(group.now().0 - Duration::from_millis(if is_second { clock_back_ms } else { 0 }));
+        assert!(restored.iter().all(|member| group.vouch_with_clock_at(*member, reading)));
+        group.members.iter_mut().for_each(|member| member.paused = false);
+        group.run(5000);
+        group.write(if is_second { 10 } else { 100 });
+        group.run(1000);
     }
-    group.write(10);
-    group.run(1000);
-    group.members[third].has_other_history = true;
+    group.heal();
     (group, third)
+}
+
+fn rejoin(group: &mut Group, third: usize) {
+    let has_rejoined = |group: &Group| group.members[third].disk.0.borrow().store.1 == group.history;
+    group.run_until("it has the group's history", has_rejoined);
+    group.members[third].has_other_history = false;
+    group.write(10);
+    group.settle();
 }
 
 #[test]
 fn a_second_vouching_for_the_same_disks_begins_a_later_era() {
-    for seed in 0..10 {
-        let (mut group, third) = vouched_twice(seed, false);
-        group.start(third);
-        let has_rejoined = |group: &Group| group.members[third].disk.0.borrow().store.1 == group.history;
-        group.run_until("it has the group's history", has_rejoined);
+    for seed in 0..20 {
+        let (mut group, third) = vouched_twice(seed, 0);
+        rejoin(&mut group, third);
         assert_eq!(group.members[third].disk.0.borrow().set_aside.len(), 1);
-        group.members[third].has_other_history = false;
-        group.write(10);
-        group.settle();
+    }
+}
+
+#[test]
+fn if_the_clock_went_back_between_the_two_the_member_that_missed_the_second_is_kept_out() {
+    for seed in 0..20 {
+        let (mut group, third) = vouched_twice(seed, 20_000);
+        group.run(5000);
+        for member in ALL {
+            group.crash(member);
+            group.members[third].has_other_history = true;
+            group.run(3000);
+            group.start(member);
+            group.run(3000);
+            group.write(10);
+        }
+        waits_for(&group, third, "vouched for twice");
+
+        group.crash(third);
+        group.members[third].disk.0.take();
+        group.start(third);
+        rejoin(&mut group, third);
     }
 }
 

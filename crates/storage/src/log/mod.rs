@@ -24,7 +24,7 @@ use self::index::Index;
 pub use self::index::TermHistory;
 pub use self::recovery::Found;
 use self::segments::Segments;
-pub use self::standing::{Admission, Admissions, Floor, Standing};
+pub use self::standing::{Admission, Admissions, Floor, Standing, Vouching};
 use crate::LogPosition;
 
 #[derive(Debug)]

@@ -30,12 +30,28 @@ pub struct Admission {
     pub draw: u32,
     /// The run is known to have got through, and not only to have asked.
     pub is_held: bool,
+    /// The latest for this member, as far as the run knows.
+    pub vouching: Option<Vouching>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouching {
+    /// The latest term that the member knew of.
+    pub after: Term,
+    /// The first of the era that it began.
+    pub first: Term,
 }
 
 impl Admission {
     /// Only one run can hold a number, but several may ask for it.
     pub fn outranks(self, other: Self) -> bool {
         (self.number, self.is_held) > (other.number, other.is_held)
+    }
+
+    /// Each rests on a vouching that was made in ignorance of the other, so only clocks have put them in order.
+    pub fn is_at_odds_with(self, other: Self) -> bool {
+        let are_blind = |(a, b): (Vouching, Vouching)| a != b && a.after < b.first && b.after < a.first;
+        self.vouching.zip(other.vouching).is_some_and(are_blind)
     }
 
     pub fn is_same_as(self, other: Self) -> bool {
