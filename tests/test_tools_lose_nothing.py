@@ -5,11 +5,8 @@ import datetime
 import json
 import re
 import shutil
-import socket
-import socketserver
 import subprocess
 import sys
-import threading
 from pathlib import Path
 
 import bson
@@ -18,7 +15,7 @@ from commotion import state
 from harness import WAYBILL, Cluster, eventually, fails
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
-from tools import waybill
+from tools import exchange, relay, waybill
 
 STAGING = "waybill_unfinished_restore"
 CHANGES = {"create", "drop", "dropDatabase", "createIndexes", "dropIndexes", "collMod", "shardCollection"}
@@ -43,41 +40,6 @@ def empty(client):
         client.drop_database(name)
     for user in client.admin.command("usersInfo", {"forAllDBs": True}, showCustomData=False)["users"]:
         client[user["db"]].command("dropUser", user["user"])
-
-
-def read_frame(stream):
-    length = stream.read(4)
-    return length and length + stream.read(int.from_bytes(length, "little") - 4)
-
-
-def exchange(port, frame):
-    with socket.create_connection(("127.0.0.1", port)) as connection:
-        connection.sendall(frame)
-        return read_frame(connection.makefile("rb"))
-
-
-@contextlib.contextmanager
-def relay(cluster, withholds, alters=lambda reply: reply):
-    """The address of a router behind a relay, which asks `withholds(name, command, frame)` about each command.
-
-    If so, it hangs up, as a client would on a router that has been paused with that command.
-    """
-
-    class Handler(socketserver.StreamRequestHandler):
-        def handle(self):
-            while frame := read_frame(self.rfile):
-                command = bson.decode(frame[21 : 21 + int.from_bytes(frame[21:25], "little")])
-                if withholds(next(iter(command)), command, frame):
-                    return
-                self.wfile.write(alters(exchange(cluster.ports[0], frame)))
-
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
-        server.daemon_threads = True
-        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
-        try:
-            yield f"mongodb://127.0.0.1:{server.server_address[1]}/"
-        finally:
-            server.shutdown()
 
 
 class FirstCopies:

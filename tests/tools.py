@@ -3,7 +3,10 @@
 import contextlib
 import datetime
 import os
+import socket
+import socketserver
 import subprocess
+import threading
 
 import bson
 from bson import Binary, Code, Decimal128, Int64, MaxKey, MinKey, ObjectId, Regex, Timestamp
@@ -41,6 +44,41 @@ def waybill(*arguments, succeeds=True, given=None, password=None):
 def wait_for(process, text):
     seen = []
     assert any(seen.append(line) or text in line for line in process.stderr), f"it never said {text!r}: {seen}"
+
+
+def read_frame(stream):
+    length = stream.read(4)
+    return length and length + stream.read(int.from_bytes(length, "little") - 4)
+
+
+def exchange(port, frame):
+    with socket.create_connection(("127.0.0.1", port)) as connection:
+        connection.sendall(frame)
+        return read_frame(connection.makefile("rb"))
+
+
+@contextlib.contextmanager
+def relay(cluster, withholds, alters=lambda reply: reply):
+    """The address of a router behind a relay, which asks `withholds(name, command, frame)` about each command.
+
+    If so, it hangs up, as a client would on a router that has been paused with that command.
+    """
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            while frame := read_frame(self.rfile):
+                command = bson.decode(frame[21 : 21 + int.from_bytes(frame[21:25], "little")])
+                if withholds(next(iter(command)), command, frame):
+                    return
+                self.wfile.write(alters(exchange(cluster.ports[0], frame)))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            yield f"mongodb://127.0.0.1:{server.server_address[1]}/"
+        finally:
+            server.shutdown()
 
 
 def contents(collection, **options):

@@ -26,10 +26,12 @@ pub enum SystemCollection {
     Settings,
     /// A ticket for each rename whose router is waiting to learn its outcome.
     Renames,
+    /// What became of the transactions of clusters whose backups were restored here.
+    Outcomes,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Groups,
         Self::Collections,
         Self::Counters,
@@ -40,6 +42,7 @@ impl SystemCollection {
         Self::Bulletins,
         Self::Settings,
         Self::Renames,
+        Self::Outcomes,
     ];
 
     /// Users' collections have ids above this.
@@ -53,6 +56,7 @@ impl SystemCollection {
             Self::Fences => "catalog.fences",
             Self::Nothing => "catalog.nothing",
             Self::Settings => "catalog.settings",
+            Self::Outcomes => "catalog.outcomes",
             Self::Users => "catalog.users",
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",

@@ -171,5 +171,6 @@ named_codes! {
     // Our own. MongoDB's codes for a lost primary would make a driver send the request again.
     RequestStoppedPrimary = 900_001,
     PermitRevoked = 900_020,
+    OutcomeUnknown = 900_021,
     Undecodable = 900_010,
 }

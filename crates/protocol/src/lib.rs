@@ -44,7 +44,7 @@ pub use place::{Lead, Place};
 pub use read::{Page, Pin, Query, Read, ReadTime, Sighting, SightingKey, Yield};
 pub use roster::{Replacement, Roster};
 pub use rule::Rule;
-pub use session::{LiveSession, NameFilter, NameHash, SessionCursor, SessionPage};
+pub use session::{LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
 pub use witnesses::{Testimony, Witnesses};
 pub use write::{

@@ -1,9 +1,10 @@
 //! What a group passes on about its sessions, when a write that it ran could be sent again to another group.
 
 use bson::RawBsonRef;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{SessionId, StatementResult, Timestamp};
+use crate::{SessionId, StatementResult, Timestamp, TransactionId};
 
 /// Enough to answer a repeat of the session's latest write, and to refuse its earlier ones. A large batch's
 /// receipts come in several of these, each on a page of its own.
@@ -78,4 +79,23 @@ pub struct SessionPage {
     pub next: Option<SessionCursor>,
     /// Idle sessions are left out. Every copy of their writes was sent before its client had seen this time.
     pub complete_from: Timestamp,
+}
+
+/// Some of a session's numbers: a bit for each from `first` on, the lowest bit first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcomes {
+    pub session: SessionId,
+    pub first: u64,
+    pub bits: Bytes,
+}
+
+impl Outcomes {
+    pub fn only(id: TransactionId) -> Self {
+        Self { session: id.session, first: id.number, bits: Bytes::from_static(&[1]) }
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        let Some(place) = number.checked_sub(self.first) else { return false };
+        self.bits.get((place / 8) as usize).is_some_and(|byte| byte >> (place % 8) & 1 == 1)
+    }
 }

@@ -57,6 +57,8 @@ pub enum Transfer {
     ListLedger { resume: Option<Bytes> },
     /// Has the catalog's group keep that record. Answered with `Ready`.
     KeepLedger { of: GroupId, rows: Vec<(Bytes, Bytes)> },
+    /// One page of what has committed in any group, for a backup. Answered with `Outcomes`.
+    ListOutcomes { with_prepared: bool, resume: Option<Bytes> },
 }
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.
@@ -110,6 +112,10 @@ pub enum Transferred {
     Usage(Usage),
     Ledger {
         rows: Vec<(Bytes, Bytes)>,
+        resume: Option<Bytes>,
+    },
+    Outcomes {
+        blocks: Vec<crate::Outcomes>,
         resume: Option<Bytes>,
     },
 }

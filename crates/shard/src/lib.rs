@@ -45,6 +45,7 @@ mod locks;
 mod moves;
 mod open;
 mod outbox;
+mod outcomes;
 mod overlay;
 mod passed;
 mod passed_on;

@@ -9,7 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{LiveSession, NameFilter, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId};
+use waybill_protocol::{
+    LiveSession, NameFilter, Outcomes, SessionCursor, SessionId, StatementResult, Timestamp, TransactionId,
+};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::cache::Cache;
@@ -499,6 +501,19 @@ pub(crate) fn committed_namesakes(view: View<'_>, of: SessionId) -> Result<BTree
         }
     }
     Ok(found)
+}
+
+/// Of a session's row, or of one of its blocks.
+pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, StoreError> {
+    let (session, place, block) = match keys::session_of(key) {
+        Some(session) => decode_row::<Head>(row).map(|head| (session, head.highest / BLOCK_NUMBERS, head.block))?,
+        None => {
+            let named = key.get(..17).and_then(keys::session_of).zip(keys::block_of(key));
+            let (session, place) = named.ok_or_else(|| damaged("a ledger's key"))?;
+            (session, place, decode_row(row)?)
+        }
+    };
+    Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits: block.committed.0.into() })
 }
 
 /// When the session whose row this is was last used, and for which names.

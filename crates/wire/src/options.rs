@@ -23,6 +23,8 @@ const NOT_A_RETRYABLE_WRITE_COMMAND: Code = Code(50768);
 pub(crate) struct Options<'a> {
     pub(crate) database: Option<&'a str>,
     session: Option<SessionId>,
+    /// As the client gave it, whoever its user is.
+    pub(crate) given_session: Option<SessionId>,
     /// Stands in for the session of a user's command that has none, so that its cursors have an owner too.
     implicit_session: Option<SessionId>,
     pub(crate) transaction_number: Option<u64>,
@@ -58,7 +60,10 @@ impl<'a> Options<'a> {
     pub(crate) fn take(&mut self, name: &str, value: RawBsonRef<'a>, command: &Arguments<'a>) -> Result<bool> {
         match name {
             "$db" => self.database = Some(command.convert(name, value)?),
-            "lsid" => self.session = Some(command.convert(name, value)?),
+            "lsid" => {
+                self.session = Some(command.convert(name, value)?);
+                self.given_session = self.session;
+            }
             "txnNumber" => self.transaction_number = Some(command.convert(name, value)?),
             "autocommit" if command.convert(name, value)? => return Err(invalid("autocommit may only be false")),
             "autocommit" => self.in_transaction = true,

@@ -12,7 +12,8 @@ use crate::definition::Definition;
 use crate::json;
 
 pub(super) const MANIFEST: &str = "manifest.json";
-const FORMAT: u32 = 1;
+/// The first had no outcomes.
+const FORMAT: u32 = 2;
 /// Of one definition's JSON. With the levels around it, that is far less than any parser's limit.
 const LEGIBLE_DEPTH_MAX: usize = 64;
 
@@ -25,6 +26,7 @@ pub(super) struct Manifest {
     pub(super) collections: Vec<Collection>,
     /// As `usersInfo` shows them, with their credentials.
     pub(super) users: Vec<Extended>,
+    pub(super) outcomes: Option<DataFile>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -54,8 +56,19 @@ pub(super) struct DataFile {
 pub(super) struct Extended(RawDocumentBuf);
 
 impl Manifest {
-    pub(super) fn new(time: Timestamp, collections: Vec<Collection>, users: Vec<RawDocumentBuf>) -> Self {
-        Self { format: FORMAT, time: (time.time, time.increment), collections, users: extend(users) }
+    pub(super) fn new(
+        time: Timestamp,
+        collections: Vec<Collection>,
+        users: Vec<RawDocumentBuf>,
+        outcomes: DataFile,
+    ) -> Self {
+        Self {
+            format: FORMAT,
+            time: (time.time, time.increment),
+            collections,
+            users: extend(users),
+            outcomes: Some(outcomes),
+        }
     }
 
     /// Returns its sum.
@@ -75,7 +88,8 @@ impl Manifest {
         sums.check(MANIFEST, file)?;
         let value = json::parse(&text)?;
         let format = value.get("format").context("it names no format")?;
-        ensure!(*format == FORMAT, "it has format {format}, and this version of Waybill reads only {FORMAT}");
+        let is_known = (1..=FORMAT).any(|known| *format == known);
+        ensure!(is_known, "it has format {format}, and this version of Waybill reads only up to {FORMAT}");
         Ok(serde_json::from_value(value)?)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! data/0-g0.bson.zst   one group's documents of one collection
+//! outcomes.bson.zst    which transactions had committed
 //! manifest.json        the time, the collections with their indexes and keys, the users, and what each file holds
 //! SHA256SUMS           of all the others; written last, so that without it a backup is partial
 //! ```
@@ -9,6 +10,7 @@
 mod checksums;
 mod comparison;
 mod manifest;
+mod outcomes;
 mod rehearsal;
 mod restore;
 mod take;

@@ -58,6 +58,7 @@ pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs:
             share(&collection.files, jobs, |_| Ok(()), check).map(drop)
         })
     };
+    manifest.outcomes.iter().try_for_each(|file| read_file(directory, sums, file, |_| Ok(())))?;
     for user in plain(&manifest.users) {
         let [name, database] = ["user", "db"].map(|field| user.get_str(field).unwrap_or_default());
         check_user(&user).with_context(|| format!("the user {name}@{database} cannot be restored"))?;

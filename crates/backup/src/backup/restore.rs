@@ -18,6 +18,7 @@ use waybill_bench::Deployment;
 use super::checksums::Sums;
 use super::comparison::Holdings;
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest, plain};
+use super::outcomes::restore_outcomes;
 use super::rehearsal::rehearse;
 use super::users::{replace_user, restore_users};
 use super::verify::read_file;
@@ -209,6 +210,8 @@ impl<'a> Restore<'a> {
     }
 
     fn publish(&mut self, loaded: &Loaded) -> Result<()> {
+        restore_outcomes(&mut self.client, &self.args.from, &self.sums, self.manifest)
+            .context("cannot restore the outcomes of transactions")?;
         let (definitions, staging) = (self.definitions(), Holdings::list(&mut self.client, [STAGING])?);
         for Part { real, staged, .. } in self.parts(&loaded.run).filter(|part| staging.get(&part.staged).is_some()) {
             let what = || format!("cannot put {} in place", real.namespace());

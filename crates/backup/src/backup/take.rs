@@ -4,17 +4,18 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bson::{Document, RawBsonRef, RawDocumentBuf, Timestamp, cstr, rawdoc};
+use bson::{Document, RawBsonRef, RawDocument, RawDocumentBuf, Timestamp, cstr, rawdoc};
 use waybill_bench::Deployment;
 
 use super::checksums::{Summed, Sums};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
+use super::outcomes::OUTCOMES;
 use super::rehearsal::rehearse;
 use super::verify::verify_contents;
 use crate::client::{ADMIN, Client, Target, code_of, documents};
@@ -64,6 +65,12 @@ struct Part {
     group: String,
 }
 
+/// One of the backup's files, as it is filled from a command's replies.
+struct Pages {
+    output: zstd::Encoder<'static, Summed>,
+    file: DataFile,
+}
+
 impl BackupArgs {
     pub fn run(self) -> Result<()> {
         let is_empty = fs::read_dir(&self.out).map_or(!self.out.exists(), |mut entries| entries.next().is_none());
@@ -91,15 +98,27 @@ impl BackupArgs {
     /// Also gives whatever a restore would refuse. Such a backup is kept, since it is still far better than none.
     fn take(&self, deployment: &Deployment) -> Result<(Manifest, Option<anyhow::Error>)> {
         let mut client = Client::new(deployment, 0)?;
-        let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
-        let ((collections, mut sums), snapshot) = holding(deployment, time, || {
-            let snapshot = Snapshot::list(&mut client, time)?;
-            create_directory(&self.out.join(DATA), 0o700)?;
-            anyhow::Ok((self.copy(deployment, &snapshot)?, snapshot))
-        })?;
+        create_directory(&self.out, 0o700)?;
+        let mut outcomes = Pages::create(&self.out, OUTCOMES.to_owned())?;
+        let mut read_all = || {
+            let unpaced = |_, _| Ok(());
+            outcomes.copy(&mut client, ADMIN, &rawdoc! {"listOutcomes": 1}, unpaced)?;
+            let time = client.run(ADMIN, &rawdoc! {"holdSnapshot": 1})?.get_timestamp("atClusterTime")?;
+            holding(deployment, time, || {
+                // At once, since whatever commits between the two listings is left in doubt.
+                outcomes.copy(&mut client, ADMIN, &rawdoc! {"listOutcomes": 1, "readConcern": at(time)}, unpaced)?;
+                let snapshot = Snapshot::list(&mut client, time)?;
+                create_directory(&self.out.join(DATA), 0o700)?;
+                anyhow::Ok((self.copy(deployment, &snapshot)?, snapshot))
+            })
+        };
+        let ((collections, mut sums), snapshot) =
+            read_all().inspect_err(|_| _ = fs::remove_file(self.out.join(OUTCOMES)))?;
+        let (outcomes, sum) = outcomes.finish()?;
+        sums.0.insert(OUTCOMES.to_owned(), sum);
         File::open(self.out.join(DATA))?.sync_all()?;
 
-        let manifest = Manifest::new(snapshot.time, collections, snapshot.users);
+        let manifest = Manifest::new(snapshot.time, collections, snapshot.users, outcomes);
         sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
         let read_back = Manifest::read(&self.out, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
@@ -145,26 +164,51 @@ impl BackupArgs {
         ensure!(part.group.chars().all(char::is_alphanumeric), "that is not a group's name");
         let definition = &snapshot.collections[part.collection].definition;
         let path = format!("{DATA}/{}-{}.bson.zst", part.collection, part.group);
-        let mut output = zstd::Encoder::new(Summed::create(&self.out.join(&path))?, 1)?;
-        let mut file = DataFile { path, ..DataFile::default() };
         let (name, group) = (definition.name.as_str(), part.group.as_str());
-        let first = rawdoc! {"readSnapshot": name, "group": group, "readConcern": at(snapshot.time)};
-        let mut next = Some(first.clone());
-        while let Some(command) = next {
-            failure.check()?;
-            let reply = client.run(&definition.database, &command)?;
-            let page = documents(&reply, "documents")?;
-            page.iter().try_for_each(|document| output.write_all(document.as_bytes()))?;
-            let (count, bytes) = (page.len() as u64, page.iter().map(|it| it.as_bytes().len() as u64).sum::<u64>());
-            (file.documents, file.bytes) = (file.documents + count, file.bytes + bytes);
+        let command = rawdoc! {"readSnapshot": name, "group": group, "readConcern": at(snapshot.time)};
+        let mut pages = Pages::create(&self.out, path)?;
+        pages.copy(client, &definition.database, &command, |count, bytes| {
             progress.add(count, bytes);
+            failure.check()
+        })?;
+        pages.finish()
+    }
+}
+
+impl Pages {
+    fn create(directory: &Path, path: String) -> Result<Self> {
+        let output = zstd::Encoder::new(Summed::create(&directory.join(&path))?, 1)?;
+        Ok(Self { output, file: DataFile { path, ..DataFile::default() } })
+    }
+
+    /// Sends the command until it has no more to give. `note` is told each page's documents and bytes.
+    fn copy(
+        &mut self,
+        client: &mut Client,
+        database: &str,
+        first: &RawDocument,
+        note: impl Fn(u64, u64) -> Result<()>,
+    ) -> Result<()> {
+        let mut next = Some(first.to_owned());
+        while let Some(command) = next {
+            let reply = client.run(database, &command)?;
+            let page = documents(&reply, "documents")?;
+            page.iter().try_for_each(|document| self.output.write_all(document.as_bytes()))?;
+            let (count, bytes) = (page.len() as u64, page.iter().map(|it| it.as_bytes().len() as u64).sum::<u64>());
+            (self.file.documents, self.file.bytes) = (self.file.documents + count, self.file.bytes + bytes);
+            note(count, bytes)?;
             next = reply.get("resume")?.map(|resume| {
-                let mut command = first.clone();
+                let mut command = first.to_owned();
                 command.append(cstr!("resume"), resume);
                 command
             });
         }
-        Ok((file, output.finish()?.finish()?))
+        Ok(())
+    }
+
+    /// Also gives its sum.
+    fn finish(self) -> Result<(DataFile, String)> {
+        Ok((self.file, self.output.finish()?.finish()?))
     }
 }
 

@@ -14,7 +14,8 @@ use crate::threads::share;
 
 /// Reads every byte.
 pub(super) fn verify_contents(directory: &Path, sums: &Sums, manifest: &Manifest, jobs: u16) -> Result<()> {
-    let (files, progress) = (Vec::from_iter(manifest.files()), Progress::new(manifest.bytes(), None));
+    let (files, progress) =
+        (Vec::from_iter(manifest.files().chain(&manifest.outcomes)), Progress::new(manifest.bytes(), None));
     let verify = |_: &mut (), file: &&DataFile, failure: &crate::threads::Failure| {
         read_file(directory, sums, file, |document| {
             progress.add(1, document.as_bytes().len() as u64);

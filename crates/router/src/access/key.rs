@@ -17,6 +17,8 @@ use crate::Worker;
 use crate::error::Cause;
 use crate::router::Counter;
 
+const STEMS: &[u8] = b"stems";
+
 #[derive(Default)]
 pub(crate) struct Secrets {
     key: OnceLock<ClusterKey>,
@@ -37,7 +39,12 @@ pub(crate) struct Signer(SipHasher24);
 impl ClusterKey {
     fn new(secret: &[u8]) -> Self {
         let signer = |purpose: &[u8]| Signer::new(&sign(secret, purpose));
-        Self { secret: secret.to_vec(), times: signer(b"times"), tokens: signer(b"tokens"), stems: signer(b"stems") }
+        Self { secret: secret.to_vec(), times: signer(b"times"), tokens: signer(b"tokens"), stems: signer(STEMS) }
+    }
+
+    /// It tells which session a client's ID stands for, and lets nobody use that session.
+    pub(crate) fn stems_key(&self) -> Key {
+        sign(&self.secret, STEMS)
     }
 
     /// A secret of its own for each purpose and name.
@@ -47,7 +54,7 @@ impl ClusterKey {
 }
 
 impl Signer {
-    pub(super) fn new(key: &Key) -> Self {
+    pub(crate) fn new(key: &Key) -> Self {
         Self(SipHasher24::new_with_key(key.first_chunk().expect("a key has 32 bytes")))
     }
 

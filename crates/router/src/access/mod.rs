@@ -8,7 +8,7 @@ mod users;
 
 pub use accounts::Account;
 pub(crate) use accounts::Accounts;
-pub(crate) use key::Secrets;
+pub(crate) use key::{Secrets, Signer};
 pub use owner::{Asker, Owner};
 pub use times::Signature;
 pub(crate) use users::without_vacancies;

@@ -88,7 +88,7 @@ impl Worker {
         Ok(self.read_users(rawdoc! { "_id": name.key() }).await?.pop().filter(|user| user.name == *name))
     }
 
-    pub(super) async fn read_users(&self, filter: RawDocumentBuf) -> Result<Vec<User>, Cause> {
+    pub(crate) async fn read_users(&self, filter: RawDocumentBuf) -> Result<Vec<User>, Cause> {
         let found = self.read_catalog(USERS, without_vacancies(filter)).await?;
         found.iter().map(|found| User::from_document(trusted(found))).collect()
     }

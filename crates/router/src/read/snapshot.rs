@@ -160,7 +160,7 @@ impl Operation {
         documents.iter().map(|document| CollectionEntry::from_document(trusted(document))).collect()
     }
 
-    async fn read_nothing(&self, group: GroupId, time: ReadTime) -> Result<(), Cause> {
+    pub(crate) async fn read_nothing(&self, group: GroupId, time: ReadTime) -> Result<(), Cause> {
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
         let page = self.ask_read(&nothing, group, whole(nothing.reference(group), time)).await;
         Fault::unless_moved(page)?.map(drop).ok_or_else(unexpected_reply)
@@ -174,7 +174,7 @@ impl Operation {
         Ok(self.worker.tick())
     }
 
-    fn snapshot_time(&self) -> Result<Timestamp, Cause> {
+    pub(crate) fn snapshot_time(&self) -> Result<Timestamp, Cause> {
         match self.scope {
             Scope::Snapshot(Some(time)) => Ok(time),
             _ => Err(Cause::new(Code::InvalidOptions, "this needs read concern snapshot, with atClusterTime")),

@@ -50,6 +50,26 @@ impl Worker {
         Ok(documents)
     }
 
+    /// The first few, by `_id`.
+    pub(crate) async fn read_catalog_page(
+        &self,
+        collection: SystemCollection,
+        filter: RawDocumentBuf,
+        limit: u64,
+    ) -> Result<Vec<Document>, Cause> {
+        let (mut operation, mut documents) = (self.operation(Scope::Plain), Vec::new());
+        let query = Query { sort: Some(rawdoc! { "_id": 1 }.into_bytes().into()), ..query(filter) };
+        let plan = ScanPlan { limit: Some(limit), ..ScanPlan::whole(query, Yield::Documents) };
+        let scan = Scan::open(&mut operation, self.process().routes.system(collection), plan).await;
+        let mut scan = Fault::unless_moved(scan)?.ok_or_else(unexpected_reply)?;
+        while (documents.len() as u64) < limit
+            && let Some((_, document)) = scan.next(&operation).await?
+        {
+            documents.push(document);
+        }
+        Ok(documents)
+    }
+
     /// Holds one page at a time.
     pub(crate) async fn walk_catalog(
         &self,

@@ -120,6 +120,9 @@ impl Shard {
             Transfer::Usage => Transferred::Usage(self.usage()),
             Transfer::Close { await_readers } => Transferred::Ready(self.close(*await_readers)),
             Transfer::ListLedger { resume } => self.list_ledger(store, resume.as_deref())?,
+            Transfer::ListOutcomes { with_prepared, resume } => {
+                self.list_outcomes(store, *with_prepared, resume.as_deref())?
+            }
             Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,
         };
         Ok((Reply::Transferred(answer), self.gate_on_all()))

@@ -52,6 +52,10 @@ impl Connection {
         self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.owner)
     }
 
+    pub(crate) fn user_name(&self) -> Option<UserName> {
+        self.login.borrow().account.as_ref().filter(|_| self.enforces_access()).map(|account| account.name.clone())
+    }
+
     /// Whether it could have sent an unacknowledged write that is allowed.
     pub(crate) fn may_change_anything(&self) -> bool {
         let changes = |role: &Role| [Action::Write, Action::Define].iter().any(|it| role.allows(*it, &role.database));

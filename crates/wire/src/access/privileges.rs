@@ -65,7 +65,8 @@ pub(crate) fn need_of(command: &str) -> Option<Need> {
         "rolesInfo" => Need::Database(&[ViewUsers]),
         "createRole" => Need::Database(&[ManageUsers]),
 
-        "holdSnapshot" | "listSnapshot" => Need::Cluster(Backup),
+        "holdSnapshot" | "listSnapshot" | "listOutcomes" => Need::Cluster(Backup),
+        "restoreOutcomes" | "forgetUnknownOutcomes" => Need::Cluster(Restore),
         "readSnapshot" => Need::Database(&[Read]),
         "getPermit" => Need::Database(&[Define]),
 

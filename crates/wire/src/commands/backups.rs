@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
 use bytes::Bytes;
 use waybill_document::{Code, Error, trusted};
-use waybill_router::{CollectionInfo, Operation, Result};
+use waybill_router::{CollectionInfo, Operation, Result, SnapshotPage};
 
 use super::reads::listing_cursor_option;
 use crate::call::{Call, check_database};
@@ -54,18 +54,47 @@ fn describe(collection: &CollectionInfo) -> RawDocumentBuf {
 /// `{readSnapshot: "collection", group}` reads one group's part, and goes on from `resume`.
 pub(super) async fn read_snapshot(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     let (namespace, group) = (call.namespace()?, call.arguments.required::<&str>("group")?);
+    let resume = take_resume(call)?;
+    let page = operation.read_snapshot(&namespace, group, resume).await?;
+    reply_with_page(call, &page);
+    Ok(())
+}
+
+/// `{listOutcomes: 1}` gives what has committed. With read concern snapshot, it gives all that may have by that time.
+pub(super) async fn list_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let resume = take_resume(call)?;
+    reply_with_page(call, &operation.list_outcomes(resume).await?);
+    Ok(())
+}
+
+/// `{restoreOutcomes: [...]}` keeps what `listOutcomes` gave. `unknown` says that a backup had nothing of the kind.
+pub(super) async fn restore_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    let (documents, are_unknown) = (call.subject()?, call.arguments.flag("unknown")?);
+    call.finish_arguments()?;
+    operation.restore_outcomes(documents).await?;
+    if are_unknown { operation.set_outcomes_unknown(true).await } else { Ok(()) }
+}
+
+pub(super) async fn forget_unknown_outcomes(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
+    call.finish_arguments()?;
+    operation.set_outcomes_unknown(false).await
+}
+
+/// It is the last argument.
+fn take_resume(call: &mut Call) -> Result<Option<Bytes>, Error> {
     let resume = match call.arguments.optional("resume")? {
         Some(RawBsonRef::Binary(resume)) => Some(Bytes::copy_from_slice(resume.bytes)),
-        Some(_) => return Err(Error::new(Code::TypeMismatch, "'resume' must be as an earlier reply gave it").into()),
+        Some(_) => return Err(Error::new(Code::TypeMismatch, "'resume' must be as an earlier reply gave it")),
         None => None,
     };
-    call.finish_arguments()?;
-    let page = operation.read_snapshot(&namespace, group, resume).await?;
+    call.finish_arguments().map(|()| resume)
+}
+
+fn reply_with_page(call: &mut Call, page: &SnapshotPage) {
     call.reply.array("documents", page.documents.iter().map(|document| &document[..]), Writer::document);
-    if let Some(resume) = page.resume {
-        call.reply.binary("resume", &resume);
+    if let Some(resume) = &page.resume {
+        call.reply.binary("resume", resume);
     }
-    Ok(())
 }
 
 /// `{getPermit: 1}` gives what later commands may carry as their `permit`. With `revoke`, all earlier ones are void.

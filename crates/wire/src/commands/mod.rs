@@ -147,6 +147,9 @@ commands! {
     "holdSnapshot": Read, admin, operation(backups::hold_snapshot);
     "listSnapshot": Read, admin, operation(backups::list_snapshot);
     "readSnapshot": Read, any, operation(backups::read_snapshot);
+    "listOutcomes": Read, admin, operation(backups::list_outcomes);
+    "restoreOutcomes": Other, admin, operation(backups::restore_outcomes);
+    "forgetUnknownOutcomes": Other, admin, operation(backups::forget_unknown_outcomes);
     "getPermit": Other, any, operation(backups::get_permit);
 
     "hello": Handshake, any, direct(handshake::hello);

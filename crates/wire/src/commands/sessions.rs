@@ -6,7 +6,7 @@ use bson::{RawArray, RawBsonRef, Uuid, rawdoc};
 use waybill_catalog::{Action, UserName};
 use waybill_document::{Code, Error};
 use waybill_protocol::{SessionId, TransactionId};
-use waybill_router::{Asker, Owner, Result, Status};
+use waybill_router::{Advice, Asker, Inquiry, Owner, Result, Status};
 
 use super::operations::{Reach, kill_sessions_where, sessions_listed_as};
 use crate::call::Call;
@@ -15,7 +15,29 @@ pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let id = call.options.transaction(call.name)?;
     pace_inquiry(call, Some(id)).await?;
-    call.worker().commit_transaction(id, call.options.recovery_token(), call.options.time_limit).await
+    let (worker, token) = (call.worker(), call.options.recovery_token());
+    match worker.commit_transaction(id, token, call.options.time_limit).await {
+        Err(error) if error.cause.code == Code::NoSuchTransaction => Box::pin(commit_restored(call, id, error)).await,
+        outcome => outcome,
+    }
+}
+
+/// A driver that is told that a transaction has aborted runs it again, so it must not be one whose writes were restored.
+async fn commit_restored(call: &Call<'_>, id: TransactionId, aborted: waybill_router::Error) -> Result<()> {
+    if call.worker().ran_here(id, call.options.recovery_token().as_ref()) {
+        return Err(aborted);
+    }
+    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
+    let user = call.connection.user_name();
+    let inquiry = Inquiry { given, may_ask_of_others: user.is_none(), user, ran_here: false };
+    match call.worker().restored_status(&inquiry).await? {
+        Status::Committed => Ok(()),
+        Status::Aborted => Err(aborted),
+        Status::Pending => {
+            let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");
+            Err(waybill_router::Error { cause, advice: Advice::RepeatCommit })
+        }
+    }
 }
 
 pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
@@ -28,6 +50,7 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
 /// Of the session that `user` or `asStored` points to, or else of whoever has used its ID.
 pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     let given = call.arguments.required("sessionId")?;
+    let mut whose = call.connection.user_name();
     let named = match call.arguments.optional("user")? {
         // As `clusterStatus` shows it. That may be anyone's, and cannot be turned back into the ID that its client used.
         None if call.arguments.optional("asStored")? == Some(true) => {
@@ -35,8 +58,11 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
             Some(given)
         }
         None => None,
-        Some(user) => match &owners(call, user).await?[..] {
-            [owner] => Some(owner.session(given)),
+        Some(user) => match &named_owners(call, user).await?[..] {
+            [(name, owner)] => {
+                whose = Some(name.clone());
+                Some(owner.session(given))
+            }
             _ => return Err(Error::new(Code::BadValue, "name one user").into()),
         },
     };
@@ -44,11 +70,26 @@ pub(super) async fn transaction_status(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     pace_inquiry(call, None).await?;
     let (worker, token) = (call.worker(), call.options.recovery_token());
-    let status = if named.is_some() {
-        worker.transaction_status(id, token).await?
+    // A user who has been named is the only one meant.
+    let may_ask_of_others =
+        named.is_none_or(|it| it == given) && call.user_may(|it| it.may_on_cluster(Action::ManageHosts));
+    let own = TransactionId { session: named.unwrap_or_else(|| call.connection.own_session(given)), ..id };
+    let (given, ran_here) = (TransactionId { session: given, ..id }, worker.ran_here(own, token.as_ref()));
+    let here = if named.is_some() {
+        worker.transaction_status(id, token).await
     } else {
-        let may_ask_of_others = call.user_may(|user| user.may_on_cluster(Action::ManageHosts));
-        Box::pin(worker.status_for(Asker { owner: call.connection.owner(), may_ask_of_others }, id, token)).await?
+        Box::pin(worker.status_for(Asker { owner: call.connection.owner(), may_ask_of_others }, id, token)).await
+    };
+    let inquiry = Inquiry { given, user: whose, may_ask_of_others, ran_here };
+    let status = match here {
+        Ok(Status::Aborted) => Box::pin(worker.restored_status(&inquiry)).await?,
+        // Nobody has used the session here, so only a backup can tell whose it is.
+        Err(refusal) if refusal.cause.code == Code::Unauthorized => Box::pin(worker.restored_status(&inquiry))
+            .await
+            .ok()
+            .filter(|it| *it == Status::Committed)
+            .ok_or(refusal)?,
+        here => here?,
     };
     let status = match status {
         Status::Committed => "committed",
@@ -140,6 +181,10 @@ async fn kill_named(call: &Call<'_>, given: &[SessionId]) -> Result<()> {
 }
 
 async fn owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<Owner>> {
+    Ok(named_owners(call, users).await?.into_iter().map(|(_, owner)| owner).collect())
+}
+
+async fn named_owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<(UserName, Owner)>> {
     if !call.connection.enforces_access() {
         return Err(Error::new(Code::InvalidOptions, "without auth=true, sessions do not belong to users").into());
     }
@@ -147,7 +192,8 @@ async fn owners<'a>(call: &Call<'a>, users: RawBsonRef<'a>) -> Result<Vec<Owner>
     for (user, database) in super::users::one_or_many(call, users, "user")? {
         let name = UserName::new(user, database);
         call.require(|user| user.name == name || user.may_on_cluster(Action::ManageHosts))?;
-        owners.push(call.worker().owner(&name).await?);
+        let owner = call.worker().owner(&name).await?;
+        owners.push((name, owner));
     }
     Ok(owners)
 }

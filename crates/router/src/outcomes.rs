@@ -1,0 +1,292 @@
+//! The outcomes of transactions that ran in a cluster whose backup has been restored here.
+//!
+//! Invariant: no transaction whose writes were restored is called aborted, and none whose writes were not, committed.
+//!
+//! Ledgers keep no times, so a backup lists them twice. What had committed before it picked its time is *certain*. What
+//! had committed or was prepared just after is *possible*. Of an ID that is only that, the question is refused.
+//!
+//! The catalog keeps the documents of those listings as they are. Each `_id` says what it is, and ends in a digest:
+//!
+//! - `s.STEM`: some blocks of one session's numbers.
+//! - `o`: how that cluster named sessions, by the key for its stems and the groups that it had removed.
+//! - `u.NAME`: a user's tag there.
+//! - `unknown`, with no digest: the backup had no outcomes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+
+use bson::spec::BinarySubtype;
+use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, rawdoc};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use waybill_catalog::{SystemCollection, UserName};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{
+    Document, GroupId, Outcomes, ReadTime, Reply, Request, SessionId, Timestamp, TransactionId, Transfer, Transferred,
+    decode, encode,
+};
+
+use crate::access::Signer;
+use crate::error::{Cause, unexpected_reply};
+use crate::operation::perform;
+use crate::{Operation, RecoveryToken, Result, SnapshotPage, Status, Worker};
+
+const OUTCOMES: SystemCollection = SystemCollection::Outcomes;
+const UNKNOWN: &str = "unknown";
+const INHERITED_PER_PAGE: u64 = 100;
+const INSERTS_IN_FLIGHT_MAX: usize = 32;
+
+/// A question about an ID that this cluster has not committed.
+pub struct Inquiry {
+    /// As its client gave it.
+    pub given: TransactionId,
+    pub user: Option<UserName>,
+    pub may_ask_of_others: bool,
+    /// It is known to have been begun in this cluster.
+    pub ran_here: bool,
+}
+
+/// Where a listing goes on.
+#[derive(Serialize, Deserialize)]
+enum Place {
+    /// The catalog's group comes last, since it takes over the ledger of any that is removed meanwhile.
+    Group(GroupId, Option<Bytes>),
+    /// After this `_id`, among the outcomes that were restored here.
+    Inherited(String),
+}
+
+/// What the listings say of one number of one session.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Finding {
+    #[default]
+    Absent,
+    Possible,
+    Certain,
+}
+
+impl Operation {
+    /// Lists what is certain or, at a snapshot, what is possible and all that is needed to read both.
+    pub async fn list_outcomes(&mut self, resume: Option<Bytes>) -> Result<SnapshotPage> {
+        perform!(self, async {
+            let (time, worker) = (self.snapshot_time().ok(), &self.worker);
+            let place = resume.map(|bytes| decode(&bytes)).transpose();
+            let place =
+                place.map_err(|_| Cause::new(Code::BadValue, "'resume' must be as an earlier reply gave it"))?;
+            let (documents, next) = match place.unwrap_or(Place::Group(GroupId(0), None)) {
+                Place::Group(group, resume) => self.list_in_group(group, resume, time).await?,
+                Place::Inherited(after) => {
+                    let filter = rawdoc! { "_id": { "$gt": after } };
+                    let page = worker.read_catalog_page(OUTCOMES, filter, INHERITED_PER_PAGE).await?;
+                    match page.last().map(|last| trusted(last).get_str("_id")).transpose()?.map(str::to_owned) {
+                        Some(last) => (page, Some(Place::Inherited(last))),
+                        None => (worker.describe_naming().await?, None),
+                    }
+                }
+            };
+            Ok(SnapshotPage { documents, resume: next.map(|place| encode(&place).into()) })
+        })
+    }
+
+    /// Keeps documents that `list_outcomes` gave. It may be repeated.
+    pub async fn restore_outcomes(&mut self, documents: Vec<Document>) -> Result<()> {
+        self.read_only = false;
+        perform!(self, async {
+            let keep = |document: &Document| self.worker.insert_in_catalog(OUTCOMES, trusted(document).to_owned());
+            let inserts = stream::iter(&documents).map(keep).buffer_unordered(INSERTS_IN_FLIGHT_MAX);
+            inserts.try_for_each(async |_| Ok(())).await
+        })
+    }
+
+    /// Whether data has been restored here without its outcomes, and someone may still ask about them.
+    pub async fn set_outcomes_unknown(&mut self, are_unknown: bool) -> Result<()> {
+        self.read_only = false;
+        let marker = rawdoc! { "_id": UNKNOWN };
+        perform!(self, async {
+            match are_unknown {
+                true => self.worker.insert_in_catalog(OUTCOMES, marker).await.map(drop),
+                false => self.worker.delete_from_catalog(OUTCOMES, marker).await.map(drop),
+            }
+        })
+    }
+
+    /// From the first group that is left, of `from` and those after it.
+    async fn list_in_group(
+        &self,
+        from: GroupId,
+        resume: Option<Bytes>,
+        time: Option<Timestamp>,
+    ) -> Result<(Vec<Document>, Option<Place>), Cause> {
+        loop {
+            let mut groups = self.worker.load_groups().await?.into_iter().map(|group| group.id);
+            let group = groups.find(|&group| group >= from).unwrap_or(GroupId::CATALOG);
+            let page = self.ask_for_outcomes(group, resume.clone().filter(|_| group == from), time).await;
+            if page.is_err() && self.worker.process().directory.is_removed(group) {
+                continue;
+            }
+            let (blocks, resume) = page?;
+            let next = match resume {
+                Some(_) => Some(Place::Group(group, resume)),
+                None if group != GroupId::CATALOG => Some(Place::Group(GroupId(group.0 + 1), None)),
+                None => time.map(|_| Place::Inherited(String::new())),
+            };
+            let describe = |blocks: &[Outcomes]| {
+                let listed: RawArrayBuf = blocks.iter().map(block_to_document).collect();
+                named(&session_prefix(blocks[0].session), &rawdoc! { "certain": time.is_none(), "blocks": listed })
+            };
+            return Ok((blocks.chunk_by(|a, b| a.session == b.session).map(describe).collect(), next));
+        }
+    }
+
+    async fn ask_for_outcomes(
+        &self,
+        group: GroupId,
+        resume: Option<Bytes>,
+        time: Option<Timestamp>,
+    ) -> Result<(Vec<Outcomes>, Option<Bytes>), Cause> {
+        if let Some(time) = time.filter(|_| resume.is_none()) {
+            // Whatever it prepares after this read commits at a later time.
+            self.read_nothing(group, ReadTime::At(time)).await?;
+        }
+        let request = Request::Transfer(Box::new(Transfer::ListOutcomes { with_prepared: time.is_some(), resume }));
+        match self.worker.call(group, request, None).await.reply()? {
+            Reply::Transferred(Transferred::Outcomes { blocks, resume }) => Ok((blocks, resume)),
+            _ => Err(unexpected_reply()),
+        }
+    }
+}
+
+impl Worker {
+    /// Whether this router ran it, or the token shows that one of this cluster's did.
+    pub fn ran_here(&self, id: TransactionId, token: Option<&RecoveryToken>) -> bool {
+        self.knows_transaction(id, None) || token.is_some_and(|token| token.proves(self, id))
+    }
+
+    /// What became of the ID before a restore. It is aborted if no backup knows of it.
+    pub async fn restored_status(&self, inquiry: &Inquiry) -> Result<Status> {
+        Ok(self.unless_electing(self.find_restored(inquiry)).await?.unwrap_or(Status::Pending))
+    }
+
+    async fn find_restored(&self, inquiry: &Inquiry) -> Result<Status, Cause> {
+        let refuse =
+            |why: &str| Err(Cause::new(Code::OutcomeUnknown, format!("the transaction's outcome is unknown: {why}")));
+        let found = self.find_namesakes(inquiry.given).await?;
+        let mut tags = Vec::new();
+        if let Some(user) = inquiry.user.as_ref().filter(|_| !found.is_empty()) {
+            for document in self.outcomes_under(&user_prefix(user)).await? {
+                tags.push(trusted(&document).get_i64("tag")? as u64);
+            }
+        }
+        let own = found.iter().filter(|(session, _)| tags.contains(&session.tag())).map(|(_, &finding)| finding).max();
+        let anyones = found.values().copied().max().unwrap_or_default();
+        let is_clear = anyones == Finding::Absent || inquiry.may_ask_of_others && found.len() == 1;
+        match own.or(is_clear.then_some(anyones)) {
+            Some(Finding::Certain) => Ok(Status::Committed),
+            Some(Finding::Possible) => refuse("it was committing just as the backup that was restored here was taken"),
+            None => refuse("in the backup that was restored here, its session may be another user's"),
+            Some(Finding::Absent) if inquiry.ran_here => Ok(Status::Aborted),
+            Some(Finding::Absent) => match self.read_catalog(OUTCOMES, rawdoc! { "_id": UNKNOWN }).await?[..] {
+                [] => Ok(Status::Aborted),
+                _ => refuse(
+                    "it may be in a backup that was restored here, and has no outcomes. Once nobody will ask about \
+                     transactions from before that backup, run forgetUnknownOutcomes",
+                ),
+            },
+        }
+    }
+
+    /// The sessions that clients had under this ID, as any user or as none.
+    async fn find_namesakes(&self, given: TransactionId) -> Result<BTreeMap<SessionId, Finding>, Cause> {
+        // Each is a session without its tag, and a removed group for which the catalog's may have kept it.
+        let mut sought = BTreeSet::new();
+        for naming in self.outcomes_under("o").await? {
+            let naming = trusted(&naming);
+            let key = naming.get_binary("stems")?.bytes.try_into().map_err(|_| unexpected_reply())?;
+            let stem = SessionId(Signer::new(key).sign(&given.session.0));
+            let removed = naming.get_array("removed")?.into_iter().flatten().filter_map(RawBsonRef::as_i64);
+            for keeper in removed.map(|group| Some(GroupId(group as u32))).chain([None]) {
+                sought.extend([(stem, keeper), (given.session, keeper)]);
+            }
+        }
+        let mut found = BTreeMap::<_, Finding>::new();
+        for (asked, keeper) in sought {
+            // It is its own inverse.
+            let as_kept = |session: SessionId| keeper.map_or(session, |group| session.kept_for(group));
+            for document in self.outcomes_under(&session_prefix(as_kept(asked))).await? {
+                let document = trusted(&document);
+                let finding = if document.get_bool("certain")? { Finding::Certain } else { Finding::Possible };
+                for block in document.get_array("blocks")? {
+                    let block = block_from_document(block?.as_document().ok_or_else(unexpected_reply)?)?;
+                    let session = as_kept(block.session);
+                    if asked != given.session || session == asked {
+                        let best = found.entry(session).or_default();
+                        *best = (*best).max(if block.contains(given.number) { finding } else { Finding::Absent });
+                    }
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
+        // A slash is the character after a dot.
+        self.read_catalog(OUTCOMES, rawdoc! { "_id": { "$gt": format!("{prefix}."), "$lt": format!("{prefix}/") } })
+            .await
+    }
+
+    async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
+        self.load_groups().await?;
+        let directory = &self.process().directory;
+        let removed = directory.groups().into_iter().filter(|&group| directory.is_removed(group));
+        let removed: RawArrayBuf = removed.map(|group| i64::from(group.0)).collect();
+        let stems = binary(&self.load_key().await?.stems_key());
+        let mut documents = vec![named("o", &rawdoc! { "stems": stems, "removed": removed })];
+        for user in self.read_users(rawdoc! {}).await? {
+            let tag = self.owner(&user.name).await?.number();
+            documents.push(named(&user_prefix(&user.name), &rawdoc! { "tag": tag as i64 }));
+        }
+        Ok(documents)
+    }
+}
+
+/// The same content has the same `_id`, and so is kept once however many backups have it.
+fn named(prefix: &str, content: &RawDocument) -> Document {
+    let mut document = rawdoc! { "_id": format!("{prefix}.{}", digest(content.as_bytes())) };
+    content.iter().flatten().for_each(|(name, value)| document.append(name, value));
+    document.into_bytes().into()
+}
+
+fn session_prefix(session: SessionId) -> String {
+    format!("s.{}", hex(&session.with_tag(0).0))
+}
+
+fn user_prefix(user: &UserName) -> String {
+    format!("u.{}", digest(user.key().as_bytes()))
+}
+
+fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
+    rawdoc! { "session": binary(&block.session.0), "first": block.first as i64, "bits": binary(&block.bits) }
+}
+
+fn block_from_document(document: &RawDocument) -> Result<Outcomes, Cause> {
+    Ok(Outcomes {
+        session: SessionId(document.get_binary("session")?.bytes.try_into().map_err(|_| unexpected_reply())?),
+        first: document.get_i64("first")? as u64,
+        bits: Bytes::copy_from_slice(document.get_binary("bits")?.bytes),
+    })
+}
+
+fn binary(bytes: &[u8]) -> Binary {
+    Binary { subtype: BinarySubtype::Generic, bytes: bytes.to_vec() }
+}
+
+fn digest(bytes: &[u8]) -> String {
+    hex(&waybill_scram::sign(b"outcomes", bytes)[..16])
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().fold(String::new(), |mut text, byte| {
+        let _ = write!(text, "{byte:02x}");
+        text
+    })
+}

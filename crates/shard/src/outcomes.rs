@@ -1,0 +1,45 @@
+//! Listing which transactions have committed here, for a backup.
+//!
+//! Invariant: a listing that is made while the group works misses no number that was committed or prepared when it began.
+//! A fate moves only from a prepare record to a live session's row, from there to an idle one's, and from either to a
+//! block of its own, where it stays. So they are listed in that order.
+
+use bytes::Bytes;
+use waybill_document::Code;
+use waybill_protocol::{Outcomes, Transferred};
+use waybill_storage::{Scan, Store, Table};
+
+use crate::halt::{Result, fail};
+use crate::sessions::committed_in_row;
+use crate::shard::Shard;
+
+const KINDS: [u8; 3] = [b's', b'x', b'l'];
+const ROWS_PER_PAGE: usize = 500;
+
+impl Shard {
+    pub(crate) fn list_outcomes(
+        &mut self,
+        store: &dyn Store,
+        with_prepared: bool,
+        resume: Option<&[u8]>,
+    ) -> Result<Transferred> {
+        let prepared = self.sealed.iter().filter(|_| with_prepared && resume.is_none());
+        let mut blocks: Vec<_> = prepared.map(|sealed| Outcomes::only(sealed.ballot.id)).collect();
+        let start = resume.unwrap_or(&KINDS[..1]);
+        let place = KINDS.iter().position(|kind| start.first() == Some(kind));
+        let place = place.ok_or_else(|| fail(Code::BadValue, "that is no place in a listing of outcomes"))?;
+        let (view, end) = (self.overlay.view(store), [KINDS[place] + 1]);
+        let mut rows = view.scan(Scan { table: Table::Records, start, end: &end, reverse: false, one_document: false });
+        let (mut count, mut resume) = (0, KINDS.get(place + 1).map(|&kind| Bytes::from(vec![kind])));
+        while rows.advance()? {
+            if count == ROWS_PER_PAGE {
+                resume = Some(Bytes::copy_from_slice(rows.key()));
+                break;
+            }
+            count += 1;
+            blocks.extend(Some(committed_in_row(rows.key(), rows.value())?).filter(|block| !block.bits.is_empty()));
+        }
+        self.effort += count;
+        Ok(Transferred::Outcomes { blocks, resume })
+    }
+}

@@ -1,0 +1,132 @@
+"""A restored cluster never calls a transaction aborted while it holds its writes, nor committed if it does not."""
+
+import contextlib
+import os
+import uuid
+from pathlib import Path
+from unittest import mock
+
+import pytest
+from bson import Binary, Int64
+from harness import Cluster, eventually, fails, ids, shard, status, transaction_id
+from pymongo import MongoClient
+from raw import Connection
+from tools import relay, waybill
+
+OUTCOME_UNKNOWN = 900_021
+PASSWORD = "s3cret"
+
+
+@contextlib.contextmanager
+def running(groups=1):
+    with Cluster.running(groups=groups) as cluster, MongoClient(cluster.uri) as client:
+        yield cluster, client
+
+
+def new_id(number=1, session=None):
+    return {"sessionId": session or {"id": Binary.from_uuid(uuid.uuid4())}, "transactionNumber": Int64(number)}
+
+
+def send(cluster, identity, database, command):
+    fields = {"lsid": identity["sessionId"], "txnNumber": identity["transactionNumber"], "autocommit": False}
+    with Connection(cluster.ports[0]) as connection:
+        return connection.command(database, {**command, **fields})
+
+
+def bill(cluster, identity, name, ending="commitTransaction"):
+    invoices = [{"_id": f"{name}-{part}"} for part in range(4)]
+    assert send(cluster, identity, "shop", {"insert": "invoices", "documents": invoices, "startTransaction": True})["n"] == 4
+    assert send(cluster, identity, "admin", {ending: 1})["ok"]
+    return identity
+
+
+def test_outcomes_outlive_a_removed_group_and_two_restores(tmp_path):
+    with running(groups=2) as (old, client):
+        client.shop.create_collection("invoices")
+        client.admin.command("moveCollection", "shop.invoices", toShard="g1")
+        session = new_id()["sessionId"]
+        committed = [bill(old, new_id(number, session), number) for number in (1, 3, 700)]
+        eventually(lambda: client.admin.command("removeShard", "g1")["state"] == "completed", "g1 is removed")
+        # The first page of a listing ends among the last of these.
+        sessions = [{"id": Binary.from_uuid(uuid.UUID(int=number << 100))} for number in range(1, 506)]
+        committed += [bill(old, new_id(1, other), other["id"].hex()) for other in sessions][-10:]
+        aborted = [new_id(2, session), bill(old, new_id(), "aborted", "abortTransaction"), new_id()]
+        waybill("backup", "--uri", old.uri, "--out", tmp_path / "0")
+        aborted.append(bill(old, new_id(701, session), "since the backup"))
+
+    for generation in range(2):
+        with running() as (new, client):
+            waybill("restore", "--uri", new.uri, "--from", tmp_path / str(generation))
+            assert send(new, committed[2], "admin", {"commitTransaction": 1})["ok"]
+            assert send(new, aborted[-1], "admin", {"commitTransaction": 1})["code"] == 251
+            assert {status(client, identity) for identity in committed} == {"committed"}
+            assert {status(client, identity) for identity in aborted} == {"aborted"}
+            waybill("backup", "--uri", new.uri, "--out", tmp_path / str(generation + 1))
+
+
+def test_a_commit_just_before_or_after_the_backups_time_is_not_guessed_at(tmp_path):
+    close = {}
+    with running(groups=2) as (old, client):
+        shard(client.shop.invoices)
+
+        def commit_first(name, command, _):
+            moment = {("holdSnapshot", False): "before", ("listOutcomes", True): "after"}.get((name, "readConcern" in command))
+            if moment and moment not in close:
+                close[moment] = bill(old, new_id(), moment)
+
+        with relay(old, commit_first) as uri:
+            waybill("backup", "--uri", uri, "--out", tmp_path)
+    with running() as (new, client):
+        waybill("restore", "--uri", new.uri, "--from", tmp_path)
+        assert {name.split("-")[0] for name in ids(client.shop.invoices.find())} == {"before"}
+        for identity in close.values():
+            with fails(OUTCOME_UNKNOWN):
+                status(client, identity)
+            reply = send(new, identity, "admin", {"commitTransaction": 1})
+            assert reply["code"] == OUTCOME_UNKNOWN and "errorLabels" not in reply
+
+
+def test_a_backup_without_outcomes_leaves_the_question_refused():
+    with running() as (new, client):
+        waybill("restore", "--uri", new.uri, "--from", Path(__file__).parent / "backup_59a52e3")
+        earlier = new_id()
+        with fails(OUTCOME_UNKNOWN):
+            status(client, earlier)
+        with new.router(0) as router, router.start_session() as session:
+            session.start_transaction()
+            router.shop.notes.insert_one({}, session=session)
+            assert status(router, transaction_id(session)) == "aborted"
+        client.admin.command("forgetUnknownOutcomes")
+        assert status(client, earlier) == "aborted"
+
+
+@pytest.fixture
+def guarded():
+    """Starts a cluster with logins, and gives a way to log in to it."""
+    with contextlib.ExitStack() as stack:
+
+        def start():
+            with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+                cluster = stack.enter_context(Cluster.running(groups=1, settings={"auth": "true"}))
+            return cluster, lambda name: stack.enter_context(MongoClient(cluster.uri, username=name, password=PASSWORD))
+
+        yield start
+
+
+def test_a_restored_outcome_is_its_own_users(guarded, tmp_path):
+    old, log_in = guarded()
+    for name in ("ada", "bob"):
+        log_in("admin").admin.command("createUser", name, pwd=PASSWORD, roles=["readWriteAnyDatabase"])
+    ada = log_in("ada")
+    with ada.start_session() as session:
+        session.with_transaction(lambda _: ada.shop.invoices.insert_one({}, session=session))
+        identity = transaction_id(session)
+    waybill("backup", "--uri", old.uri.replace("//", "//admin@"), "--out", tmp_path, password=PASSWORD)
+
+    new, log_in = guarded()
+    waybill("restore", "--uri", new.uri.replace("//", "//admin@"), "--from", tmp_path, password=PASSWORD)
+    assert status(log_in("ada"), identity) == status(log_in("admin"), identity) == "committed"
+    assert status(log_in("admin"), {**identity, "user": "ada"}) == "committed"
+    assert status(log_in("ada"), new_id(2, identity["sessionId"])) == "aborted"
+    with fails(OUTCOME_UNKNOWN):
+        status(log_in("bob"), identity)
