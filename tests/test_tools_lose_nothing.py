@@ -323,6 +323,14 @@ def test_definitions_of_any_depth_are_backed_up(own, client, tmp_path):
         sys.setrecursionlimit(limit)
 
 
+def test_a_users_collection_is_kept_though_it_is_named_like_one_of_outs(own, client, tmp_path):
+    old_name = f"tmp.agg_out.{bson.ObjectId.from_datetime(datetime.datetime(2020, 1, 1))}"
+    client.shop[old_name].insert_one({})
+    client.shop[old_name].aggregate([{"$out": f"tmp.agg_out.{bson.ObjectId()}"}])
+    assert [client.shop[name].count_documents({}) for name in client.shop.list_collection_names()] == [1, 1]
+    round_trip(own, client, tmp_path)
+
+
 def test_a_backup_that_could_not_be_restored_is_kept_and_fails(own, client, tmp_path):
     """No cluster is known to hold such a thing, so its reply is changed on the way."""
     client.shop.create_collection("checked", validator={"n": {"$exists": True}})

@@ -45,6 +45,8 @@ pub struct CollectionEntry {
     pub stage: Stage,
     /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
     pub is_untold: bool,
+    /// `$out` is filling it, or has abandoned it. Its name cannot tell, since a user may choose any.
+    pub is_temporary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +92,7 @@ impl CollectionEntry {
             options: shared(&RawDocumentBuf::new()),
             stage: Stage::Ready,
             is_untold: false,
+            is_temporary: false,
         }
     }
 
@@ -166,7 +169,7 @@ impl CollectionEntry {
         let layout = Layout { receipt_groups, ..Layout::unsharded(self.layout.ranges[0].group) };
         let options = shared(&RawDocumentBuf::new());
         let (indexes, moves) = (Vec::new(), Moves::default());
-        let next = Self { coming_shard_key: None, generations: Vec::new(), ..self.told() };
+        let next = Self { coming_shard_key: None, generations: Vec::new(), is_temporary: false, ..self.told() };
         Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..next }
     }
 
@@ -275,6 +278,7 @@ impl CollectionEntry {
             "options": owned(&self.options),
             "stage": stage,
             "untold": self.is_untold,
+            "temporary": self.is_temporary,
         };
         if let Some(key) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), owned(key));
@@ -327,6 +331,7 @@ impl CollectionEntry {
             options: shared(document.get_document("options")?),
             stage,
             is_untold: document.get_bool("untold")?,
+            is_temporary: document.get_bool("temporary")?,
         })
     }
 }

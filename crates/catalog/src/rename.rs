@@ -61,6 +61,7 @@ impl CollectionEntry {
             retries_after: self.retries_after.max(target.retries_after),
             stage: Stage::Arriving(Arrival { from: self.namespace.clone(), replaced, holders, ticket }),
             is_untold: false,
+            is_temporary: false,
             ..self.redefined()
         }
     }

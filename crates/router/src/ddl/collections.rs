@@ -85,7 +85,7 @@ impl Worker {
     }
 
     /// If there is no such collection, `prepare` may change its first entry, or refuse it.
-    pub(super) async fn create_with(
+    pub(crate) async fn create_with(
         &self,
         namespace: &str,
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
@@ -125,7 +125,7 @@ impl Worker {
     }
 
     /// Gives the last route of what it dropped.
-    async fn drop_if(
+    pub(crate) async fn drop_if(
         &self,
         namespace: &str,
         is_meant: impl Fn(&CollectionEntry) -> bool,

@@ -19,7 +19,6 @@ use waybill_protocol::{Document, Failure, GroupId, Query, Read, ReadTime, Reply,
 use crate::access::without_vacancies;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::{Scope, perform};
-use crate::write::is_temporary;
 use crate::{CollectionInfo, Operation, Result};
 
 /// A router goes on asking the groups to keep a time for this long after it was last told to.
@@ -67,7 +66,7 @@ impl Operation {
             let entries = self.entries_at(time, rawdoc! {}).await?;
             let arriving = entries.iter().filter(|entry| matches!(entry.stage, Stage::Arriving(_)));
             let renamed: BTreeSet<_> = arriving.map(|entry| entry.id).collect();
-            for entry in entries.iter().filter(|entry| !is_temporary(&entry.namespace)) {
+            for entry in entries.iter().filter(|entry| !entry.is_temporary) {
                 match entry.stage {
                     Stage::Leaving(_) if renamed.contains(&entry.id) => {}
                     Stage::Dropping | Stage::Dropped => {

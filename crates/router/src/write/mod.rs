@@ -16,6 +16,5 @@ mod search;
 mod send;
 
 pub use op::{Applied, WriteOp, WriteOutcome};
-pub(crate) use output::is_temporary;
 pub(crate) use rivals::Rivals;
 pub(crate) use send::{Ahead, LockAnswer};

@@ -62,8 +62,12 @@ impl Operation {
         self.drop_abandoned(database).await?;
         let id = ObjectId::from_bytes(self.worker.object_id());
         let temporary = Temporary(self.worker.clone(), format!("{database}.{TEMPORARY}{id}"));
-        self.create_with_options(&temporary.1, definition.options.clone()).await?;
-        let made = self.describe_collection(&temporary.1).await?.map(|made| made.id);
+        let options = definition.options.clone();
+        let create = async move |worker: &Worker, namespace: &str| {
+            let prepare = |new| CollectionEntry { is_temporary: true, ..new }.with_options(trusted(&options));
+            Ok(worker.create_with(namespace, &prepare).await?.0.entry().id)
+        };
+        let made = self.change(&temporary.1, create).await?;
         if !definition.indexes.is_empty() {
             self.create_indexes(&temporary.1, definition.indexes.clone()).await?;
         }
@@ -75,8 +79,7 @@ impl Operation {
         let replace = async move |worker: &Worker, namespace: &str| {
             let check = |filled: &CollectionEntry, target: Option<&CollectionEntry>| {
                 // An insert makes a collection anew if it has been dropped, and that one would lack the earlier results.
-                if Some(filled.id) == made && Definition::of(target.map(CollectionInfo::of).transpose()?)? == definition
-                {
+                if filled.id == made && Definition::of(target.map(CollectionInfo::of).transpose()?)? == definition {
                     return Ok(());
                 }
                 let message = format!("{namespace} or its database was changed during $out, and has not been replaced");
@@ -88,11 +91,11 @@ impl Operation {
     }
 
     async fn drop_abandoned(&mut self, database: &str) -> Result<(), Cause> {
-        for CollectionInfo { namespace, .. } in self.list_collections(Some(database)).await? {
-            let Some(id) = temporary_id(&namespace) else { continue };
+        for CollectionEntry { namespace, is_temporary, .. } in self.worker.list_entries(Some(database)).await? {
+            let Some(id) = temporary_id(&namespace).filter(|_| is_temporary) else { continue };
             let age = self.worker.agreed_time().await?.to_unix().as_millis() as i64 - id.timestamp().timestamp_millis();
             if age > TEMPORARY_LIFETIME.as_millis() as i64 {
-                self.drop_collection(&namespace).await?;
+                self.worker.drop_if(&namespace, |entry| entry.is_temporary).await?;
             }
         }
         Ok(())
@@ -183,11 +186,6 @@ impl Operation {
         }
         Ok(Some(batch).filter(|batch| !batch.is_empty()))
     }
-}
-
-/// Whether it is one that `$out` is filling, or has abandoned.
-pub(crate) fn is_temporary(namespace: &str) -> bool {
-    temporary_id(namespace).is_some()
 }
 
 fn temporary_id(namespace: &str) -> Option<ObjectId> {
