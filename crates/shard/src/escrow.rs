@@ -14,7 +14,7 @@
 //! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
 //! lately happened several times. A quiet document never pays for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, RangeFrom};
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ use crate::collections::CollectionState;
 use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
 use crate::effort::rows_in;
 use crate::halt::{Halt, Result, damaged, fail};
-use crate::increment::{Increment, Roles, Terms, root};
+use crate::increment::{Increment, Roles, Terms, TestedFields, root};
 use crate::keys::DocumentKey;
 use crate::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
 use crate::search::{Searched, Source};
@@ -38,8 +38,8 @@ use crate::waiting::Wait;
 const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
 /// In one transaction and group. Its statements look through the list, and its decision applies them all at once.
 const SHARES_MAX: usize = 1024;
-/// A filter is searched for each field of each pool, which no budget counts.
-const SEARCHED_FILTER_BYTES_MAX: usize = 64 << 10;
+/// Going through this many of a pool's shares, a few times over, takes about as long as examining a row.
+const SHARES_PER_ROW: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Escrow {
@@ -56,6 +56,8 @@ pub(crate) struct Pool {
     /// Some version since the pool began. They differ only in the fields that change.
     body: Document,
     shares: Vec<Share>,
+    /// Those of them that are prepared, in that order. Everyone who waits for the document asks for the first.
+    prepared: BTreeSet<(Timestamp, Attempt)>,
 }
 
 struct Share {
@@ -76,10 +78,9 @@ impl Share {
 }
 
 impl Pool {
-    /// Whether the increments might change which documents this filter matches. It errs towards yes.
-    pub(crate) fn may_sway(&self, filter: &[u8]) -> bool {
-        let mentions = |word: &str| filter.windows(word.len().max(1)).any(|window| window == word.as_bytes());
-        filter.len() > SEARCHED_FILTER_BYTES_MAX || self.roles.changing().chain(["$expr", "$jsonSchema"]).any(mentions)
+    /// Whether the increments might change which documents a filter matches. It errs towards yes.
+    pub(crate) fn may_sway(&self, tested: &TestedFields<'_>) -> bool {
+        self.roles.changing().any(|name| tested.may_include(name))
     }
 
     /// Whether every increment would still match, and hold, after this edit.
@@ -94,11 +95,15 @@ impl Pool {
     }
 
     pub(crate) fn first_prepared(&self) -> Option<Attempt> {
-        self.shares.iter().filter_map(|share| Some((share.prepared_at?, share.attempt))).min().map(|(_, first)| first)
+        self.prepared.first().map(|&(_, first)| first)
     }
 
     pub(crate) fn was_prepared_by(&self, time: Timestamp) -> bool {
-        self.shares.iter().any(|share| share.prepared_at.is_some_and(|prepared_at| prepared_at <= time))
+        self.prepared.first().is_some_and(|&(prepared_at, _)| prepared_at <= time)
+    }
+
+    fn rows_to_scan(&self) -> usize {
+        self.shares.len() / SHARES_PER_ROW
     }
 }
 
@@ -118,6 +123,7 @@ impl Escrow {
 
     /// Returns the increment, for the prepare record.
     pub(crate) fn prepare(&mut self, key: &DocumentKey, attempt: Attempt, time: Timestamp) -> Increment {
+        self.pools.get_mut(key).into_iter().for_each(|pool| pool.prepared.extend([(time, attempt)]));
         let share = self.share_mut(key, attempt);
         share.prepared_at = Some(time);
         share.increment.clone()
@@ -135,6 +141,7 @@ impl Escrow {
         let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
         let terms = terms.ok_or_else(|| damaged("a prepared increment"))?;
         pool.body = body;
+        pool.prepared.insert((prepared_at, attempt));
         let (prepared_at, holds_at) = (Some(prepared_at), (prepared_at, prepared_at..));
         pool.shares.push(Share { attempt, increment, terms, prepared_at, holds_at, commits_at: None });
         Ok(())
@@ -143,6 +150,9 @@ impl Escrow {
     pub(crate) fn withdraw(&mut self, key: &DocumentKey, attempt: Attempt) -> Option<Increment> {
         let pool = self.pools.get_mut(key)?;
         let share = pool.shares.swap_remove(pool.shares.iter().position(|share| share.attempt == attempt)?);
+        if let Some(prepared_at) = share.prepared_at {
+            pool.prepared.remove(&(prepared_at, attempt));
+        }
         if pool.shares.is_empty() {
             self.pools.remove(key);
         }
@@ -207,6 +217,7 @@ impl Shard {
         let pool = self.escrow.pools.get(&key);
         let mut roles = pool.map(|pool| pool.roles.clone()).unwrap_or_default();
         let Some(terms) = increment.terms(&mut roles) else { return Ok(false) };
+        self.effort += pool.map_or(0, Pool::rows_to_scan) * roles.changing().count();
         let pending = || pool.into_iter().flat_map(|pool| &pool.shares).map(|share| &share.terms).chain([&terms]);
         let guards_hold = followed_body.into_iter().chain([&body]).all(|body| roles.all_hold(body, pending()))
             || !Rule::EscrowGuards.holds();
@@ -351,6 +362,7 @@ impl Shard {
     /// Ties are broken by attempt, so that every primary would apply the increments in the same order.
     pub(crate) fn await_turn(&mut self, attempt: Attempt, shares: &[DocumentKey], time: Timestamp) -> Result<(), Wait> {
         for key in shares {
+            self.effort += self.escrow.pool(key).map_or(0, Pool::rows_to_scan);
             if self.escrow.share_mut(key, attempt).commits_at.replace(time) != Some(time) {
                 self.locks.wake_readers(&LockKey::Turn(attempt));
             }

@@ -83,10 +83,12 @@ impl Shard {
     /// also gives a later one if no prepared write can change the search by then.
     fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<Timestamp> {
         let sole = search.sole_document(&mut self.documents);
-        let overlapping = |shard: &Self, time| search.overlapping(sole.as_ref(), &shard.sealed, &shard.escrow, time);
+        let overlapping = |shard: &mut Self, time| {
+            search.overlapping(sole.as_ref(), (&shard.sealed, &shard.escrow), time, &mut shard.effort)
+        };
         let present = self.timeline.clock().max(self.now.wall).max(time);
         let is_clear = matches!(read.time, ReadTime::EarliestFresh { .. }) && overlapping(self, present).is_none();
-        let wait_for_prepared = |shard: &Self, time| match is_clear {
+        let wait_for_prepared = |shard: &mut Self, time| match is_clear {
             true => Ok(()),
             false => overlapping(shard, time).map_or(Ok(()), |lock| Err(Wait::ToRead(lock))),
         };

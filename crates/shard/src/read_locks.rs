@@ -263,7 +263,8 @@ impl Shard {
         }
     }
 
-    pub(crate) fn has_idle_holder(&self, lock: &LockKey) -> bool {
+    pub(crate) fn has_idle_holder(&mut self, lock: &LockKey) -> bool {
+        self.effort += self.locks.holders(lock).len() / crate::effort::KEYS_PER_ROW;
         let mut holders = self.locks.holders(lock).iter().filter_map(|&holder| self.open.get(holder));
         holders.any(|open| self.now.instant - open.answered >= IDLE_HOLDER)
     }

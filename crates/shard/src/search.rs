@@ -1,5 +1,6 @@
 //! Finding the documents that match a query at one time.
 
+use std::cell::{Cell, LazyCell};
 use std::cmp::Ordering;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::entries::EntryScan;
 use crate::escrow::Escrow;
 use crate::halt::{Halt, Result, fail};
 use crate::holders::UniqueKey;
+use crate::increment::TestedFields;
 use crate::keys::{DocumentKey, collection_prefix, index_prefix};
 use crate::locks::LockKey;
 use crate::open::Writes;
@@ -308,9 +310,9 @@ impl Search {
     pub(crate) fn overlapping(
         &self,
         sole: Option<&DocumentKey>,
-        sealed: &SealedTransactions,
-        escrow: &Escrow,
+        (sealed, escrow): (&SealedTransactions, &Escrow),
         time: Timestamp,
+        effort: &mut usize,
     ) -> Option<LockKey> {
         if !Rule::WaitForPrepared.holds() {
             return None;
@@ -322,21 +324,29 @@ impl Search {
             }
             None => {
                 // A busy group has dozens prepared at any moment, and a key is far cheaper to test than a filter.
-                let ids = self.id_ranges();
-                let in_reach = |key: &DocumentKey| ids.is_none_or(|ids| is_within(ids, key.encoded_id()));
+                let (ids, keys_passed) = (self.id_ranges(), Cell::new(0));
+                let in_reach = |key: &DocumentKey| {
+                    keys_passed.set(keys_passed.get() + 1);
+                    ids.is_none_or(|ids| is_within(ids, key.encoded_id()))
+                };
                 // Waiting is always safe, and is the answer once finding out has cost too much.
                 let meter = WorkMeter::start();
                 let may_match =
                     |body: &Document| meter.check().and_then(|()| self.filter.matches(trusted(body))).unwrap_or(true);
                 let edits = sealed.edits_in(self.collection.id());
-                let mut edits = edits.filter(|&(edit, prepared_at)| prepared_at <= time && in_reach(&edit.stored.key));
+                let mut edits = edits.filter(|&(edit, prepared_at)| in_reach(&edit.stored.key) && prepared_at <= time);
                 let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
                 let pools = escrow.pools_in(self.collection.id());
                 let mut pools = pools.filter(|(key, pool)| in_reach(key) && pool.was_prepared_by(time));
-                let mut shared = || pools.find(|(_, pool)| may_match(pool.body()) || pool.may_sway(&self.filter_bytes));
-                found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key))
+                let tested = LazyCell::new(|| TestedFields::of(trusted(&self.filter_bytes)));
+                let mut shared = || pools.find(|(_, pool)| pool.may_sway(&tested) || may_match(pool.body()));
+                let found = found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key));
+                *effort += keys_passed.get() / KEYS_PER_ROW;
+                found
             }
         };
+        // A search that must wait is planned again, so this planning is not counted when it runs.
+        *effort += key.map_or(0, |_| self.planning_rows);
         key.cloned().map(LockKey::Document)
     }
 

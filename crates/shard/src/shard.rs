@@ -16,6 +16,7 @@ use crate::contention::Contention;
 use crate::describe::IndexUses;
 use crate::documents::Documents;
 use crate::drain::Drain;
+use crate::effort::ROWS_PER_STATEMENT;
 use crate::enrolment::Enrolment;
 use crate::escrow::Escrow;
 use crate::filters::ParsedFilters;
@@ -411,11 +412,16 @@ impl Shard {
         self.config.activity.begin(kind, collection, requester);
         let cached = Cached::for_request(store, &task.request, &mut task.progress.parks);
         let in_memory = cached.as_ref().map_or(store, |cached| cached);
+        let effort_before = self.effort;
         let mut outcome = self.metered(|shard, _| shard.serve(store, in_memory, &mut task));
         if let (Err(Halt::Store(StoreError::Miss)), Some(cached)) = (&outcome, cached) {
             let misses = cached.into_misses();
             task.progress.parks.note(&misses);
             outcome = Err(Wait::Disk(misses).into());
+        }
+        // One decision can wake thousands, each of which may only find that it must wait again.
+        if let Err(Halt::Wait(_)) = outcome {
+            self.effort = self.effort.max(effort_before + ROWS_PER_STATEMENT);
         }
         self.config.activity.end();
         self.overlay.mark_boundary();

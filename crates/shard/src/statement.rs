@@ -228,7 +228,8 @@ impl Shard {
     pub(crate) fn ready_search(&mut self, context: Context<'_>, target: &Target) -> Result<Search> {
         let mut search = self.search_for(context, target)?;
         let sole = search.sole_document(&mut self.documents);
-        if let Some(lock) = search.overlapping(sole.as_ref(), &self.sealed, &self.escrow, context.prepared_by) {
+        let prepared = (&self.sealed, &self.escrow);
+        if let Some(lock) = search.overlapping(sole.as_ref(), prepared, context.prepared_by, &mut self.effort) {
             // In the writers' queue, a transaction that shares the document would be waiting for itself.
             let queues = sole.is_some()
                 && context.attempt.is_none_or(|attempt| self.locks.mode_held_by(&lock, attempt).is_none());

@@ -12,6 +12,7 @@ use waybill_document::Code;
 use waybill_protocol::{Attempt, Instant, LinkId, NodeMessage, Request, RequestId, Stall, Timestamp, WriteScope};
 use waybill_storage::{Miss, Store, StoreError};
 
+use crate::effort::KEYS_PER_ROW;
 use crate::halt::fail;
 use crate::locks::{LockKey, Locks};
 use crate::outbox::Gate;
@@ -29,6 +30,10 @@ const WOUND_AFTER: Duration = Duration::from_millis(5);
 /// After this long any waiter may. It is probably behind a transaction that needs an electing group, and the queue
 /// that forms behind it would spread that outage to healthy groups.
 const SUSPECT_OUTAGE: Duration = Duration::from_millis(100);
+
+/// If more than this share a lock, only the first writers in line look for one to wound. They have the best ranks, and
+/// after `SUSPECT_OUTAGE` any waiter will do, so no deadlock outlasts that.
+const FEW_HOLDERS: usize = 16;
 
 const NEVER: Instant = Instant(Duration::MAX);
 
@@ -227,9 +232,12 @@ impl Shard {
 
     pub(crate) fn review_waiters(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         // Listed first, so that a request that yields again waits for the next call.
-        let due: Vec<_> =
-            self.waiting.reviews.range(..=(self.now.instant, Ticket(u64::MAX))).map(|&(_, ticket)| ticket).collect();
-        for ticket in due {
+        let (turn, effort_before) = (self.config.rows_per_turn as usize, self.effort);
+        let due = self.waiting.reviews.range(..=(self.now.instant, Ticket(u64::MAX)));
+        for ticket in due.map(|&(_, ticket)| ticket).take(turn).collect::<Vec<_>>() {
+            if self.effort - effort_before >= turn {
+                break;
+            }
             self.review_waiter(store, ticket)?;
             self.run_woken(store)?;
         }
@@ -258,10 +266,14 @@ impl Shard {
             self.outbox.send(task.link, NodeMessage::Queued { id: task.id, stall }, Gate::default());
             newly_stalled = Some(attempt);
         }
-        let others =
-            self.locks.holders(key).iter().filter(|&&holder| waiter.is_none_or(|(attempt, _)| attempt != holder));
-        // A reader waits only for holders that are prepared.
-        let others = others.filter(|_| matches!(wait, Wait::ToWrite(_)));
+        let holders = match (wait, self.locks.holders(key)) {
+            (Wait::ToWrite(_), few) if few.len() <= FEW_HOLDERS => few,
+            (Wait::ToWrite(_), crowd) if self.locks.first_writers(key).any(|first| first == ticket) => crowd,
+            // A reader waits only for holders that are prepared.
+            _ => &[],
+        };
+        self.effort += 1 + holders.len() / KEYS_PER_ROW;
+        let others = holders.iter().filter(|&&holder| waiter.is_none_or(|(attempt, _)| attempt != holder));
         let stalls = others.clone().filter_map(|&holder| Some(self.open.get(holder)?.stall));
         let woundable_at = stalls.filter(|(stall, _)| *stall == Stall::Waiting).map(|(_, since)| since + WOUND_AFTER);
         let review_at = self.now.instant + waited.clamp(SUSPECT_OUTAGE / 10, SUSPECT_OUTAGE);

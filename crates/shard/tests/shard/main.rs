@@ -7,6 +7,7 @@ mod escrow;
 mod kept_pages;
 mod moves;
 mod prefetch;
+mod prepared;
 mod primary;
 mod queries;
 mod read_locks;

@@ -9,7 +9,7 @@ use waybill_storage::MemoryStore;
 pub(crate) type Answer = Result<Reply, Failure>;
 
 pub(crate) const GROUP: GroupId = GroupId(0);
-const ROUTER: RouterId = RouterId(1);
+pub(crate) const ROUTER: RouterId = RouterId(1);
 const LINK: LinkId = LinkId(1);
 
 pub(crate) struct Primary {
