@@ -27,7 +27,7 @@ pub use waybill_replica::{
 };
 use waybill_replica::{Relayed, Replica, RouterLinks};
 pub use waybill_shard::{Activity, HotDocument, Job, Prefetch, PrefetchId, Requester, ShardConfig, ShardStatus};
-use waybill_shard::{Definitions, Shard, count_prepared};
+use waybill_shard::{Successor, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
 use crate::departure::Reason;
@@ -42,8 +42,8 @@ pub struct Node<S, F: LogFiles, M> {
     shard_config: ShardConfig,
     replica: Replica<S, F, M>,
     primary: Option<Primary>,
-    /// Elected, and not yet ready to serve: the term, and when its next turn is due.
-    starting: Option<(Term, Instant, Definitions)>,
+    /// Elected, and not yet ready to serve.
+    starting: Option<Successor>,
     is_retiring: bool,
     /// Tunnels among them.
     links: BTreeSet<LinkId>,
@@ -188,6 +188,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     }
 
     pub fn handle_prefetched(&mut self, now: Now, id: PrefetchId) {
+        self.starting.iter_mut().for_each(|successor| successor.handle_prefetched(id));
         self.drop_deposed_primary();
         self.with_primary(|primary, replica| primary.shard.handle_prefetched(replica.store(), now, id));
     }
@@ -257,7 +258,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         if let Some(job) = self.replica.poll_job() {
             return Some(Effect::WriteLog(job));
         }
-        if let Some(prefetch) = self.primary.as_mut().and_then(|primary| primary.shard.poll_prefetch()) {
+        let prefetch = self.primary.as_mut().and_then(|primary| primary.shard.poll_prefetch());
+        if let Some(prefetch) = prefetch.or_else(|| self.starting.as_mut()?.poll_prefetch()) {
             return Some(Effect::Prefetch(prefetch));
         }
         loop {
@@ -295,7 +297,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
 
     /// When `flush` is next due if no input comes. It may be now, when a long job is being done in slices.
     pub fn poll_timeout(&self) -> Instant {
-        let starting = self.starting.iter().map(|&(_, due, _)| due);
+        let starting = self.starting.iter().filter_map(Successor::poll_timeout);
         self.primary
             .iter()
             .filter_map(Primary::poll_timeout)
@@ -350,13 +352,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         if self.primary.is_some() || !self.replica.is_primary() {
             return Ok(());
         }
-        let mut definitions = starting.filter(|it| it.0 == term).map(|it| it.2).unwrap_or_default();
-        definitions.read_more(self.replica.store())?;
-        if definitions.are_complete() {
-            let shard = Shard::open_with(definitions, self.store(), self.shard_config.clone(), self.group, term, now)?;
-            self.primary = Some(Primary::new(term, shard));
-        } else {
-            self.starting = Some((term, now.instant, definitions));
+        let begin = || Successor::new(self.shard_config.clone(), self.group, term, now.instant);
+        let mut successor = starting.filter(|successor| successor.term() == term).unwrap_or_else(begin);
+        match successor.take_turn(self.replica.store(), now)? {
+            Some(shard) => self.primary = Some(Primary::new(term, shard)),
+            None => self.starting = Some(successor),
         }
         Ok(())
     }

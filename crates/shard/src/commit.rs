@@ -12,21 +12,23 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
-use crate::edit::ROW_OVERHEAD_BYTES;
-use crate::effort::TRANSACTION_BYTES_PER_ROW;
+use crate::burden::rows_to_stage;
+use crate::edit::SealedEdit;
+use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW};
 use crate::halt::{Result, fail};
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
-use crate::sealed::Unsealed;
+use crate::sealed::{Ending, PreparedWrite, Sealed, Staged, collections_of};
 use crate::sessions::{Fate, committed_namesakes};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
 const SESSIONS_COMPARED_PER_ROW: usize = 256;
 const FENCED: &str = "its status was asked for, it was settled without its router, or its session has moved on";
+const TOO_MUCH_PREPARED: &str = "it holds as many prepared writes as a new primary could take over in time";
 
 fn refused(reason: &str) -> Vote {
     Vote::Refused { reason: reason.to_owned() }
@@ -50,11 +52,14 @@ impl Shard {
             None => {}
         }
         self.release_provisional(attempt);
+        self.await_room(seal)?;
         let grounds = match self.await_followed(store, attempt)? {
             true => self.grounds_to_refuse(store, seal)?,
             false => Some("it incremented a document behind a transaction whose outcome is overdue"),
         };
-        if let Some(reason) = grounds {
+        let rows = self.weights(seal).sum();
+        let (is_prepared, is_crowded_out) = (self.must_prepare(seal, rows), self.lacks_room(seal, rows));
+        if let Some(reason) = grounds.or(is_crowded_out.then_some(TOO_MUCH_PREPARED)) {
             self.abort_open(attempt, reason);
             return Ok(self.refuse(store, id, reason)?);
         }
@@ -63,27 +68,29 @@ impl Shard {
         self.effort += writes.bytes / TRANSACTION_BYTES_PER_ROW;
         let pins = pinned(seal).into_iter().filter(|_| Rule::PinReads.holds()).map(LockKey::Document);
         locks.extend(pins.filter(|lock| self.locks.acquire(lock.clone(), Mode::Pin, attempt)));
-        let edits = writes.edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
+        let edits: Vec<_> = writes.edits.into_values().map(|edit| edit.seal(self.config.deltas_max)).collect();
         if let Some(Receipt { id, statement, .. }) = seal.receipt {
             self.locks.acquire(LockKey::Receipt(id, statement), Mode::Exclusive, attempt);
             locks.push(LockKey::Receipt(id, statement));
         }
-        let contents = Unsealed { id, attempt, edits, shares: writes.shares, receipt: seal.receipt.clone(), locks };
+        let receipt = seal.receipt.clone();
         self.timeline.observe(seal.snapshot);
         if Rule::SealAbovePosting.holds() {
             self.timeline.observe(seal.posted_at);
         }
         let time = self.tick();
         self.overlay.count_operation();
-        // An increment must wait its turn, and only a prepared transaction can.
-        if seal.groups == [self.group] && contents.shares.is_empty() {
-            self.carry_out(store, contents, time, Secrecy::UntilCommitted)?;
+        if !is_prepared {
+            let collections = collections_of(edits.iter().map(|edit| &edit.stored.key));
+            edits.into_iter().for_each(|edit| self.stage_committed(edit, time, Secrecy::UntilCommitted));
+            self.end_committed(store, Ending { id, attempt, collections, receipt, locks }, time)?;
             return Ok(Vote::Committed { time: Some(time) });
         }
-        let ballot = Ballot { id, attempt, groups: seal.groups.clone() };
-        let documents = contents.locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
+        let (ballot, now) = (Ballot { id, attempt, groups: seal.groups.clone() }, self.now.instant);
+        let documents = locks.iter().filter(|lock| matches!(lock, LockKey::Document(_)));
         documents.for_each(|lock| self.locks.note_prepared(lock));
-        self.prepare(ballot.clone(), time, contents);
+        let sealed = Sealed::new(ballot.clone(), time, now, now + self.config.decision_overdue);
+        self.prepare(Sealed { rows, shares: writes.shares, receipt, locks, ..sealed }, edits);
         Ok(Vote::Prepared { ballot, time })
     }
 
@@ -193,14 +200,19 @@ impl Shard {
         decision: Decision,
         progress: &mut Progress,
     ) -> Result<bool> {
-        let shares = match self.sealed.get(attempt) {
-            Some(sealed) if sealed.committed_at.is_none() => sealed.shares.clone(),
+        let (shares, begun_at, rows) = match self.sealed.get(attempt) {
+            Some(sealed) if sealed.committed_at.is_none() => {
+                (sealed.shares.clone(), sealed.staged.as_ref().map(|staged| staged.commit_time), sealed.rows)
+            }
             Some(_) => return Ok(true),
             None => {
                 self.abort_open(attempt, "another group refused it");
                 return Ok(false);
             }
         };
+        self.sealed.burden.note_progress(rows, self.now.instant);
+        // A commit that has begun is finished, whoever asks.
+        let decision = begun_at.map_or(decision, Decision::Commit);
         if decision == Decision::Superseded {
             let round = *progress.round.get_or_insert_with(|| self.outbox.request_round());
             if !self.outbox.is_confirmed(round) {
@@ -218,53 +230,74 @@ impl Shard {
             }
             self.acknowledged.note_decision(time);
             self.await_turn(attempt, &shares, time)?;
+            self.stage_prepared(store, attempt, time)?;
+        }
+        // Only an abort has any left.
+        while let Some(write) = self.sealed.take_write(attempt) {
+            if let PreparedWrite::Share(key) = write {
+                self.escrow.withdraw(&key, attempt);
+            }
         }
         let doubt_at = self.now.instant + self.config.decision_overdue;
-        let contents = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
-        let rows = contents.locks.len() + contents.edits.iter().map(|edit| edit.stored.entries.len()).sum::<usize>();
-        self.effort += rows * ROW_OVERHEAD_BYTES / TRANSACTION_BYTES_PER_ROW;
+        let ending = self.sealed.decide(&mut self.overlay, attempt, committed_at, doubt_at);
+        self.effort += 1 + ending.locks.len() / LOCKS_PER_ROW;
         self.overlay.count_operation();
         match committed_at {
-            Some(time) => self.carry_out(store, contents, time, Secrecy::Decided)?,
-            None => {
-                self.record_refusal(store, contents.id)?;
-                for key in &contents.shares {
-                    self.escrow.withdraw(key, attempt);
+            Some(time) => {
+                if begun_at.is_some() {
+                    self.note_late_commit(ending.id.session);
                 }
-                self.locks.release(contents.locks, attempt);
+                self.end_committed(store, ending, time)?;
+            }
+            None => {
+                self.record_refusal(store, ending.id)?;
+                self.locks.release(ending.locks, attempt);
             }
         }
         Ok(true)
     }
 
-    /// The locks go at once: whatever is written next follows these rows in the same log.
-    fn carry_out(
-        &mut self,
-        store: &dyn Store,
-        contents: Unsealed,
-        time: Timestamp,
-        secrecy: Secrecy,
-    ) -> Result<(), StoreError> {
-        let session = contents.id.session;
-        let written = contents.edits.iter().map(|edit| &edit.stored.key).chain(&contents.shares);
-        let names = written.map(|key| self.collections.names_held(key.collection(), session));
-        let names = names.fold(NameFilter::default(), NameFilter::and);
-        for edit in contents.edits {
-            self.stage_edit(edit, time, secrecy);
-        }
-        for key in contents.shares {
-            if let Some(edit) = self.redeem(store, key, contents.attempt, time)? {
-                self.stage_edit(edit, time, secrecy);
+    /// Takes one turn at the writes of a prepared transaction that has committed, and asks for another if any are left.
+    fn stage_prepared(&mut self, store: &dyn Store, attempt: Attempt, commit_time: Timestamp) -> Result<()> {
+        let effort_max = self.effort + self.config.rows_per_turn as usize;
+        while let Some(write) = self.sealed.take_write(attempt) {
+            let edit = match write {
+                PreparedWrite::Edit(edit) => Some(edit),
+                PreparedWrite::Share(key) => {
+                    self.effort += ROWS_PER_STATEMENT;
+                    self.metered(|shard, _| shard.redeem(store, key, attempt, commit_time))?
+                }
+            };
+            let Some(edit) = edit else { continue };
+            let staged = Staged { commit_time, through: edit.stored.key.clone() };
+            self.stage_committed(edit, commit_time, Secrecy::Decided);
+            if self.effort >= effort_max && self.sealed.pause(&mut self.overlay, attempt, staged) {
+                self.counters.commits_paused += 1;
+                return Err(Wait::Until(self.now.instant).into());
             }
         }
-        self.sessions.commit(store, &mut self.overlay, contents.id, Vec::new(), names, time)?;
+        Ok(())
+    }
+
+    fn stage_committed(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
+        let bodies = [edit.before.body.as_ref(), edit.after.as_ref()];
+        self.effort += rows_to_stage(&self.collections, &edit.stored.key, bodies, &edit.stored.entries);
+        self.stage_edit(edit, time, secrecy);
+    }
+
+    /// The locks go at once: whatever is written next follows these rows in the same log.
+    fn end_committed(&mut self, store: &dyn Store, ending: Ending, time: Timestamp) -> Result<(), StoreError> {
+        let session = ending.id.session;
+        let names = ending.collections.iter().map(|&collection| self.collections.names_held(collection, session));
+        let names = names.fold(NameFilter::default(), NameFilter::and);
+        self.sessions.commit(store, &mut self.overlay, ending.id, Vec::new(), names, time)?;
         self.note_commit(session);
-        if let Some(Receipt { id, statement, result, collection }) = contents.receipt {
+        if let Some(Receipt { id, statement, result, collection }) = ending.receipt {
             self.note_receipt(collection.id, id.session);
             let names = self.collections.names_in(collection, id.session);
             self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], names, time)?;
         }
-        self.locks.release(contents.locks, contents.attempt);
+        self.locks.release(ending.locks, ending.attempt);
         self.counters.transactions_committed += 1;
         Ok(())
     }

@@ -42,6 +42,8 @@ pub(crate) struct EntryChange {
 pub(crate) struct StoredEdit {
     pub(crate) key: DocumentKey,
     pub(crate) row: VersionRow,
+    /// There is no document there now, so a successor has nothing to read.
+    pub(crate) is_insert: bool,
     pub(crate) entries: Vec<EntryChange>,
 }
 
@@ -74,7 +76,7 @@ impl Edit {
             }
             (_, Some(after)) => VersionRow::Whole(after.clone()),
         };
-        let stored = StoredEdit { key: self.key, row, entries: self.entries };
+        let stored = StoredEdit { key: self.key, row, is_insert: self.before.body.is_none(), entries: self.entries };
         SealedEdit { stored, before: self.before, after: self.after }
     }
 }
@@ -132,7 +134,7 @@ impl Shard {
 
     /// Makes an edit part of the group's state at `time`.
     pub(crate) fn stage_edit(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
-        let SealedEdit { stored: StoredEdit { key, row, entries }, before, after } = edit;
+        let SealedEdit { stored: StoredEdit { key, row, entries, .. }, before, after } = edit;
         // Dropping a collection or an index does not wait for prepared transactions, so their rows may have no home.
         if !self.collections.has_documents(key.collection()) {
             return;

@@ -21,8 +21,10 @@ pub(crate) const ROWS_PER_STATEMENT: usize = 8;
 pub(crate) const KEYS_PER_ROW: usize = 16;
 /// What one step of a move, or of a new primary's start, may ask of the query engine before it gives way.
 pub(crate) const STEP_WORK_MAX: usize = 20_000_000;
-/// Of a transaction's size, as it is sealed or decided.
+/// Of a transaction's size, as it is sealed.
 pub(crate) const TRANSACTION_BYTES_PER_ROW: usize = 1 << 10;
+/// As they are released.
+pub(crate) const LOCKS_PER_ROW: usize = 4;
 /// About a tenth of a second. After it, even work that others are waiting for gives way.
 const TURNS_WITHOUT_BREAK_MAX: usize = 16;
 const BYTES_PER_ROW: usize = 8 << 10;
@@ -82,7 +84,11 @@ impl Shard {
     }
 
     pub(crate) fn break_is_overdue(&self) -> bool {
-        self.effort > TURNS_WITHOUT_BREAK_MAX * self.config.rows_per_turn as usize
+        !self.fits_between_breaks(self.effort)
+    }
+
+    pub(crate) fn fits_between_breaks(&self, rows: usize) -> bool {
+        rows <= TURNS_WITHOUT_BREAK_MAX * self.config.rows_per_turn as usize
     }
 
     /// Lower goes first. Work that has had a turn already takes its place behind what has come since.

@@ -28,5 +28,6 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("receipts' key", keys::receipts(session, 6)),
         ("session's key", keys::session(session)),
         ("size's key", keys::size(collection)),
+        ("staged commit's key", keys::staged(time)),
     ]
 }

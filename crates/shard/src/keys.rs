@@ -19,6 +19,7 @@
 //!            n, collection, move, document            a document of that range that must be sent again
 //!            o, collection                            the documents held here but not owned; see `moves`
 //!            p, prepare time                          a prepared transaction, then its outcome
+//!            q, prepare time                          how far its commit has got, if that takes several turns
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
@@ -242,6 +243,10 @@ pub(crate) fn split_deletion(key: &[u8]) -> Option<(Timestamp, &[u8])> {
 
 pub(crate) fn sealed(prepare_time: Timestamp) -> Vec<u8> {
     [b"p".as_slice(), &prepare_time.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn staged(prepare_time: Timestamp) -> Vec<u8> {
+    [b"q".as_slice(), &prepare_time.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn session(session: SessionId) -> Vec<u8> {

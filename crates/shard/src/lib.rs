@@ -9,6 +9,7 @@
 
 mod acknowledged;
 mod activity;
+mod burden;
 mod cache;
 mod collections;
 mod commit;
@@ -67,6 +68,7 @@ mod shedding;
 mod sightings;
 mod statement;
 mod status;
+mod successor;
 mod timeline;
 mod trail;
 mod turns;
@@ -88,3 +90,4 @@ pub use salvage::{Salvage, SalvagedWrite};
 pub use sealed::count_prepared;
 pub use shard::Shard;
 pub use status::{ShardCounters, ShardStatus};
+pub use successor::Successor;

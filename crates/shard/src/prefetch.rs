@@ -8,7 +8,7 @@
 //! and so at once is one that misses what has already been fetched for it.
 //!
 //! Votes and decisions change state between their reads, so they always wait. They read only the documents and the
-//! session that their transaction has just used.
+//! session that their transaction has just used, or that `successor` has fetched.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -77,6 +77,10 @@ impl Prefetches {
     /// Returns the request that was parked for it.
     pub(crate) fn end(&mut self, id: PrefetchId) -> Option<Ticket> {
         (id.term == self.term).then(|| self.running.remove(&id.serial))??.1
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.running.is_empty()
     }
 
     /// Since when a crowd of them has been waiting. A few that are old may only be long scans.

@@ -53,6 +53,10 @@ impl ReadLocks {
         !self.lapsed.is_empty()
     }
 
+    pub(crate) fn documents(&self) -> impl Iterator<Item = &DocumentKey> {
+        self.held.iter().map(|lock| &lock.key)
+    }
+
     /// The lock is now an ordinary one. Returns whether it was a read's, and has saved a conflict.
     fn note_written(&mut self, key: &DocumentKey) -> bool {
         let place = self.held.iter().position(|lock| lock.key == *key);

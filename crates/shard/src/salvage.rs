@@ -10,7 +10,7 @@ use crate::documents::{DocumentScan, Version, load};
 use crate::halt::{damaged, decode_row};
 use crate::keys::{self, DocumentKey};
 use crate::overlay::{Overlay, View};
-use crate::sealed::prepared_in;
+use crate::sealed::{Staged, prepared_in};
 
 /// A store, and log entries that lead on from it or overlap it.
 pub struct Salvage<'a> {
@@ -138,13 +138,16 @@ impl<'a> Salvage<'a> {
                     document,
                 })
             };
-            for edit in prepare.edits {
+            // Those that were staged are versions now, and are shown as such.
+            let staged = Staged::load(view, time)?;
+            let is_left = |key: &DocumentKey| staged.as_ref().is_none_or(|staged| *key > staged.through);
+            for edit in prepare.edits.into_iter().filter(|edit| is_left(&edit.key)) {
                 let key = edit.key.clone();
                 let edit = load(view, &key, Timestamp::MAX).and_then(|before| edit.restore(before));
                 let deletes = edit.as_ref().is_ok_and(|edit| edit.after.is_none());
                 show(&key, deletes, edit.and_then(|edit| edit.after.or(edit.before.body).ok_or_else(|| gone(&key))))?;
             }
-            for (key, increment) in prepare.increments {
+            for (key, increment) in prepare.increments.into_iter().filter(|(key, _)| is_left(key)) {
                 let before = load(view, &key, Timestamp::MAX).and_then(|it| it.body.ok_or_else(|| gone(&key)));
                 show(&key, false, before.and_then(|before| increment.apply(&before).map_err(damaged)))?;
             }

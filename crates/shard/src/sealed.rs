@@ -2,7 +2,11 @@
 //!
 //! Invariant: once this group votes yes, every later primary holds that transaction's locks until its outcome is in
 //! the log. The vote waits for a majority to store the prepare record, any electable member has that record, and a new
-//! primary loads them all before it serves.
+//! primary loads them all before it serves; see `successor`.
+//!
+//! A large commit is staged a turn at a time, in the order of its documents' keys. Until its last turn it stays prepared and
+//! keeps every lock, so a reader of a document that is still to be written waits, as it would for another group. Each turn
+//! logs how far it got, with the versions that it wrote, so that a successor writes none of them twice.
 //!
 //! Nothing here aborts a prepared transaction on a timer: it may have been committed. Nor is an outcome dropped on
 //! one: another participant may still need the commit time.
@@ -11,23 +15,27 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use waybill_protocol::{Attempt, Ballot, CollectionId, Instant, Receipt, Rule, Timestamp, TransactionId};
 use waybill_storage::{Mutation, Rows, Scan, Store, StoreError, Table};
 
+use crate::burden::Burden;
 use crate::edit::{SealedEdit, StoredEdit};
 use crate::halt::decode_row;
 use crate::increment::Increment;
 use crate::keys::{self, DocumentKey};
 use crate::locks::{LockKey, Mode};
-use crate::overlay::Overlay;
+use crate::overlay::{Overlay, View};
 use crate::shard::Shard;
 use crate::upkeep::Marks;
 
 /// How many prepared transactions a store holds, on any member.
 pub fn count_prepared(store: &dyn Store) -> Result<usize, StoreError> {
-    let (mut rows, mut prepared) = (stored_rows(store)?, 0);
+    let (mut rows, mut prepared) = (rows_from(store, &first_key(&Marks::load(store)?)), 0);
     while rows.advance()? {
-        prepared += usize::from(matches!(decode_row::<Record>(rows.value())?.stage, Stage::Prepared(_)));
+        // Only the start of a `Record`, whose writes may run to megabytes.
+        let (_, _, stage): (Ballot, Timestamp, Stage<()>) = decode_row(rows.value())?;
+        prepared += usize::from(matches!(stage, Stage::Prepared(())));
     }
     Ok(prepared)
 }
@@ -38,60 +46,132 @@ pub(crate) fn prepared_in(row: &[u8]) -> Result<Option<(Ballot, Timestamp, Prepa
     Ok(Some((ballot, prepared_at, prepare)))
 }
 
-/// Rows are keyed by time and the scan starts at a logged mark, or it would wade through millions of deleted ones.
-fn stored_rows(store: &dyn Store) -> Result<Box<dyn Rows + '_>, StoreError> {
-    let start = keys::sealed(Marks::load(store)?.sealed_from);
-    Ok(store.scan(Scan {
-        table: Table::Records,
-        start: &start,
-        end: keys::SEALED_END,
-        reverse: false,
-        one_document: false,
-    }))
+/// Rows are keyed by time and a scan starts at a logged mark, or it would wade through millions of deleted ones.
+pub(crate) fn first_key(marks: &Marks) -> Vec<u8> {
+    keys::sealed(marks.sealed_from)
+}
+
+pub(crate) fn rows_from<'a>(store: &'a dyn Store, start: &[u8]) -> Box<dyn Rows + 'a> {
+    store.scan(Scan { table: Table::Records, start, end: keys::SEALED_END, reverse: false, one_document: false })
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record {
-    ballot: Ballot,
-    prepared_at: Timestamp,
-    stage: Stage,
+pub(crate) struct Record {
+    pub(crate) ballot: Ballot,
+    pub(crate) prepared_at: Timestamp,
+    pub(crate) stage: Stage<Prepare>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Stage {
-    Prepared(Prepare),
+pub(crate) enum Stage<P> {
+    Prepared(P),
     Committed(Timestamp),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepare {
+    /// Its weight; see `burden`.
+    pub(crate) rows: usize,
     pub(crate) edits: Vec<StoredEdit>,
     pub(crate) increments: Vec<(DocumentKey, Increment)>,
     /// Documents that it holds without changing them.
-    pins: Vec<DocumentKey>,
-    receipt: Option<Receipt>,
+    pub(crate) pins: Vec<DocumentKey>,
+    pub(crate) receipt: Option<Receipt>,
+}
+
+/// How far a commit that takes several turns has got.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Staged {
+    pub(crate) commit_time: Timestamp,
+    /// Its writes of this document, and of those before it, are versions now.
+    pub(crate) through: DocumentKey,
+}
+
+impl Staged {
+    pub(crate) fn load(view: View<'_>, prepared_at: Timestamp) -> Result<Option<Self>, StoreError> {
+        view.record(&keys::staged(prepared_at))
+    }
 }
 
 pub(crate) struct Sealed {
     pub(crate) ballot: Ballot,
     pub(crate) prepared_at: Timestamp,
+    /// Present once all of it has been written.
     pub(crate) committed_at: Option<Timestamp>,
     /// When this primary prepared or inherited it.
     pub(crate) held_since: Instant,
     /// When it is next reported as in doubt.
     pub(crate) doubt_at: Instant,
     pub(crate) doubted: bool,
+    /// Its weight while it is prepared.
+    pub(crate) rows: usize,
+    /// The documents that it has still to edit or increment, last first.
+    pub(crate) unwritten: Vec<DocumentKey>,
+    /// Those of them that it increments, in order.
     pub(crate) shares: Vec<DocumentKey>,
+    /// All that it writes to.
+    pub(crate) collections: CollectionIds,
+    pub(crate) staged: Option<Staged>,
     pub(crate) locks: Vec<LockKey>,
     pub(crate) receipt: Option<Receipt>,
 }
 
-/// What a prepared transaction leaves to be done once it is decided.
-pub(crate) struct Unsealed {
+pub(crate) type CollectionIds = SmallVec<[CollectionId; 4]>;
+
+/// Each once, if the keys are in order.
+pub(crate) fn collections_of<'a>(keys: impl Iterator<Item = &'a DocumentKey>) -> CollectionIds {
+    let mut collections = CollectionIds::new();
+    for id in keys.map(DocumentKey::collection) {
+        if collections.last() != Some(&id) {
+            collections.push(id);
+        }
+    }
+    collections
+}
+
+impl Sealed {
+    pub(crate) fn new(ballot: Ballot, prepared_at: Timestamp, held_since: Instant, doubt_at: Instant) -> Self {
+        Self {
+            ballot,
+            prepared_at,
+            committed_at: None,
+            held_since,
+            doubt_at,
+            doubted: false,
+            rows: 0,
+            unwritten: Vec::new(),
+            shares: Vec::new(),
+            collections: CollectionIds::new(),
+            staged: None,
+            locks: Vec::new(),
+            receipt: None,
+        }
+    }
+
+    /// Takes all the documents that it edits or increments.
+    pub(crate) fn list_writes<'a>(&mut self, keys: impl Iterator<Item = &'a DocumentKey>) {
+        let mut keys: Vec<_> = keys.collect();
+        keys.sort();
+        self.collections = collections_of(keys.iter().copied());
+        self.unwritten = keys.into_iter().rev().filter(|key| !self.has_staged(key)).cloned().collect();
+    }
+
+    pub(crate) fn has_staged(&self, key: &DocumentKey) -> bool {
+        self.staged.as_ref().is_some_and(|staged| *key <= staged.through)
+    }
+}
+
+/// One write of a prepared transaction.
+pub(crate) enum PreparedWrite {
+    Edit(SealedEdit),
+    Share(DocumentKey),
+}
+
+/// What a transaction leaves to be done once its writes have been staged or dropped.
+pub(crate) struct Ending {
     pub(crate) id: TransactionId,
     pub(crate) attempt: Attempt,
-    pub(crate) edits: Vec<SealedEdit>,
-    pub(crate) shares: Vec<DocumentKey>,
+    pub(crate) collections: CollectionIds,
     pub(crate) receipt: Option<Receipt>,
     pub(crate) locks: Vec<LockKey>,
 }
@@ -100,11 +180,12 @@ pub(crate) struct Unsealed {
 pub(crate) struct SealedTransactions {
     by_attempt: FxHashMap<Attempt, Sealed>,
     by_id: FxHashMap<TransactionId, Attempt>,
-    /// The writes of those that are prepared, each with its prepare time.
+    /// The edits of those that are prepared, until they are staged, each with its prepare time.
     edits: BTreeMap<DocumentKey, (SealedEdit, Timestamp)>,
     /// The retryable statements that prepared transactions are carrying out.
-    receipts: std::collections::BTreeSet<(TransactionId, u32)>,
+    receipts: BTreeSet<(TransactionId, u32)>,
     prepared: usize,
+    pub(crate) burden: Burden,
     newest: Timestamp,
 }
 
@@ -171,51 +252,82 @@ impl SealedTransactions {
         Some(LockKey::Receipt(receipt.id, receipt.statement))
     }
 
-    fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed, now: Instant, doubt_at: Instant) {
-        let Unsealed { edits, shares, receipt, locks, .. } = contents;
-        self.edits.extend(edits.into_iter().map(|edit| (edit.stored.key.clone(), (edit, prepared_at))));
-        self.receipts.extend(receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
-        self.prepared += 1;
-        self.insert(Sealed {
-            ballot,
-            prepared_at,
-            committed_at: None,
-            held_since: now,
-            doubt_at,
-            doubted: false,
-            shares,
-            locks,
-            receipt,
-        });
-    }
-
-    fn insert(&mut self, sealed: Sealed) {
+    /// Its edits are added afterwards.
+    pub(crate) fn insert(&mut self, sealed: Sealed) {
+        if sealed.committed_at.is_none() {
+            self.receipts.extend(sealed.receipt.iter().map(|receipt| (receipt.id, receipt.statement)));
+            self.prepared += 1;
+            self.burden.add(sealed.rows, sealed.held_since);
+        }
         self.newest = self.newest.max(sealed.prepared_at);
         self.by_id.insert(sealed.ballot.id, sealed.ballot.attempt);
         self.by_attempt.insert(sealed.ballot.attempt, sealed);
     }
 
-    /// Replaces a prepare record with its outcome, or on an abort with nothing.
+    fn held(&mut self, attempt: Attempt) -> &mut Sealed {
+        self.by_attempt.get_mut(&attempt).expect("the caller found it prepared")
+    }
+
+    pub(crate) fn add_edit(&mut self, attempt: Attempt, edit: SealedEdit) {
+        let prepared_at = self.held(attempt).prepared_at;
+        self.edits.insert(edit.stored.key.clone(), (edit, prepared_at));
+    }
+
+    pub(crate) fn add_share(&mut self, attempt: Attempt, key: DocumentKey) {
+        let shares = &mut self.held(attempt).shares;
+        shares.insert(shares.partition_point(|other| *other < key), key);
+    }
+
+    pub(crate) fn add_lock(&mut self, attempt: Attempt, lock: LockKey) {
+        self.held(attempt).locks.push(lock);
+    }
+
+    /// Takes the first write that is left, for the caller to stage or drop.
+    pub(crate) fn take_write(&mut self, attempt: Attempt) -> Option<PreparedWrite> {
+        loop {
+            let sealed = self.held(attempt);
+            let key = sealed.unwritten.pop()?;
+            if sealed.shares.first() == Some(&key) {
+                return Some(PreparedWrite::Share(sealed.shares.remove(0)));
+            }
+            // A successor has none for a collection whose documents are gone.
+            if let Some((edit, _)) = self.edits.remove(&key) {
+                return Some(PreparedWrite::Edit(edit));
+            }
+        }
+    }
+
+    /// Ends one turn of a commit, unless it has nothing left to write. Returns whether it did.
+    pub(crate) fn pause(&mut self, overlay: &mut Overlay, attempt: Attempt, staged: Staged) -> bool {
+        let sealed = self.held(attempt);
+        let has_more = !sealed.unwritten.is_empty();
+        if has_more {
+            overlay.log_record(&keys::staged(sealed.prepared_at), sealed.staged.insert(staged));
+        }
+        has_more
+    }
+
+    /// Replaces a prepare record with its outcome, or on an abort with nothing. Its writes must all have been taken.
     pub(crate) fn decide(
         &mut self,
         overlay: &mut Overlay,
         attempt: Attempt,
         committed_at: Option<Timestamp>,
         doubt_at: Instant,
-    ) -> Unsealed {
+    ) -> Ending {
         let sealed = self.by_attempt.get_mut(&attempt).expect("the caller found it prepared");
+        assert!(sealed.unwritten.is_empty(), "{attempt:?} was ended with writes left");
+        (sealed.unwritten, sealed.shares) = Default::default();
         let (locks, receipt) = (std::mem::take(&mut sealed.locks), sealed.receipt.take());
-        let shares = std::mem::take(&mut sealed.shares);
-        let edits = locks.iter().filter_map(|lock| match lock {
-            LockKey::Document(key) => self.edits.remove(key).map(|(edit, _)| edit),
-            _ => None,
-        });
-        let edits = edits.collect();
+        let (id, collections) = (sealed.ballot.id, std::mem::take(&mut sealed.collections));
         if let Some(receipt) = &receipt {
             self.receipts.remove(&(receipt.id, receipt.statement));
         }
+        if sealed.staged.take().is_some() {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::staged(sealed.prepared_at) });
+        }
         self.prepared -= 1;
-        let id = sealed.ballot.id;
+        self.burden.remove(sealed.rows);
         match committed_at.filter(|_| Rule::KeepOutcome.holds()) {
             Some(time) => {
                 (sealed.committed_at, sealed.doubt_at) = (Some(time), doubt_at);
@@ -226,7 +338,7 @@ impl SealedTransactions {
             }
             None => self.remove(overlay, attempt),
         }
-        Unsealed { id, attempt, edits, shares, receipt, locks }
+        Ending { id, attempt, collections, receipt, locks }
     }
 
     pub(crate) fn forget(&mut self, overlay: &mut Overlay, attempt: Attempt) {
@@ -243,99 +355,31 @@ impl SealedTransactions {
 }
 
 impl Shard {
-    /// Logs the prepare record. The attempt holds `contents.locks`.
-    pub(crate) fn prepare(&mut self, ballot: Ballot, prepared_at: Timestamp, contents: Unsealed) {
-        let edits: Vec<_> = contents.edits.iter().map(|edit| edit.stored.clone()).collect();
-        let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, ballot.attempt, prepared_at));
-        let increments = contents.shares.iter().map(increment).collect();
-        let shares = BTreeSet::from_iter(&contents.shares);
-        let unchanged =
-            |key: &DocumentKey| edits.binary_search_by(|edit| edit.key.cmp(key)).is_err() && !shares.contains(key);
-        let pins = contents.locks.iter().filter_map(|lock| match lock {
-            LockKey::Document(key) if unchanged(key) => Some(key.clone()),
+    /// Logs the prepare record. `sealed` has its weight, its shares, its receipt, and the locks that the attempt holds.
+    pub(crate) fn prepare(&mut self, mut sealed: Sealed, edits: Vec<SealedEdit>) {
+        let (attempt, prepared_at) = (sealed.ballot.attempt, sealed.prepared_at);
+        let mut shares = std::mem::take(&mut sealed.shares);
+        shares.sort();
+        sealed.list_writes(edits.iter().map(|edit| &edit.stored.key).chain(&shares));
+        let increment = |key: &DocumentKey| (key.clone(), self.escrow.prepare(key, attempt, prepared_at));
+        let pins = sealed.locks.iter().filter_map(|lock| match lock {
+            LockKey::Document(key) if sealed.unwritten.binary_search_by(|it| key.cmp(it)).is_err() => Some(key.clone()),
             _ => None,
         });
-        let prepare = Prepare { pins: pins.collect(), edits, increments, receipt: contents.receipt.clone() };
-        let record = Record { ballot, prepared_at, stage: Stage::Prepared(prepare) };
+        let prepare = Prepare {
+            rows: sealed.rows,
+            edits: edits.iter().map(|edit| edit.stored.clone()).collect(),
+            increments: shares.iter().map(increment).collect(),
+            pins: pins.collect(),
+            receipt: sealed.receipt.clone(),
+        };
+        let record = Record { ballot: sealed.ballot.clone(), prepared_at, stage: Stage::Prepared(prepare) };
         self.overlay.log_record(&keys::sealed(prepared_at), &record);
-        self.hold(record.ballot, prepared_at, contents, self.now.instant + self.config.decision_overdue);
-    }
-
-    fn hold(&mut self, ballot: Ballot, prepared_at: Timestamp, mut contents: Unsealed, doubt_at: Instant) {
-        if !contents.shares.is_empty() {
-            self.locks.acquire(LockKey::Turn(ballot.attempt), Mode::Exclusive, ballot.attempt);
-            contents.locks.push(LockKey::Turn(ballot.attempt));
+        if !shares.is_empty() {
+            self.locks.acquire(LockKey::Turn(attempt), Mode::Exclusive, attempt);
+            sealed.locks.push(LockKey::Turn(attempt));
         }
-        self.sealed.hold(ballot, prepared_at, contents, self.now.instant, doubt_at);
-    }
-
-    /// Takes over the locks, votes and outcomes of earlier primaries. All are in doubt at once: their routers may have
-    /// died too.
-    pub(crate) fn inherit(&mut self, store: &dyn Store) -> Result<(), StoreError> {
-        let (mut rows, doubt_at) = (stored_rows(store)?, self.now.instant);
-        while rows.advance()? {
-            let Record { ballot, prepared_at, stage } = decode_row(rows.value())?;
-            if self.sealed.get(ballot.attempt).is_some() {
-                return Err(crate::halt::damaged("two prepare records of one attempt"));
-            }
-            match stage {
-                Stage::Committed(time) => {
-                    let (locks, receipt) = (Vec::new(), None);
-                    self.sealed.insert(Sealed {
-                        ballot,
-                        prepared_at,
-                        committed_at: Some(time),
-                        held_since: self.now.instant,
-                        doubt_at,
-                        doubted: false,
-                        shares: Vec::new(),
-                        locks,
-                        receipt,
-                    });
-                }
-                Stage::Prepared(prepare) => {
-                    let contents = self.restore(store, &ballot, prepared_at, prepare)?;
-                    self.hold(ballot, prepared_at, contents, doubt_at);
-                    self.counters.inherited += 1;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn restore(
-        &mut self,
-        store: &dyn Store,
-        ballot: &Ballot,
-        prepared_at: Timestamp,
-        prepare: Prepare,
-    ) -> Result<Unsealed, StoreError> {
-        let (&Ballot { id, attempt, .. }, Prepare { mut edits, increments, pins, receipt }) = (ballot, prepare);
-        let mut contents = Unsealed { id, attempt, edits: Vec::new(), shares: Vec::new(), receipt, locks: Vec::new() };
-        let receipt_lock = contents.receipt.iter().map(|receipt| LockKey::Receipt(receipt.id, receipt.statement));
-        let mut locks: Vec<_> = receipt_lock.map(|lock| (lock, Mode::Exclusive)).collect();
-        edits.retain(|edit| self.collections.has_documents(edit.key.collection()));
-        for edit in edits {
-            locks.extend(LockKey::for_edit(&edit.key, &edit.entries).map(|lock| (lock, Mode::Exclusive)));
-            let before = self.documents.latest(self.overlay.view(store), &edit.key)?;
-            contents.edits.push(edit.restore(before)?);
-        }
-        for (key, increment) in increments {
-            let Some(body) = self.documents.latest(self.overlay.view(store), &key)?.body else { continue };
-            self.escrow.inherit(key.clone(), attempt, increment, prepared_at, body)?;
-            locks.push((LockKey::Document(key.clone()), Mode::Increment));
-            contents.shares.push(key);
-            self.counters.inherited_increments += 1;
-        }
-        locks.extend(pins.into_iter().map(|key| (LockKey::Document(key), Mode::Pin)));
-        for (lock, mode) in locks {
-            if !self.locks.admits(&lock, mode, attempt) {
-                return Err(crate::halt::damaged("two prepare records that hold one lock"));
-            }
-            if !Rule::InheritLocks.holds() || self.locks.acquire(lock.clone(), mode, attempt) {
-                contents.locks.push(lock);
-            }
-        }
-        Ok(contents)
+        self.sealed.insert(Sealed { shares, ..sealed });
+        edits.into_iter().for_each(|edit| self.sealed.add_edit(attempt, edit));
     }
 }

@@ -42,6 +42,7 @@ use crate::sealed::SealedTransactions;
 use crate::sessions::Sessions;
 use crate::sightings::Sightings;
 use crate::status::ShardCounters;
+use crate::successor::Successor;
 use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
@@ -145,7 +146,7 @@ pub(crate) struct Progress {
 }
 
 impl Shard {
-    /// `store` must hold every entry of earlier terms.
+    /// Takes all of a `Successor`'s turns at once, and waits for the disk.
     pub fn open(
         store: &dyn Store,
         config: ShardConfig,
@@ -153,11 +154,17 @@ impl Shard {
         term: Term,
         now: Now,
     ) -> Result<Self, StoreError> {
-        Self::open_with(Definitions::default(), store, config, group, term, now)
+        let mut successor = Successor::new(config, group, term, now.instant);
+        loop {
+            if let Some(shard) = successor.take_turn(store, now)? {
+                return Ok(shard);
+            }
+            successor.poll_prefetch().into_iter().for_each(|prefetch| successor.handle_prefetched(prefetch.id));
+        }
     }
 
-    /// As `open`, for a caller that has read the definitions in turns.
-    pub fn open_with(
+    /// It has inherited no transaction yet.
+    pub(crate) fn load(
         definitions: Definitions,
         store: &dyn Store,
         config: ShardConfig,
@@ -167,7 +174,7 @@ impl Shard {
     ) -> Result<Self, StoreError> {
         let collections = Collections::load(store, group, definitions)?;
         let timeline = Timeline::load(store, config.ceiling_lead, now)?;
-        let mut shard = Self {
+        Ok(Self {
             group,
             term,
             now,
@@ -219,9 +226,7 @@ impl Shard {
             linger_until: None,
             contended_entry: EntryNumber::NONE,
             config,
-        };
-        shard.inherit(store)?;
-        Ok(shard)
+        })
     }
 
     pub fn handle_message(

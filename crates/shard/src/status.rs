@@ -44,6 +44,8 @@ pub struct ShardCounters {
     pub inherited_increments: u64,
     /// Times that a decided increment waited for one that might commit before it.
     pub increments_out_of_turn: u64,
+    /// Times that a commit was left to go on in a later turn.
+    pub commits_paused: u64,
     /// Open transactions dropped with their router, or for their age.
     pub abandoned: u64,
     /// Requests that had to wait for the thread.

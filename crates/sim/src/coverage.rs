@@ -90,6 +90,7 @@ paths! {
     SharedIncrement,
     SharedInBatch,
     InheritedIncrement,
+    CommitPaused,
     IncrementOutOfTurn,
     TiedIncrements,
     Pinned,

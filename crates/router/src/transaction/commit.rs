@@ -86,8 +86,8 @@ impl Commit {
             self.park(HoldPoint::AfterFirstDecide).await;
         }
         report(tally.refusal.map_or(Outcome::Committed, Outcome::Aborted));
-        // A lone group's vote is its commit, unless an increment must wait its turn.
-        if self.groups.len() > 1 || self.transaction.shared {
+        // A lone group's vote is its commit, unless an increment must wait its turn or the transaction is large.
+        if self.groups.len() > 1 || self.transaction.shared || tally.is_prepared {
             worker.announce(attempt, &self.groups, tally.decision).await;
         }
     }
@@ -133,7 +133,8 @@ impl Commit {
         if Rule::AbortOnlyOnRefusal.holds() {
             return tally.await;
         }
-        let impatient = Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()) };
+        let impatient =
+            Tally { decision: Decision::Abort, refusal: Some("a vote was late".to_owned()), is_prepared: true };
         worker.until(worker.now().instant + UNSAFE_PATIENCE, tally).await.unwrap_or(Ok(impatient))
     }
 

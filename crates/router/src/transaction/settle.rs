@@ -17,6 +17,8 @@ pub(super) struct Tally {
     pub(super) decision: Decision,
     /// Present exactly when the decision is to abort.
     pub(super) refusal: Option<String>,
+    /// Some group is known to hold a prepare.
+    pub(super) is_prepared: bool,
 }
 
 impl Worker {
@@ -59,19 +61,19 @@ impl Worker {
         attempt: Attempt,
         mut votes: Calls<'w>,
     ) -> Result<Tally, Cause> {
-        let mut latest = Timestamp::ZERO;
+        let (mut latest, mut is_prepared) = (Timestamp::ZERO, false);
         let (mut superseded, mut missing) = (false, None);
         while let Some((group, answer)) = votes.next().await {
             let sealing = matches!(answer.request, Request::Seal(_));
             match vote_of(answer) {
-                Ok(Vote::Prepared { time, .. }) => latest = latest.max(time),
+                Ok(Vote::Prepared { time, .. }) => (latest, is_prepared) = (latest.max(time), true),
                 Ok(Vote::Committed { time: Some(time) }) => {
-                    return Ok(Tally { decision: Decision::Commit(time), refusal: None });
+                    return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
                 }
                 Ok(Vote::Committed { time: None }) => superseded = true,
                 Ok(Vote::Refused { reason }) => {
                     let refusal = Some(format!("group {} refused it: {reason}", GroupEntry::name_of(group)));
-                    return Ok(Tally { decision: Decision::Abort, refusal });
+                    return Ok(Tally { decision: Decision::Abort, refusal, is_prepared });
                 }
                 // An error is no vote: an earlier copy of the seal may have been taken.
                 Err(cause) if sealing && !is_outage(cause.code) => {
@@ -81,7 +83,7 @@ impl Worker {
             }
         }
         let decision = if superseded { Decision::Superseded } else { Decision::Commit(latest) };
-        missing.map_or(Ok(Tally { decision, refusal: None }), Err)
+        missing.map_or(Ok(Tally { decision, refusal: None, is_prepared }), Err)
     }
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.

@@ -94,6 +94,11 @@ impl Shard {
         self.moves.outbound.values_mut().for_each(|outbound| outbound.note_writer(session));
     }
 
+    /// As `note_commit`, if some of the edits were staged in earlier turns, so that any move may have sent them.
+    pub(crate) fn note_late_commit(&mut self, session: SessionId) {
+        self.note_adoption(session);
+    }
+
     /// A move that is ending does not wait for refusals, since they need never stop coming.
     pub(crate) fn note_refusal(&mut self, session: SessionId) {
         let now = self.now.instant;

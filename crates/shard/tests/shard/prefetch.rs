@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use bson::rawdoc;
 use waybill_protocol::*;
-use waybill_shard::{Prefetch, ShardConfig};
+use waybill_shard::{Prefetch, ShardConfig, Successor};
 use waybill_storage::{MemoryStore, Rows, Scan, Store, StoreError, Table};
 
 use crate::primary::*;
@@ -158,5 +158,34 @@ fn an_index_is_built_without_waiting_for_the_disk() {
     }
     primary.replicate();
     primary.answer(built).unwrap().unwrap();
+    assert_eq!((prefetched_rows, disk.reads.get()), (DOCUMENTS as usize, DOCUMENTS as usize));
+}
+
+#[test]
+fn a_successor_takes_over_prepared_writes_without_waiting_for_their_documents() {
+    let mut primary = cold_primary();
+    for id in 0..DOCUMENTS {
+        let mut transaction = primary.begin();
+        primary.write_in(&mut transaction, delete(rawdoc! { "_id": id }));
+        primary.seal(&transaction, &[GROUP, GroupId(1)]);
+    }
+    let disk = Disk { rows: primary.store.clone(), in_memory: RefCell::default(), reads: Cell::new(0) };
+    let (store, mut prefetched_rows) = (Reader { disk: &disk, may_wait: true }, 0);
+    let records = Scan { table: Table::Records, start: &[0], end: &[0xFF], reverse: false, one_document: false };
+    let mut records = store.scan(records);
+    while records.advance().unwrap() {}
+    disk.reads.set(0);
+
+    let mut successor = Successor::new(ShardConfig::default(), GROUP, Term(9), primary.now.instant);
+    while successor.take_turn(&store, primary.now).unwrap().is_none() {
+        if let Some(Prefetch { id, misses }) = successor.poll_prefetch() {
+            assert!(successor.poll_timeout().is_none());
+            let before = disk.reads.get();
+            misses.iter().for_each(|miss| miss.repeat(&store).unwrap());
+            prefetched_rows += disk.reads.get() - before;
+            successor.handle_prefetched(id);
+        }
+        assert!(successor.poll_timeout().is_some());
+    }
     assert_eq!((prefetched_rows, disk.reads.get()), (DOCUMENTS as usize, DOCUMENTS as usize));
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::trusted;
 use waybill_protocol::*;
-use waybill_shard::ShardConfig;
+use waybill_shard::{ShardConfig, Successor};
+use waybill_storage::{Scan, Store, Table};
 
 use crate::primary::*;
 
@@ -125,4 +126,187 @@ fn looking_through_prepared_writes_counts_towards_a_turn() {
         primary.send(Request::Read(read));
     }
     assert_eq!(primary.shard.status().counters.pages - pages_before, 1);
+}
+
+fn write_all(primary: &mut Primary, transaction: &mut Transaction, changes: impl Iterator<Item = Change>) {
+    for change in changes {
+        assert!(matches!(primary.write_in(transaction, change), StatementResult::Done { modified: true, .. }));
+    }
+}
+
+fn inserting(primary: &mut Primary, ids: std::ops::Range<i32>) -> Transaction {
+    let mut transaction = primary.begin();
+    write_all(primary, &mut transaction, ids.map(|id| Change::Insert(bytes(rawdoc! { "_id": id, "count": 1 }))));
+    transaction
+}
+
+fn rows(primary: &Primary, table: Table, start: &[u8], end: &[u8]) -> usize {
+    let mut rows = primary.store.scan(Scan { table, start, end, reverse: false, one_document: false });
+    std::iter::from_fn(|| rows.advance().unwrap().then_some(())).count()
+}
+
+fn versions(primary: &Primary) -> usize {
+    rows(primary, Table::Documents, &[0], &[1])
+}
+
+/// Stores all that has been staged, without giving the primary another turn.
+fn store_staged(primary: &mut Primary) {
+    primary.send(Request::Poll { id: TransactionId { session: SessionId([0xFF; 16]), number: 1 }, attempt: None });
+    primary.replicate();
+}
+
+/// The most versions that any one turn writes, as the decision is carried out.
+fn most_written_in_a_turn(primary: &mut Primary, decision: Request) -> usize {
+    let (mut written, mut most) = (versions(primary), 0);
+    let decision = primary.send(decision);
+    while primary.answer(decision).is_none() {
+        store_staged(primary);
+        let before = std::mem::replace(&mut written, versions(primary));
+        most = most.max(written - before);
+        primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
+    }
+    most
+}
+
+#[test]
+fn a_large_commit_is_written_a_turn_at_a_time() {
+    let mut primary = with_stock(0);
+    let transaction = inserting(&mut primary, 0..1000);
+    let decision = prepare(&mut primary, &transaction);
+    assert_eq!(most_written_in_a_turn(&mut primary, decision), TURN);
+    assert_eq!(versions(&primary), 1000);
+}
+
+#[test]
+fn a_commit_counts_the_work_of_finding_its_shard_keys() {
+    let mut primary = with_stock(0);
+    let key: bson::Document = (0..32).map(|field| (format!("key{field}"), 1.into())).collect();
+    primary.collection.id = CollectionId(8);
+    primary.collection.shard_key = Some(key.to_vec().unwrap().into());
+    primary.collection.ownership = Ownership { starts: vec![(Default::default(), GROUP)], ..Ownership::default() };
+    primary.install();
+    let mut transaction = primary.begin();
+    let inserts = (0..5).map(|id| Change::Insert(bytes(rawdoc! { "_id": id, "text": "x".repeat(20_000) })));
+    write_all(&mut primary, &mut transaction, inserts);
+    let decision = prepare(&mut primary, &transaction);
+    assert_eq!(most_written_in_a_turn(&mut primary, decision), 1);
+}
+
+#[test]
+fn a_large_transaction_in_one_group_is_prepared_so_that_it_can_take_turns_too() {
+    let mut primary = with_stock(0);
+    let small = inserting(&mut primary, 0..10);
+    assert!(matches!(primary.seal(&small, &[GROUP]), Vote::Committed { .. }));
+    let large = inserting(&mut primary, 10..2000);
+    assert!(matches!(primary.seal(&large, &[GROUP]), Vote::Prepared { .. }));
+}
+
+/// It shares 0..40, updates 40..140, deletes 140..240 and inserts 240..340. Whichever turn the primary is lost after,
+/// nobody sees a part of it, and the successor writes each of the rest once.
+#[test]
+fn a_commit_that_is_cut_short_by_a_failover_is_finished_exactly_once() {
+    for turns in 1.. {
+        let mut primary = with_stock(240);
+        let mut transaction = sharers(&mut primary, 1, 40)[0];
+        let deletes = (140..240).map(|id| delete(rawdoc! { "_id": id }));
+        let inserts = (240..340).map(|id| Change::Insert(bytes(rawdoc! { "_id": id, "count": 1 })));
+        write_all(&mut primary, &mut transaction, (40..140).map(add_one).chain(deletes).chain(inserts));
+        let (decision, versions_before) = (prepare(&mut primary, &transaction), versions(&primary));
+        primary.send(decision.clone());
+        (1..turns).for_each(|_| primary.shard.handle_timeout(&primary.store, primary.now).unwrap());
+        store_staged(&mut primary);
+        if primary.shard.status().prepared == 0 {
+            assert!(turns > 5, "it took only {turns} turns");
+            break;
+        }
+
+        primary.fail_over();
+        let all = primary.read_request(query(rawdoc! {}), FRESH, None);
+        let (find, overwrite) = (primary.send(Request::Read(all.clone())), primary.alone(delete(rawdoc! { "_id": 0 })));
+        let overwrite = primary.send(overwrite);
+        primary.pass(100);
+        assert!(primary.answer(find).is_none() && primary.answer(overwrite).is_none());
+        primary.tell(RouterMessage::Cancel { id: overwrite });
+        primary.call(decision).unwrap();
+
+        let counts: Vec<_> = primary.read(all).0.iter().map(count_of).collect();
+        assert_eq!(counts, [1; 240], "after {turns} turns");
+        let Ok(Reply::Footprint(footprint)) = primary.call(Request::Measure(primary.collection.id)) else { panic!() };
+        assert_eq!((footprint.tally.documents, versions(&primary) - versions_before), (240, 340));
+        assert_eq!((primary.shard.status().locks, rows(&primary, Table::Records, b"q", b"r")), (0, 0));
+    }
+}
+
+#[test]
+fn a_successor_takes_over_a_turns_worth_of_locks_at_a_time() {
+    let mut primary = with_stock(0);
+    for ids in (0..500).map(|id| id..id + 1).chain([500..1500, 1500..2000]) {
+        let transaction = inserting(&mut primary, ids);
+        prepare(&mut primary, &transaction);
+    }
+    let config = ShardConfig { rows_per_turn: TURN as u32, ..ShardConfig::default() };
+    let (mut successor, mut locks) = (Successor::new(config, GROUP, Term(2), primary.now.instant), 0);
+    let shard = loop {
+        let shard = successor.take_turn(&primary.store, primary.now).unwrap();
+        let held = shard.as_ref().map_or(successor.locks(), |shard| shard.status().locks);
+        assert!(held - locks <= TURN, "one turn went from {locks} locks to {held}");
+        match shard {
+            Some(shard) => break shard,
+            None => locks = held,
+        }
+    };
+    assert_eq!((shard.status().prepared, shard.status().locks), (502, 2000));
+}
+
+#[test]
+fn a_group_refuses_to_prepare_more_than_a_successor_could_take_over_and_large_ones_leave_room_for_the_rest() {
+    let mut primary = Primary::new(ShardConfig { prepared_rows_max: 200, ..ShardConfig::default() });
+    let is_refused = |primary: &mut Primary, ids, groups: &[GroupId]| {
+        let transaction = inserting(primary, ids);
+        let seal = primary.send(primary.seal_request(&transaction, groups, Vec::new()));
+        let answer = (0..6000).find_map(|_| (primary.pass(1), primary.answer(seal)).1);
+        matches!(vote(answer.unwrap()), Vote::Refused { .. })
+    };
+    let first = inserting(&mut primary, 0..300);
+    let decision = prepare(&mut primary, &first);
+    assert!(is_refused(&mut primary, 300..400, &TWO_GROUPS));
+    primary.fail_over();
+    assert!(is_refused(&mut primary, 300..400, &TWO_GROUPS));
+
+    let ordinary = (1000..1100).take_while(|&id| !is_refused(&mut primary, id..id + 1, &TWO_GROUPS)).count();
+    assert!((20..100).contains(&ordinary), "{ordinary} were prepared");
+    assert!(!is_refused(&mut primary, 2000..2001, &[GROUP]));
+    primary.call(decision).unwrap();
+    assert!(!is_refused(&mut primary, 300..400, &TWO_GROUPS));
+}
+
+#[test]
+fn a_vote_waits_for_room_while_those_that_fill_it_are_being_decided() {
+    let mut primary = Primary::new(ShardConfig { prepared_rows_max: 200, ..ShardConfig::default() });
+    let (first, second) = (inserting(&mut primary, 0..300), inserting(&mut primary, 300..600));
+    let decision = prepare(&mut primary, &first);
+    let seal = primary.send(primary.seal_request(&second, &TWO_GROUPS, Vec::new()));
+    primary.pass(1000);
+    assert!(primary.answer(seal).is_none());
+    primary.call(decision).unwrap();
+    assert!(matches!(vote(primary.await_answer(seal)), Vote::Prepared { .. }));
+}
+
+#[test]
+fn there_is_room_for_ten_thousand_transactions_that_each_change_four_documents() {
+    let mut primary = Primary::new(ShardConfig {
+        prepared_rows_max: ShardConfig::default().prepared_rows_max / 100,
+        ..ShardConfig::default()
+    });
+    let built = primary.add_index(rawdoc! { "key": { "count": 1 }, "name": "count" });
+    primary.call(built).unwrap();
+    for id in 0..400 {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "count": 0, "text": "x".repeat(1000) })));
+    }
+    // A hundredth of them, in a hundredth of the room.
+    for first in (0..400).step_by(4) {
+        let mut transaction = primary.begin();
+        write_all(&mut primary, &mut transaction, (first..first + 4).map(add_one));
+        prepare(&mut primary, &transaction);
+    }
 }
