@@ -10,6 +10,9 @@ the same entry as those versions. The transaction stays prepared, with every loc
 successor writes only the rest. A transaction in one group used to be written by its vote, with the same fault. One of more than 16 turns'
 work is now prepared and decided like any other.
 
+`shardCollection` checked the new key of every prepared write in one stretch too. If that is more than 16 turns' work, it now waits for their
+decisions (`listing_by_a_new_shard_key_waits_for_prepared_writes_that_are_too_many_to_check`).
+
 The vote itself is still one stretch. It only encodes what the statements worked out, and took 180 ms for 100,000 inserts on a busy machine.
 
 **Tests.** `a_large_commit_is_written_a_turn_at_a_time`, `a_commit_counts_the_work_of_finding_its_shard_keys`,

@@ -570,7 +570,7 @@ impl Shard {
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),
-            Request::Transfer(transfer) => self.transfer(store, transfer)?,
+            Request::Transfer(transfer) => self.transfer(store, transfer, progress)?,
             Request::AwaitIndex { collection, index } => {
                 self.await_index(*collection, *index)?;
                 (Reply::Done, self.gate_on_all())

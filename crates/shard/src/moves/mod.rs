@@ -34,7 +34,7 @@ use crate::halt::Result;
 use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
-use crate::shard::Shard;
+use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
 /// Beside live traffic, whatever request arrives during a step has to wait for it.
@@ -91,7 +91,12 @@ fn moves_of(collection: CollectionId) -> std::ops::RangeInclusive<(CollectionId,
 }
 
 impl Shard {
-    pub(crate) fn transfer(&mut self, store: &dyn Store, transfer: &Transfer) -> Result<(Reply, Gate)> {
+    pub(crate) fn transfer(
+        &mut self,
+        store: &dyn Store,
+        transfer: &Transfer,
+        progress: &mut Progress,
+    ) -> Result<(Reply, Gate)> {
         let answer = match transfer {
             Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
             Transfer::Receive { leg, keys } => Transferred::Ready(self.receive(*leg, keys)?),
@@ -115,7 +120,11 @@ impl Shard {
                 return Ok((Reply::Transferred(samples), self.gate_on_seen()));
             }
             Transfer::ListByKey { collection, last_took, resume } => {
-                self.list_by_key(store, *collection, self.rows_per_step(false, *last_took), resume.as_ref())?
+                let (rows, arrived) = (
+                    self.rows_per_step(false, *last_took),
+                    *progress.arrival_time.get_or_insert(self.timeline.clock()),
+                );
+                self.list_by_key(store, *collection, rows, resume.as_ref(), arrived)?
             }
             Transfer::Usage => Transferred::Usage(self.usage()),
             Transfer::Close { await_readers } => Transferred::Ready(self.close(*await_readers)),

@@ -1,6 +1,7 @@
 //! Sampling a range's shard keys to find where to cut it, and listing a collection by the key that it is about to have.
 
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
@@ -9,10 +10,13 @@ use waybill_protocol::{CollectionId, CollectionRef, KeySpan, Sample, Timestamp, 
 use waybill_storage::Store;
 
 use super::walk::{Limits, Walk, relist};
+use crate::burden::rows_to_stage;
 use crate::halt::Result;
 use crate::shard::Shard;
+use crate::waiting::Wait;
 
 const PAGE_BYTES_MAX: usize = 4 << 20;
+const PREPARED_PAUSE: Duration = Duration::from_millis(500);
 
 impl Shard {
     /// Each sample stands for as many documents as were passed over for it, so the weights are right on average.
@@ -51,11 +55,19 @@ impl Shard {
         collection: CollectionRef,
         rows: usize,
         resume: Option<&Bytes>,
+        arrived: Timestamp,
     ) -> Result<Transferred> {
         let held = self.collections.routed(&self.overlay, collection)?;
         let Some(key) = held.required_key() else { return Ok(Transferred::Listed { busy: false, resume: None }) };
-        // A transaction that was prepared before the key was announced may still commit.
-        for (edit, _) in self.sealed.edits_in(collection.id).filter(|_| resume.is_none()) {
+        // A transaction that was prepared before the key was announced may still commit. If such writes are too many to
+        // check without a break, it waits until they are documents, which it can list in turns.
+        let prepared = resume.is_none().then(|| self.sealed.edits_in(collection.id)).into_iter().flatten();
+        let effort_before = self.effort;
+        for (edit, _) in prepared.filter(|&(_, prepared_at)| prepared_at <= arrived) {
+            self.effort += rows_to_stage(&self.collections, &edit.stored.key, [None, edit.after.as_ref()], &[]);
+            if !self.fits_between_breaks(self.effort - effort_before) {
+                return Err(Wait::Until(self.now.instant + PREPARED_PAUSE).into());
+            }
             edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;
         }
         let walk = Walk::over_all(collection.id).resumed_at(resume.unwrap_or(&Bytes::new()));

@@ -310,3 +310,19 @@ fn there_is_room_for_ten_thousand_transactions_that_each_change_four_documents()
         prepare(&mut primary, &transaction);
     }
 }
+
+#[test]
+fn listing_by_a_new_shard_key_waits_for_prepared_writes_that_are_too_many_to_check() {
+    let mut primary = with_stock(0);
+    let transaction = inserting(&mut primary, 0..2000);
+    let decision = prepare(&mut primary, &transaction);
+    primary.collection.coming_shard_key = Some(bytes(rawdoc! { "count": 1 }));
+    primary.collection.version += 1;
+    primary.install();
+    let (collection, last_took) = (primary.collection.reference(), Duration::ZERO);
+    let listing = primary.send(Request::Transfer(Transfer::ListByKey { collection, last_took, resume: None }.into()));
+    primary.pass(100);
+    assert!(primary.answer(listing).is_none());
+    primary.call(decision).unwrap();
+    primary.await_answer(listing).unwrap();
+}
