@@ -53,7 +53,7 @@ At that size it saves no CPU that we could measure. It is for [the full peak](wi
 update, still take the latest time: there is nobody to agree with, and a write wants the newest documents.
 
 **Checks.** `FreshAboveCommitted`, `FreshAboveDecided`, `ProlongOnlyUnchanged` and `KeptPagesHeedStaged` have switches, and the simulator catches each
-within its first thousand seeds. It rests on one thing that a later change could break: no client hears of a write before its primary knows it to be majority-committed.
+within its first thousand seeds, but for `FreshAboveDecided`: seeds meet that too rarely, so the script `fresh_after_decision` stages it. It rests on one thing that a later change could break: no client hears of a write before its primary knows it to be majority-committed.
 
 **What they missed.** Giving changes a time let a kept page ignore an entry that was committed beneath its own, and so a later write.
 [An independent check](independent-check.md#a-second-check-of-the-work-for-the-full-peak) found that.

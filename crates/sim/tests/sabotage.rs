@@ -29,6 +29,7 @@ fn catch(rule: Rule) -> Option<String> {
         Rule::AbortForNewGeneration | Rule::ReadyFromFill => "new_generation",
         Rule::RetireBeforeRemoval => "retiring_generation",
         Rule::InheritLocks => "inherited_prepare",
+        Rule::FreshAboveDecided => "fresh_after_decision",
         Rule::RestartGate => "restart_gate",
         Rule::SpareShares
         | Rule::EscrowGuards

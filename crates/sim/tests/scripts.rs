@@ -18,6 +18,7 @@ scripts!(
     new_generation,
     retiring_generation,
     inherited_prepare,
+    fresh_after_decision,
     dead_coordinator,
     resync,
     restart_gate,
