@@ -152,6 +152,9 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
     world.finish(&[auditor], seconds(120), "the audit")?;
     operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
     world.settle()?;
+    // A plain write that its client gave up on may still have been on its way during the first read.
+    let reader = cast.spawn(&mut world, patient, Client::read_final_state);
+    world.finish(&[reader], seconds(120), "the read at rest")?;
 
     (0..world.nodes.len()).for_each(|node| world.tally_node(node));
     let (record, mut coverage) = (cast.record.borrow(), world.ledger.borrow().coverage.clone());
