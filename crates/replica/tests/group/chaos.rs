@@ -43,7 +43,7 @@ pub(crate) fn loses_writes(run: fn(u64)) -> bool {
     (0..200).any(|seed| std::panic::catch_unwind(|| run(seed)).is_err_and(is_loss))
 }
 
-fn run(seed: u64) {
+pub(crate) fn busy_group(seed: u64) -> Group {
     let mut group = Group::new(seed, |config| {
         if seed.is_multiple_of(2) {
             crate::resync::tiny(config);
@@ -51,6 +51,11 @@ fn run(seed: u64) {
     });
     group.noise = [0.0, 0.01, 0.1][seed as usize % 3];
     group.write_every_ms = Some(group.random.random_range(2..30));
+    group
+}
+
+fn run(seed: u64) {
+    let mut group = busy_group(seed);
     let mut copies: [Image; 3] = Default::default();
     // The member whose disk was last lost, until it has caught up.
     let mut lost = None;

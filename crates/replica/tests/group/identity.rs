@@ -7,7 +7,7 @@ use waybill_protocol::{GroupId, Instant, MemberId, Rule};
 use waybill_replica::{Replica, ReplicaConfig, State};
 use waybill_storage::ReplicaStore;
 
-use crate::chaos::{for_each_seed, repair};
+use crate::chaos::{busy_group, for_each_seed, repair};
 use crate::disk::{Disk, Image};
 use crate::gate::waits_for;
 use crate::harness::{ALL, Group};
@@ -258,13 +258,7 @@ fn if_the_clock_went_back_between_the_two_the_member_that_missed_the_second_is_k
 /// One member's name is taken again and again, by empty disks, copies and strangers, while the machines before them
 /// pause, crash and return.
 fn run(seed: u64) {
-    let mut group = Group::new(seed, |config| {
-        if seed.is_multiple_of(2) {
-            crate::resync::tiny(config);
-        }
-    });
-    group.noise = [0.0, 0.01, 0.1][seed as usize % 3];
-    group.write_every_ms = Some(group.random.random_range(2..30));
+    let mut group = busy_group(seed);
     let seat = group.random.random_range(0..3);
     let (foreign, mut copy) = (foreign_image(seed, GroupId(0), seat), Image::default());
     let is_foreign = |group: &Group| group.members[seat].disk.0.borrow().store.2 == foreign.store.2;
