@@ -36,7 +36,10 @@ fn rotate() -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let new = File::options().create(true).append(true).open(&draft)?;
     new.set_permissions(old.permissions())?;
-    fs::rename(&path, path.with_added_extension("1"))?;
+    // With a second name, the file is never missing for a reader. Not every file system has those.
+    let older = path.with_added_extension("1");
+    let _ = fs::remove_file(&older);
+    fs::hard_link(&path, &older).or_else(|_| fs::rename(&path, &older))?;
     fs::rename(&draft, &path)?;
     if shares_stdout {
         rustix::stdio::dup2_stdout(&new)?;
