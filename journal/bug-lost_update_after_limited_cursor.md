@@ -12,8 +12,8 @@ snapshot without having to say so: `perform!` does it, and so does a command tha
 that is sent while a cursor is open fixes it too, and so does reading a view.
 
 **Test.** `a_write_between_a_limited_cursors_batches_loses_no_update` and `a_reply_of_any_other_kind_fixes_the_snapshot`,
-in `crates/router/tests/router/advances.rs`. Both fail without the fix. The simulator's `scenes` play this shape and the other five; 18 of their first 100
-seeds fail without the six fixes.
+in `crates/router/tests/router/advances.rs`. Both fail without the fix. The simulator's `scenes` play this shape and the other five. With any one of the six
+fixes switched off, from 4 to 152 of their first 200 seeds failed.
 
 **Cost.** Such a transaction now gets a write conflict where it might have gone on, as it would in MongoDB. If it had already shared
 a counter, it is aborted at its commit and its rerun shares none. Not measured.

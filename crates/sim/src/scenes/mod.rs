@@ -6,6 +6,7 @@
 //! must explain all that the transaction was told. There are no faults, since none is needed.
 
 mod model;
+mod plot;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -20,7 +21,8 @@ use crate::run::Report;
 use crate::violation::{Promise, Violation, ensure, violation};
 use crate::workload::place_sites;
 use crate::world::{Shape, World};
-use model::{Answer, ITEMS, Key, NOTES, NOTES_SITE, Replay, Row, SITES, State, Statement, filter_on, name_of, put};
+use model::{Answer, ITEMS, NOTES, NOTES_SITE, Replay, Row, SITES, State, Statement, filter_on, name_of, put};
+use plot::{Plots, Step, Write};
 
 /// These run this workload.
 pub const SCENE_SEEDS: std::ops::Range<u64> = 2_000_000_000..2_100_000_000;
@@ -29,25 +31,8 @@ const SCENES: usize = 100;
 /// A rival gives up when it meets the transaction's locks, which nobody else would free.
 const RIVAL_PATIENCE_MS: i32 = 60;
 
-#[derive(Clone, Copy, Debug)]
-enum Kind {
-    Get,
-    GetAny,
-    Cursor,
-    Set,
-    Touch,
-    TouchAny,
-    Claim,
-    Take,
-}
-
 struct Player {
     driver: Driver,
-    /// The seed's choice of statements, sites and `_id`s.
-    kinds: Vec<Kind>,
-    sites: Vec<i32>,
-    ids: i32,
-    stamp: i32,
     /// Every state since the scene began.
     states: Vec<State>,
     told: Vec<(Statement, Answer)>,
@@ -60,11 +45,12 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
     world.register_groups(world.shape.groups)?;
     let statements = Rc::new(Cell::new(0));
     let counted = statements.clone();
-    let player = world.spawn(world.patient_habits(), async move |driver| {
-        let mut player = Player::new(driver);
+    let player = world.spawn(world.patient_habits(), async move |mut driver| {
+        let mut plots = Plots::new(driver.dice.fork());
+        let mut player = Player { driver, states: vec![State::new()], told: Vec::new() };
         player.set_up().await?;
         for _ in 0..SCENES {
-            player.play().await?;
+            player.play(plots.draw()).await?;
             counted.set(counted.get() + player.told.len());
         }
         Ok(())
@@ -77,16 +63,6 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
 }
 
 impl Player {
-    fn new(mut driver: Driver) -> Self {
-        use Kind::*;
-        let dice = &mut driver.dice;
-        let mut kinds = vec![Set];
-        kinds.extend((0..3).map(|_| dice.pick(&[Get, GetAny, Cursor, Touch, TouchAny, Claim, Take])));
-        let sites = dice.pick(&[&[0, 1][..], &[0, NOTES_SITE], &[0, 1, NOTES_SITE]]).to_vec();
-        let ids = dice.within(2..=4);
-        Self { driver, kinds, sites, ids, stamp: 0, states: vec![State::new()], told: Vec::new() }
-    }
-
     async fn set_up(&mut self) -> Result<(), Violation> {
         let namespace = format!("{DATABASE}.{ITEMS}");
         self.must(ADMIN, doc! {"shardCollection": &namespace, "key": {"site": 1}}).await?;
@@ -96,14 +72,27 @@ impl Player {
         Ok(())
     }
 
-    async fn play(&mut self) -> Result<(), Violation> {
-        self.rival(4).await?;
-        self.states.drain(..self.states.len() - 1);
+    async fn play(&mut self, steps: Vec<Step>) -> Result<(), Violation> {
         self.told.clear();
         self.driver.start_operation();
-        let (mut transaction, mut cursor) = (self.driver.start_transaction(), None);
-        for _ in 0..self.driver.dice.within(3..=7) {
-            let statement = self.draw_statement(cursor.is_some());
+        let (mut transaction, router, mut cursor) = (self.driver.start_transaction(), self.driver.router, None);
+        for step in steps {
+            if self.told.is_empty() {
+                self.states.drain(..self.states.len() - 1);
+            }
+            let statement = match step {
+                Step::Own(Statement::Finish) if cursor.is_none() => continue,
+                Step::Own(statement) => statement,
+                Step::Rival(writes) => {
+                    self.rival(writes).await?;
+                    continue;
+                }
+                Step::ReplaceNotes { keeps_documents } => {
+                    self.replace_notes(keeps_documents).await?;
+                    continue;
+                }
+            };
+            self.resume(&transaction, router);
             let reply = self.driver.statement(&mut transaction, statement.command(cursor.unwrap_or_default())).await?;
             self.told.extend(answer_in(&reply).map(|answer| (statement, answer)));
             self.check_one_snapshot()?;
@@ -114,51 +103,25 @@ impl Player {
                 Statement::Finish => cursor = None,
                 _ => {}
             }
-            self.interfere(&transaction).await?;
         }
+        self.resume(&transaction, router);
         if self.commit(&transaction).await? { self.note_commit() } else { Ok(()) }
     }
 
-    fn draw_statement(&mut self, has_cursor: bool) -> Statement {
-        if has_cursor && self.driver.dice.chance(0.5) {
-            return Statement::Finish;
-        }
-        let key @ (site, _) = self.key();
-        match self.driver.dice.pick(&self.kinds) {
-            Kind::Get => Statement::Get(key),
-            Kind::GetAny => Statement::GetAny(site),
-            Kind::Cursor if !has_cursor => Statement::Open(site),
-            Kind::Cursor | Kind::Set => Statement::Set(key, self.row()),
-            Kind::Touch => Statement::Touch(key),
-            Kind::TouchAny => Statement::TouchAny(site),
-            Kind::Claim if site == NOTES_SITE => Statement::Claim { from: site, to: site },
-            Kind::Claim => Statement::Claim { from: site, to: self.driver.dice.within(0..SITES) },
-            Kind::Take => Statement::Take(key),
-        }
-    }
-
-    /// Runs whatever comes between two of the transaction's statements.
-    async fn interfere(&mut self, transaction: &Transaction) -> Result<(), Violation> {
-        let router = self.driver.router;
-        while self.driver.dice.chance(0.5) {
-            self.driver.switch_router();
-            self.driver.start_session();
-            if self.sites.contains(&NOTES_SITE) && self.driver.dice.chance(0.25) {
-                self.replace_notes().await?;
-            } else {
-                let writes = self.driver.dice.within(1..=3);
-                self.rival(writes).await?;
-            }
-        }
+    fn resume(&mut self, transaction: &Transaction, router: usize) {
         self.driver.router = router;
         self.driver.join(transaction);
-        Ok(())
     }
 
-    async fn rival(&mut self, writes: usize) -> Result<(), Violation> {
+    fn become_another_client(&mut self) {
+        self.driver.switch_router();
+        self.driver.start_session();
+    }
+
+    async fn rival(&mut self, writes: Vec<Write>) -> Result<(), Violation> {
+        self.become_another_client();
         let (mut transaction, mut state) = (self.driver.start_transaction(), self.latest().clone());
-        for _ in 0..writes {
-            let (key, row) = (self.key(), Some(self.row()).filter(|_| self.driver.dice.chance(0.8)));
+        for (key, row) in writes {
             let mut command = match row.map(Row::update) {
                 Some(set) => {
                     doc! {"update": name_of(key.0), "updates": [{"q": filter_on(key), "u": set, "upsert": true}]}
@@ -177,8 +140,9 @@ impl Player {
         Ok(())
     }
 
-    async fn replace_notes(&mut self) -> Result<(), Violation> {
-        if self.driver.dice.chance(0.7) {
+    async fn replace_notes(&mut self, keeps_documents: bool) -> Result<(), Violation> {
+        self.become_another_client();
+        if keeps_documents {
             return self.must(DATABASE, doc! {"aggregate": NOTES, "pipeline": [{"$out": NOTES}], "cursor": {}}).await;
         }
         let mut state = self.latest().clone();
@@ -222,15 +186,6 @@ impl Player {
 
     fn latest(&self) -> &State {
         self.states.last().expect("a scene starts from a state")
-    }
-
-    fn key(&mut self) -> Key {
-        (self.driver.dice.pick(&self.sites), self.driver.dice.within(0..self.ids))
-    }
-
-    fn row(&mut self) -> Row {
-        self.stamp += 1;
-        Row::draw(&mut self.driver.dice, self.stamp)
     }
 }
 

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 
 use bson::{Document, doc};
 
-use crate::dice::Dice;
-
 pub(super) const SITES: i32 = 2;
 /// Sharded by `site`, with a group for each. Two of its documents may share an `_id`.
 pub(super) const ITEMS: &str = "items";
@@ -68,10 +66,6 @@ pub(super) struct Replay {
 }
 
 impl Row {
-    pub(super) fn draw(dice: &mut Dice, stamp: i32) -> Self {
-        Self { ready: dice.chance(0.7), stock: dice.pick(&[0, 5]), stamp }
-    }
-
     pub(super) fn update(self) -> Document {
         doc! {"$set": {"ready": self.ready, "stock": self.stock, "stamp": self.stamp}}
     }
