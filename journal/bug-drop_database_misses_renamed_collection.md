@@ -1,14 +1,18 @@
 # `dropDatabase` missed a collection that was renamed meanwhile
 
 **How it showed.** A collection was renamed within its database during `dropDatabase`. Both commands answered ok, and the
-collection kept its documents.
+collection kept its documents. And if the router died, the database stayed half dropped.
 
-**Cause.** The command listed the names once, and dropped each name.
+**Cause.** The command listed the names once, dropped each name, and recorded nothing.
 
-**Fix.** It drops the collections that it listed by their ids, and lists the database again for any that it missed, until none of
-them is left there. So a paused `dropDatabase` also leaves alone a collection that has been made since under one of the names.
+**Fix.** It records the ids of the collections and views that it found in `catalog.drops`, and drops them until none is left in
+the database under any name. The balancer carries on for a router that died. Nothing is dropped once the record is gone, so a
+paused router spares whatever has been put in the database since.
 
-**Test.** `a_dropped_database_keeps_no_collection_that_was_renamed_within_it`, in `crates/router/tests/router/changes.rs`.
+**Test.** `a_dropped_database_keeps_no_collection_that_was_renamed_within_it`,
+`a_database_is_dropped_whole_or_not_at_all_wherever_its_router_dies` and
+`a_drop_of_a_database_that_others_finished_spares_what_is_put_there_afterwards`, in `crates/router/tests/router/changes.rs`.
 
-**Cost.** None. It is still one drop after another: if its router dies the rest stay, and a collection that is created meanwhile
-stays too.
+**Cost.** Two more writes of the catalog for the command, and one more read in each round of the balancer; the time was not
+measured. The record must fit in one document, which allows about a million collections, or 50,000 views with the longest names.
+The collections still go one after another, and one that is created meanwhile stays.

@@ -28,10 +28,12 @@ pub enum SystemCollection {
     Renames,
     /// What became of the transactions of clusters whose backups were restored here.
     Outcomes,
+    /// A record of each `dropDatabase` that has collections or views still to drop.
+    Drops,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Groups,
         Self::Collections,
         Self::Counters,
@@ -43,6 +45,7 @@ impl SystemCollection {
         Self::Settings,
         Self::Renames,
         Self::Outcomes,
+        Self::Drops,
     ];
 
     /// Users' collections have ids above this.
@@ -61,6 +64,7 @@ impl SystemCollection {
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",
             Self::Renames => "catalog.renames",
+            Self::Drops => "catalog.drops",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
         Route::new(entry).expect("an unsharded entry has nothing to parse")

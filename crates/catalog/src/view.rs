@@ -88,9 +88,10 @@ impl CollectionEntry {
         (self.stage == Stage::Dropped).then(|| View::from_options(trusted(&self.options)).ok())?
     }
 
-    /// Defines or changes the view of an entry that is `Dropped`.
+    /// Defines or changes the view of an entry that is `Dropped`. Each new view has a new version.
     pub fn with_view(&self, view: &View) -> Self {
-        Self { options: shared(&view.to_options()), ..self.revised() }
+        let next = if self.view().is_none() { self.redefined() } else { self.revised() };
+        Self { options: shared(&view.to_options()), ..next }
     }
 
     /// The view may still be read at later times than `time`, until this is stored; see `was_view`.

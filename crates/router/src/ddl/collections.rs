@@ -1,6 +1,5 @@
 //! Creating and dropping collections, and finishing whatever change is found half done.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bson::rawdoc;
@@ -53,28 +52,6 @@ impl Operation {
     /// What was dropped, if anything.
     pub async fn drop_collection(&mut self, namespace: &str) -> Result<Option<CollectionInfo>> {
         self.change(namespace, async |worker, namespace| worker.drop_collection(namespace).await).await
-    }
-
-    /// Drops the collections that it finds at first, each once, whatever they are called in the database by then.
-    pub async fn drop_database(&mut self, database: &str) -> Result<()> {
-        self.change(database, async |worker, database| {
-            let mut doomed = worker.list_entries(Some(database)).await?;
-            for namespace in worker.list_views(Some(database)).await?.keys() {
-                worker.drop_view(namespace).await?;
-            }
-            while !doomed.is_empty() {
-                let mut missed = BTreeSet::new();
-                for entry in doomed {
-                    if worker.drop_if(&entry.namespace, |found| found.id == entry.id).await?.is_none() {
-                        missed.insert(entry.id);
-                    }
-                }
-                doomed = if missed.is_empty() { Vec::new() } else { worker.list_entries(Some(database)).await? };
-                doomed.retain(|entry| missed.contains(&entry.id));
-            }
-            Ok(())
-        })
-        .await
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bson::rawdoc;
+use bson::{RawDocumentBuf, rawdoc};
 use futures::{StreamExt, TryStreamExt, stream};
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, SystemCollection};
 use waybill_document::{Code, trusted};
@@ -125,11 +125,7 @@ impl Worker {
 
     /// By the time it returns, every group knows of the drops and the decided renames that the entries show.
     async fn read_and_continue(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
-        let mut filter = rawdoc! { "stage": { "$ne": "dropped" } };
-        confine_to(database, &mut filter);
-        let documents = self.read_catalog(SystemCollection::Collections, filter).await?;
-        let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
-        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let entries = self.read_entries(database, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
         let continue_change = async |entry: &CollectionEntry| {
             self.find_groups(&entry.holders()).await?;
             self.continue_change(entry).await
@@ -138,16 +134,22 @@ impl Worker {
         stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await?;
         Ok(entries)
     }
+
+    /// Those of one database, or of all, that match.
+    pub(super) async fn read_entries(
+        &self,
+        database: Option<&str>,
+        mut filter: RawDocumentBuf,
+    ) -> Result<Vec<CollectionEntry>, Cause> {
+        if let Some(name) = database {
+            // A slash is the character after a dot.
+            filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });
+        }
+        let documents = self.read_catalog(SystemCollection::Collections, filter).await?;
+        documents.iter().map(|document| CollectionEntry::from_document(trusted(document))).collect()
+    }
 }
 
 fn is_changing_name(entry: &CollectionEntry) -> bool {
     matches!(entry.stage, Stage::Dropping | Stage::Leaving(_) | Stage::Arriving(_))
-}
-
-/// Makes a filter on the catalog's entries match only one database's.
-pub(super) fn confine_to(database: Option<&str>, filter: &mut bson::RawDocumentBuf) {
-    if let Some(name) = database {
-        // A slash is the character after a dot.
-        filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });
-    }
 }

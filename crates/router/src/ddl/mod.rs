@@ -5,6 +5,7 @@
 //! command's answer comes from what the catalog says of that intent, and not from what now has the collection's name.
 
 mod collections;
+mod databases;
 mod describe;
 mod forget;
 mod groups;

@@ -27,12 +27,7 @@ impl Ticket {
 
 impl Worker {
     pub(super) async fn take_ticket(&self) -> Result<Ticket, Cause> {
-        loop {
-            let number = self.random() as i64;
-            if self.insert_in_catalog(Renames, rawdoc! { "_id": number, "marked": false }).await? {
-                return Ok(Ticket { worker: self.clone(), number });
-            }
-        }
+        Ok(Ticket { worker: self.clone(), number: self.insert_numbered(Renames, rawdoc! { "marked": false }).await? })
     }
 
     pub(super) async fn mark_ticket(&self, number: i64) -> Result<(), Cause> {

@@ -111,11 +111,7 @@ impl Worker {
     }
 
     pub(super) async fn list_views(&self, database: Option<&str>) -> Result<BTreeMap<String, View>, Cause> {
-        let mut filter = rawdoc! { "options.viewOn": { "$exists": true } };
-        super::describe::confine_to(database, &mut filter);
-        let documents = self.read_catalog(SystemCollection::Collections, filter).await?;
-        let entries = documents.iter().map(|document| CollectionEntry::from_document(trusted(document)));
-        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let entries = self.read_entries(database, rawdoc! { "options.viewOn": { "$exists": true } }).await?;
         Ok(entries.into_iter().filter_map(|entry| Some((entry.namespace.clone(), entry.view()?))).collect())
     }
 

@@ -1,5 +1,5 @@
 //! The balancer: it evens out each collection, spares busy groups, splits ranges that have grown, drains groups, and
-//! resumes the moves of routers that died.
+//! resumes the moves and other changes of routers that died.
 //!
 //! It runs on the router that the catalog's primary names, and keeps nothing that matters: two at once, or none for a
 //! while, do no harm. A round starts as many moves as the groups have room for, and the end of any starts the next round.
@@ -90,6 +90,12 @@ impl Balancer {
         if !worker.is_first_router().await? {
             self.memory.borrow_mut().loads = Loads::default();
             return Ok(0);
+        }
+        // Before the census, which fails while a group that holds a dropped collection is down.
+        for dropping in worker.database_drops().await? {
+            self.start(Subject::DatabaseDrop(dropping.number), async move |this| {
+                this.worker.continue_drop(&dropping).await
+            });
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
         self.tell_laggards(&census);

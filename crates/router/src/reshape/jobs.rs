@@ -17,6 +17,7 @@ pub(super) enum Subject {
     Collection(CollectionId),
     Move(CollectionId, MoveId),
     Group(GroupId),
+    DatabaseDrop(i64),
 }
 
 #[derive(Default)]

@@ -109,6 +109,22 @@ impl Worker {
         }
     }
 
+    /// Gives the document a random `_id`, and returns that.
+    pub(crate) async fn insert_numbered(
+        &self,
+        collection: SystemCollection,
+        fields: RawDocumentBuf,
+    ) -> Result<i64, Cause> {
+        loop {
+            let number = self.random() as i64;
+            let mut document = rawdoc! { "_id": number };
+            fields.iter().flatten().for_each(|(name, value)| document.append(name, value));
+            if self.insert_in_catalog(collection, document).await? {
+                return Ok(number);
+            }
+        }
+    }
+
     /// Whether the filter matched.
     pub(crate) async fn replace_in_catalog(
         &self,
