@@ -20,7 +20,10 @@ finds either the new version or the intent, and finishes the change itself. Ther
 |---|---|
 | `drop` | mark the entry; install "dropped" in every group; mark it done |
 | `shardCollection`, while empty | record the new layout; let the donor choose, once, between it and the old; store its choice |
-| `createIndexes` | add it as building; install; await every group; mark it built, or remove it |
+| `createIndexes` | add it as building; install; await every group; mark the whole build built, or remove it |
+| `collMod`, `dropIndexes` | store the new rules as untold; install; mark them told |
+| `renameCollection` | take a ticket; mark the source leaving; replace the target; install; mark the ticket; end both entries |
+| `dropDatabase` | record what it holds; mark each entry; delete the record; finish each drop |
 
 Tests kill the router after each round trip of these, and check the result from other routers with stale caches.
 

@@ -34,7 +34,7 @@ pub struct CollectionEntry {
     pub retries_after: Timestamp,
     pub layout: Layout,
     /// The key that `shardCollection` is checking the documents against. Writes must suit it already.
-    pub coming_shard_key: Option<Document>,
+    pub coming_shard_key: Option<ComingKey>,
     pub moves: Moves,
     pub indexes: Vec<IndexEntry>,
     /// Of its global indexes.
@@ -63,6 +63,13 @@ pub enum Stage {
     /// The entry stays for an hour or so, and `Forgotten` after it, so that a read of an earlier time fails rather
     /// than finds nothing. It stays for as long as it holds a `view`.
     Dropped,
+}
+
+/// All that a `shardCollection` asked for, so that any router can finish it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ComingKey {
+    pub key: Document,
+    pub unique: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,7 +110,7 @@ impl CollectionEntry {
             version: self.version,
             namespace: self.namespace.clone(),
             shard_key: self.layout.shard_key.clone(),
-            coming_shard_key: self.coming_shard_key.clone(),
+            coming_shard_key: self.coming_shard_key.as_ref().map(|coming| coming.key.clone()),
             indexes: self.indexes.iter().map(|index| Index { id: index.id, spec: index.spec.clone() }).collect(),
             global_indexes: self.generations.iter().map(|generation| generation.definition.clone()).collect(),
             options: self.options.clone(),
@@ -190,7 +197,7 @@ impl CollectionEntry {
     }
 
     /// Comes before `shard_in_place`. `None` withdraws the key.
-    pub fn announce_shard_key(&self, key: Option<&Document>) -> Self {
+    pub fn announce_shard_key(&self, key: Option<&ComingKey>) -> Self {
         let next = if key.is_some() { self.redefined() } else { self.with_new_rules() };
         Self { coming_shard_key: key.cloned(), ..next }
     }
@@ -280,8 +287,8 @@ impl CollectionEntry {
             "untold": self.is_untold,
             "temporary": self.is_temporary,
         };
-        if let Some(key) = &self.coming_shard_key {
-            document.append(cstr!("comingShardKey"), owned(key));
+        if let Some(ComingKey { key, unique }) = &self.coming_shard_key {
+            document.append(cstr!("comingShardKey"), rawdoc! { "key": owned(key), "unique": *unique });
         }
         match &self.stage {
             Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
@@ -314,6 +321,9 @@ impl CollectionEntry {
             "dropped" => Stage::Dropped,
             _ => return Err(malformed("stage")),
         };
+        let coming = |it: &RawDocument| -> Result<_> {
+            Ok(ComingKey { key: shared(it.get_document("key")?), unique: it.get_bool("unique")? })
+        };
         let time = |name| document.get_timestamp(name).map(|time| Timestamp::new(time.time, time.increment));
         Ok(Self {
             namespace: document.get_str("_id")?.to_owned(),
@@ -323,7 +333,7 @@ impl CollectionEntry {
             placed_at: time("placedAt")?,
             retries_after: time("retriesAfter")?,
             layout: Layout::from_document(document.get_document("layout")?)?,
-            coming_shard_key: document.get_document("comingShardKey").ok().map(shared),
+            coming_shard_key: document.get_document("comingShardKey").ok().map(coming).transpose()?,
             moves: Moves::from_document(document.get_document("moves")?)?,
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             generations: list(document, "generations", Generation::from_value)?,

@@ -25,7 +25,7 @@ mod user;
 mod view;
 
 pub use balance::{Cut, Run, Shift};
-pub use collection::{CollectionEntry, Relocation, Stage};
+pub use collection::{CollectionEntry, ComingKey, Relocation, Stage};
 pub use forgotten::Forgotten;
 pub use global::{Circumstances, Generation, Phase, Withdrawal};
 pub use group::{GroupEntry, Standing};

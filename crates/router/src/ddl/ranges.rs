@@ -1,11 +1,14 @@
 //! Sharding a collection, and splitting and locating its ranges.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
-use waybill_catalog::{CollectionEntry, GroupEntry, Layout, RangeChoice};
+use waybill_catalog::{CollectionEntry, ComingKey, GroupEntry, Layout, RangeChoice, Route};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, GroupId, MoveId, Request};
 
-use crate::error::Cause;
+use super::unfinished;
+use crate::error::{Cause, is_outage};
 use crate::operation::perform;
 use crate::reshape::MOVES_PER_GROUP;
 use crate::{Operation, Result, Worker};
@@ -14,10 +17,19 @@ use crate::{Operation, Result, Worker};
 const OVERTAKEN: [Code; 5] =
     [Code::BadValue, Code::NamespaceNotFound, Code::NamespaceNotSharded, Code::IllegalOperation, Code::ShardNotFound];
 
+#[derive(Clone, Copy, PartialEq)]
+enum Sharder {
+    Command,
+    /// It goes on only for as long as the key stays announced.
+    Helper,
+}
+
 impl Operation {
     pub async fn shard_collection(&mut self, namespace: &str, key: Document, unique: bool) -> Result<()> {
-        self.change(namespace, async move |worker, namespace| worker.shard_collection(namespace, &key, unique).await)
-            .await
+        self.change(namespace, async move |worker, namespace| {
+            worker.shard_collection(namespace, &ComingKey { key, unique }).await
+        })
+        .await
     }
 
     /// Starts a new range at `middle`. A hashed field is given as its hash.
@@ -57,55 +69,86 @@ impl Worker {
     }
 
     /// Follows the collection if it is renamed meanwhile, as if the rename had come second.
-    async fn shard_collection(&self, namespace: &str, key: &Document, unique: bool) -> Result<(), Cause> {
-        let pattern = Layout::parse_shard_key(trusted(key))?;
-        let (first, _) =
-            self.create_with(namespace, &|new| new.index_for_shard_key(&pattern, unique).map(|_| new)).await?;
-        let sharded = self.give_shard_key(first.entry(), key, unique).await;
-        while sharded.is_err()
-            && let Some(route) = self.load_same(first.entry()).await?
-            && route.entry().coming_shard_key.as_ref() == Some(key)
-        {
-            let withdrawn = route.entry().announce_shard_key(None);
-            if self.store_entry(&withdrawn).await? {
-                self.tell_rules(&withdrawn).await?;
-                break;
-            }
+    async fn shard_collection(&self, namespace: &str, wanted: &ComingKey) -> Result<(), Cause> {
+        let pattern = Layout::parse_shard_key(trusted(&wanted.key))?;
+        let check = |new: CollectionEntry| new.index_for_shard_key(&pattern, wanted.unique).map(|_| new);
+        let (first, _) = self.create_with(namespace, &check).await?;
+        let (first, groups) = (first.entry(), self.active_groups().await?);
+        let sharded = match self.give_shard_key(first, wanted, &groups, Sharder::Command).await {
+            Ok(sharded) => sharded,
+            Err(cause) => match self.withdraw_key(first, wanted).await.map_err(unfinished)? {
+                // Another router has got further.
+                Some(now)
+                    if matches!(now.entry().begin_sharding(trusted(&wanted.key), wanted.unique, &groups), Ok(None)) =>
+                {
+                    Some(now)
+                }
+                _ => return Err(cause),
+            },
+        };
+        match sharded {
+            Some(sharded) if sharded.groups().len() == 1 => self.spread(sharded.entry(), &groups).await,
+            _ => Ok(()),
         }
-        sharded
     }
 
-    /// An empty collection is given its whole layout at once.
-    async fn give_shard_key(&self, first: &CollectionEntry, key: &Document, unique: bool) -> Result<(), Cause> {
-        let (groups, mut in_use, mut announced) = (self.active_groups().await?, false, false);
+    /// For a key that has been announced for so long that its router may have died.
+    pub(crate) async fn resume_sharding(&self, entry: &CollectionEntry, coming: &ComingKey) -> Result<(), Cause> {
+        match self.give_shard_key(entry, coming, &self.active_groups().await?, Sharder::Helper).await {
+            Err(cause) if !is_outage(cause.code) => self.withdraw_key(entry, coming).await.map(drop),
+            ended => ended.map(drop),
+        }
+    }
+
+    /// Gives the collection's route, in which the key is no longer announced.
+    async fn withdraw_key(&self, known: &CollectionEntry, key: &ComingKey) -> Result<Option<Arc<Route>>, Cause> {
+        while let Some(route) = self.load_same(known).await? {
+            if route.entry().coming_shard_key.as_ref() != Some(key) {
+                return self.tell_rules(route.entry()).await.map(|()| Some(route));
+            }
+            self.store_entry(&route.entry().announce_shard_key(None)).await?;
+        }
+        Ok(None)
+    }
+
+    /// An empty collection is given its whole layout at once. Gives the route of one that was sharded in place instead,
+    /// by whatever router.
+    async fn give_shard_key(
+        &self,
+        first: &CollectionEntry,
+        wanted: &ComingKey,
+        groups: &[GroupId],
+        sharder: Sharder,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        let (namespace, ComingKey { key, unique }) = (&first.namespace, wanted);
+        let (mut in_use, mut announced) = (sharder == Sharder::Helper, false);
         // A move may begin during the listing. That changes only the entry's revision, so the listing still holds.
-        let (namespace, mut listed_version) = (&first.namespace, None);
+        let mut listed_version = None;
         loop {
             let dropped =
                 || Cause::new(Code::NamespaceNotFound, format!("{namespace} was dropped while it was being sharded"));
             let route = self.load_same(first).await?.ok_or_else(dropped)?;
             let entry = route.entry();
-            match entry.begin_sharding(trusted(key), unique, &groups)? {
+            if sharder == Sharder::Helper && entry.coming_shard_key.as_ref() != Some(wanted) {
+                return Ok(None);
+            }
+            match entry.begin_sharding(trusted(key), *unique, groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
                 Some(_) if in_use || entry.moves.last != MoveId(0) => match &entry.coming_shard_key {
-                    Some(coming) if coming == key && listed_version != Some(entry.version) => {
+                    Some(coming) if coming.key == key && listed_version != Some(entry.version) => {
                         listed_version = self.list_by_announced_key(entry).await?.then_some(entry.version);
                     }
-                    Some(coming) if coming == key => {
-                        if let Some(sharded) = self.shard_in_place(entry, key, unique, &groups).await? {
-                            return self.spread(&sharded, &groups).await;
-                        }
-                    }
+                    Some(coming) if coming.key == key => self.shard_in_place(entry, key, *unique, groups).await?,
                     Some(_) if announced => {
                         return Err(Cause::new(Code(117), format!("{namespace} is being sharded by another key")));
                     }
-                    _ => announced = self.store_entry(&entry.announce_shard_key(Some(key))).await?,
+                    _ => announced = self.store_entry(&entry.announce_shard_key(Some(wanted))).await?,
                 },
                 Some(next) => in_use = self.store_entry(&next).await?,
                 None => {
                     // This only spares the first requests a round trip, so a group that is down does not hold it up.
                     self.call_each(route.groups(), |_| Request::Install(entry.install())).detach();
-                    return Ok(());
+                    return Ok((announced || listed_version.is_some()).then_some(route));
                 }
             }
         }
@@ -121,27 +164,26 @@ impl Worker {
         }
     }
 
-    /// Gives a collection that has been listed its key where it is. `None` if that must be tried again.
+    /// Takes one step to give a collection that has been listed its key where it is.
     async fn shard_in_place(
         &self,
         entry: &CollectionEntry,
         key: &Document,
         unique: bool,
         groups: &[GroupId],
-    ) -> Result<Option<CollectionEntry>, Cause> {
+    ) -> Result<(), Cause> {
         let index = entry.index_for_shard_key(&Layout::parse_shard_key(trusted(key))?, unique)?;
         let indexed = match (index, entry.builds().first()) {
             (Some(index), _) => self.add_indexes(entry, &[IndexSpec::parse(trusted(&index.spec))?]).await.map(drop),
             (None, Some(build)) => self.finish_build(entry, build).await.map(drop),
             (None, None) => {
-                let next = entry.shard_in_place(trusted(key), groups)?;
-                return Ok(self.store_without_moves(entry, &next).await?.then_some(next));
+                self.store_without_moves(entry, &entry.shard_in_place(trusted(key), groups)?).await.map(drop)
             }
         };
         match indexed {
             // The index or the collection has been dropped, and the next try finds out which.
-            Err(cause) if cause.code == Code::IndexBuildAborted => Ok(None),
-            indexed => indexed.map(|()| None),
+            Err(cause) if cause.code == Code::IndexBuildAborted => Ok(()),
+            indexed => indexed,
         }
     }
 

@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use waybill_catalog::{CollectionEntry, Cut, GroupEntry, Move, Shift, Stage, Standing};
+use waybill_catalog::{CollectionEntry, ComingKey, Cut, GroupEntry, Move, Shift, Stage, Standing};
 use waybill_document::Code;
 use waybill_protocol::{CollectionId, GroupId, Instant, KeySpan, MoveId, Request};
 
@@ -33,6 +33,8 @@ const REST_MIN: Duration = Duration::from_millis(20);
 const REST_PER_HOLDING: Duration = Duration::from_micros(100);
 /// In rounds at their idle pace: how long a collection must stay uneven, since a bulk load often is for a moment.
 const UNEVEN_FOR: u32 = 3;
+/// In the same rounds: how long a `shardCollection` is left to its own router. To help one that is alive only wastes work.
+const SHARDING_FOR: u32 = 10;
 const REST_AFTER_FAILURE: u32 = 3;
 /// After a job that seems to have stopped a primary.
 const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
@@ -43,6 +45,7 @@ const SMALL_BYTES: u64 = 256 << 10;
 struct Memory {
     loads: Loads,
     uneven_since: BTreeMap<CollectionId, Instant>,
+    announced_since: BTreeMap<CollectionId, Instant>,
     /// What a group held when no cut could be found in it, and the most that was then allowed. It is not searched
     /// again until one of those changes.
     uncuttable: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
@@ -120,6 +123,9 @@ impl Balancer {
             } else if entry.is_untold {
                 let entry = entry.clone();
                 self.start(subject, async move |this| this.worker.tell_rules(&entry).await);
+            } else if let Some(coming) = self.overdue_key(entry) {
+                let entry = entry.clone();
+                self.start(subject, async move |this| this.worker.resume_sharding(&entry, &coming).await);
             } else if !settings.stopped && census.is_current(entry) && !self.consider_moves(&census, entry)? {
                 self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
             }
@@ -133,6 +139,9 @@ impl Balancer {
         let uneven = census.entries.iter().filter(|entry| census.astray(entry).is_some());
         let since = |id| (id, memory.uneven_since.get(&id).copied().unwrap_or(now));
         memory.uneven_since = uneven.map(|entry| since(entry.id)).collect();
+        let announced = census.entries.iter().filter(|entry| entry.coming_shard_key.is_some());
+        let since = |id| (id, memory.announced_since.get(&id).copied().unwrap_or(now));
+        memory.announced_since = announced.map(|entry| since(entry.id)).collect();
         let reports = census.holdings.all().map(|(group, held)| Report {
             group,
             collection: held.collection.id,
@@ -142,6 +151,11 @@ impl Balancer {
         memory.loads.observe(now, self.worker.process().config.sparing, &census.staying(), reports);
         memory.uncuttable.retain(|(id, _), _| live.contains(id));
         memory.measured.retain(|(id, _), _| live.contains(id));
+    }
+
+    fn overdue_key(&self, entry: &CollectionEntry) -> Option<ComingKey> {
+        let since = *self.memory.borrow().announced_since.get(&entry.id)?;
+        entry.coming_shard_key.clone().filter(|_| self.worker.now().instant - since >= SHARDING_FOR * self.period)
     }
 
     fn tell_laggards(&self, census: &Census) {

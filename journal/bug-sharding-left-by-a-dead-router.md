@@ -1,0 +1,17 @@
+# A `shardCollection` whose router died stayed half done
+
+**How it showed.** The collection refused arrays in the key's fields, and might keep the key's index, but was not sharded until
+the command was run again. The documents admitted this.
+
+**Cause.** The entry announced the key, but not whether it was to be unique, and nobody looked for an announcement that had been
+left.
+
+**Fix.** The entry holds all that the command asked for. The balancer takes up a key that has been announced for ten seconds, and
+shards the collection or withdraws the key. It never announces one. A command whose work another router has finished reports
+success.
+
+**Test.** `sharding_is_finished_or_withdrawn_wherever_its_router_dies` and
+`sharding_that_the_balancer_finished_still_succeeds_and_spreads`, in `crates/router/tests/router/changes.rs`.
+
+**Cost.** The balancer cannot tell a dead router from a slow one, so a collection that takes over ten seconds to check is read by
+both; that was not measured. The entry's `comingShardKey` has a new shape.
