@@ -43,6 +43,25 @@ fn pause_at_every_step<T: 'static, U>(
     }
 }
 
+/// As that, but kills the second router, so that any balancer lives on.
+fn die_at_every_step<T: 'static>(
+    set_up: impl Fn() -> Cluster,
+    change: impl AsyncFnOnce(&mut Operation) -> Result<T> + Clone + 'static,
+    check: impl Fn(&mut Cluster),
+) {
+    for steps in 0.. {
+        let (mut cluster, change) = (set_up(), change.clone());
+        let pending = cluster.start(1, async |client| change(&mut client.begin().await?).await);
+        cluster.pass(steps);
+        println!("killed after {steps} steps");
+        cluster.kill_router(1);
+        check(&mut cluster);
+        if pending.is_done() {
+            return;
+        }
+    }
+}
+
 fn on<T: 'static>(
     cluster: &mut Cluster,
     router: usize,
@@ -280,20 +299,16 @@ fn die_during<T: 'static>(
     check: impl Fn(&mut Cluster, bool),
 ) {
     for has_balancer in [false, true] {
-        for steps in 0.. {
-            let (mut cluster, change) =
-                (Cluster::with_balancer(1, has_balancer.then_some(BALANCER_PERIOD)), change.clone());
+        let set_up = || {
+            let mut cluster = Cluster::with_balancer(1, has_balancer.then_some(BALANCER_PERIOD));
             on(&mut cluster, 2, async |it| it.create_indexes(A, vec![unique_port()]).await).unwrap();
             put(&mut cluster, 2, A, rawdoc! { "_id": 1, "port": 1 }).unwrap();
-            let pending = cluster.start(1, async |client| change(&mut client.begin().await?).await);
-            cluster.pass(steps);
-            cluster.kill_router(1);
+            cluster
+        };
+        die_at_every_step(set_up, change.clone(), |cluster| {
             cluster.pass(if has_balancer { 4 * BALANCER_PERIOD.as_millis() as u64 } else { 0 });
-            check(&mut cluster, has_balancer);
-            if pending.is_done() {
-                break;
-            }
-        }
+            check(cluster, has_balancer);
+        });
     }
 }
 
@@ -389,6 +404,58 @@ fn a_dropped_database_keeps_no_collection_that_was_renamed_within_it() {
     );
 }
 
+/// Two collections and a view, with a balancer on the first router.
+fn with_database() -> Cluster {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    [A, B].into_iter().for_each(|name| put(&mut cluster, 2, name, rawdoc! { "_id": 1 }).unwrap());
+    assert!(define_view(&mut cluster, C, "a"));
+    cluster
+}
+
+fn define_view(cluster: &mut Cluster, name: &'static str, source: &str) -> bool {
+    let view = View { source: source.into(), stages: Vec::new() };
+    on(cluster, 2, async |it| it.define_view(name, view, ViewChange::Create).await).is_ok()
+}
+
+fn count_views(cluster: &mut Cluster) -> usize {
+    on(cluster, 2, async |it| it.list_views(None).await).unwrap().len()
+}
+
+#[test]
+fn a_database_is_dropped_whole_or_not_at_all_wherever_its_router_dies() {
+    die_at_every_step(
+        with_database,
+        async |it| it.drop_database("freight").await,
+        |cluster| {
+            cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
+            let left = (listing(cluster).len(), count_views(cluster));
+            assert!(left == (2, 1) || left == (0, 0), "{left:?}");
+        },
+    );
+}
+
+#[test]
+fn a_drop_of_a_database_that_others_finished_spares_what_is_put_there_afterwards() {
+    for steps in 0..40 {
+        let mut cluster = with_database();
+        let dropping = cluster.start(1, async |client| client.begin().await?.drop_database("freight").await);
+        cluster.pass(steps);
+        cluster.paused = Some(1);
+        let is_saved = on(&mut cluster, 2, async |it| it.rename_collection(B, "other.b", false).await).is_ok();
+        cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
+        if !listing(&mut cluster).iter().any(|collection| collection.namespace == A) {
+            put(&mut cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
+            assert!(define_view(&mut cluster, C, "b"));
+            let returned = on(&mut cluster, 2, async |it| it.rename_collection("other.b", B, false).await);
+            assert_eq!(returned.is_ok(), is_saved);
+            let before = contents(&mut cluster);
+            cluster.paused = None;
+            cluster.finish(dropping).unwrap();
+            assert_eq!((contents(&mut cluster), count_views(&mut cluster)), (before, 1));
+        }
+    }
+}
+
 #[test]
 fn a_collection_that_others_have_dropped_is_not_created_again() {
     let drop_it = |cluster: &mut Cluster| on(cluster, 1, async |it| it.drop_collection(A).await).unwrap().is_some();
@@ -404,21 +471,17 @@ fn a_collection_that_others_have_dropped_is_not_created_again() {
 
 #[test]
 fn a_view_that_others_have_made_again_is_not_dropped_again() {
-    let define = |cluster: &mut Cluster, source: &str| {
-        let view = View { source: source.into(), stages: Vec::new() };
-        on(cluster, 1, async |it| it.define_view(B, view, ViewChange::Create).await).is_ok()
-    };
     let set_up = || {
         let mut cluster = Cluster::new(1);
-        assert!(define(&mut cluster, "a"));
+        assert!(define_view(&mut cluster, B, "a"));
         cluster
     };
     pause_at_every_step(
         set_up,
         async |it| it.drop_collection(B).await,
-        |cluster| define(cluster, "c"),
+        |cluster| define_view(cluster, B, "c"),
         |cluster, _, is_made| {
-            assert_eq!(on(cluster, 1, async |it| it.list_views(None).await).unwrap().len(), usize::from(is_made));
+            assert_eq!(count_views(cluster), usize::from(is_made));
         },
     );
 }
@@ -464,6 +527,45 @@ fn sharding_follows_its_collection_to_a_new_name() {
             );
         },
     );
+}
+
+#[test]
+fn sharding_is_finished_or_withdrawn_wherever_its_router_dies() {
+    for second in [rawdoc! { "port": 2 }, rawdoc! { "port": 1 }, rawdoc! { "port": [2] }] {
+        let set_up = || {
+            let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+            put(&mut cluster, 2, A, rawdoc! { "port": 1 }).unwrap();
+            put(&mut cluster, 2, A, second.clone()).unwrap();
+            cluster
+        };
+        let shard = async |it: &mut Operation| it.shard_collection(A, bytes(rawdoc! { "port": 1 }), true).await;
+        die_at_every_step(set_up, shard, |cluster| {
+            cluster.pass(40 * BALANCER_PERIOD.as_millis() as u64);
+            let listed = listing(cluster).remove(0);
+            let is_sharded = listed.shard_key.is_some();
+            assert!(!is_sharded || second == rawdoc! { "port": 2 });
+            let is_refused =
+                [rawdoc! { "port": [3, 4] }, rawdoc! { "port": 1 }].map(|it| put(cluster, 2, A, it).is_err());
+            assert_eq!((listed.indexes.len() == 2, is_refused), (is_sharded, [is_sharded; 2]));
+        });
+    }
+}
+
+#[test]
+fn sharding_that_the_balancer_finished_still_succeeds_and_spreads() {
+    for steps in 0..40 {
+        let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+        put(&mut cluster, 2, A, rawdoc! { "port": 1 }).unwrap();
+        let key = bytes(rawdoc! { "port": "hashed" });
+        let sharding = cluster.start(1, async |client| client.begin().await?.shard_collection(A, key, false).await);
+        cluster.pass(steps);
+        cluster.paused = Some(1);
+        cluster.pass(20 * BALANCER_PERIOD.as_millis() as u64);
+        cluster.paused = None;
+        assert_eq!(cluster.finish(sharding), Ok(()), "after {steps} steps");
+        let ranges = listing(&mut cluster).remove(0).ranges;
+        assert!(ranges.iter().any(|range| range.group != ranges[0].group), "after {steps} steps");
+    }
 }
 
 #[test]
