@@ -1,8 +1,8 @@
 //! Collections that are renamed, indexed, modified, sharded and moved by several operators at once.
 //!
 //! Each *yard* is a database with a few names and two collections, its *cargoes*, and is worked on for one beat at a
-//! time. No command here drops anything. So each cargo always has exactly one name, and in the end the yard must show
-//! every change that was acknowledged, once, and none that was refused.
+//! time. Each cargo always has exactly one name, and in the end the yard must show every change that was acknowledged,
+//! once, and none that was refused. Only one yard is ever dropped, and after that no cargo may be left in it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +31,7 @@ pub(crate) const YARD_REFUSALS: [Code; 7] = [
 ];
 
 const YARDS: usize = 6;
+const DOOMED_YARD: usize = 2;
 const BEAT: Duration = seconds(2);
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 /// They begin with the first names.
@@ -57,6 +58,7 @@ enum Change {
     },
     /// A validator that refuses the serial.
     Validate,
+    DropYard,
     /// It changes nothing that is checked, but crosses the others.
     Disturb,
 }
@@ -122,6 +124,7 @@ impl Client {
             2 if !has_only_cargoes(yard) => {
                 on_admin(Change::Disturb, doc! {"shardCollection": namespace, "key": {"cargo": 1}})
             }
+            0 if yard == DOOMED_YARD && dice.chance(0.3) => (Change::DropYard, database, doc! {"dropDatabase": 1}),
             3 => (Change::Validate, database, doc! {"collMod": name, "validator": {"serial": {"$ne": serial as i32}}}),
             4 => {
                 let to = format!("g{}", dice.within(0..self.workload.groups));
@@ -141,7 +144,7 @@ impl Client {
         let Some(listed) = first_batch(&reply) else { return Ok(None) };
         let ids: BTreeSet<_> = listed.iter().map(|it| it.get("info").map(Bson::to_string)).collect();
         ensure!(ids.len() == listed.len(), Promise::AppliedOnce, "a collection has two names: {listed:?}");
-        ensure!(listed.len() >= CARGOES, Promise::Durable, "a cargo has no name: {listed:?}");
+        ensure!(listed.len() >= CARGOES || yard == DOOMED_YARD, Promise::Durable, "a cargo has no name: {listed:?}");
         Ok(Some(listed))
     }
 
@@ -155,6 +158,12 @@ impl Client {
             };
             let orders = self.ledger.borrow().orders.clone();
             let orders: Vec<_> = orders.into_iter().enumerate().filter(|(_, order)| order.yard == yard).collect();
+            let drops = || orders.iter().filter(|(_, order)| matches!(order.change, Change::DropYard));
+            let is_dropped = drops().any(|(_, order)| order.told == Some(true));
+            ensure!(!is_dropped || held.is_empty(), Promise::Durable, "a yard was dropped, and holds {held:?}");
+            if drops().next().is_some() {
+                continue;
+            }
             check_cargoes(&held)?;
             orders.iter().try_for_each(|(serial, order)| check_order(*serial, order, &held))?;
             if has_only_cargoes(yard) {
