@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import hashlib
 import json
 import re
 import shutil
@@ -354,3 +355,19 @@ def test_a_backup_of_the_first_release_is_restored(own, client):
     with fails(121):
         shop.scans.insert_one({"weight": -1})
     assert shop.command("usersInfo", "ada")["users"][0]["customData"] == {"desk": 7}
+
+
+def test_what_only_the_first_release_accepted_stops_no_restore(own, client, tmp_path):
+    backup = shutil.copytree(Path(__file__).parent / "backup_59a52e3", tmp_path / "backup")
+    path, sums = backup / "manifest.json", backup / "SHA256SUMS"
+    manifest, old_sum = json.loads(path.read_text()), hashlib.sha256(path.read_bytes()).hexdigest()
+    options = {collection["name"]: collection for collection in manifest["collections"]}
+    options["few"]["options"]["pipeline"] = [{"$sort": {"$natural": -1}}]
+    rule = bson.encode({"validator": {"$expr": {"$trim": {"input": "$a", "inpuT": "$b"}}}})
+    options["scans"]["options"] = list(rule.replace(b"inpuT", b"input"))
+    path.write_text(json.dumps(manifest))
+    sums.write_text(sums.read_text().replace(old_sum, hashlib.sha256(path.read_bytes()).hexdigest()))
+
+    assert "--skip-validator" in waybill("restore", "--uri", own.uri, "--from", backup, succeeds=False)
+    assert "shop.few is kept" in waybill("restore", "--uri", own.uri, "--from", backup, "--skip-validator", "shop.scans")
+    assert client.shop.scans.count_documents({}) == 3 and client.shop.few.options()["pipeline"] == [{"$sort": {"$natural": -1}}]

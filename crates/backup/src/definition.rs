@@ -205,7 +205,7 @@ impl Definition {
     }
 }
 
-fn without(document: &RawDocument, unwanted: &str) -> RawDocumentBuf {
+pub(crate) fn without(document: &RawDocument, unwanted: &str) -> RawDocumentBuf {
     document.iter().flatten().filter(|(name, _)| name.as_str() != unwanted).collect()
 }
 

@@ -15,6 +15,8 @@ use crate::{CollectionEntry, Stage, check_namespace, database_of};
 
 const WAS_VIEW: &CStr = cstr!("wasView");
 
+const UNKNOWN_STAGE: Code = Code(40324);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
     /// A collection's name, without its database.
@@ -35,16 +37,16 @@ impl View {
         self.parse(namespace, &self.stages_at(time)?, resources)
     }
 
-    /// Whether it could have been defined at some time. Stages that use the time may have parsed then, and not now.
+    /// Whether it may come back from a backup. Stages that parsed at another time, or in an earlier release, may not parse
+    /// now. That must fail only those who read the view, so it is enough that each is a known kind of stage.
     pub fn check_restored(&self, namespace: &str, resources: Resources) -> Result<()> {
         self.check_reach(namespace)?;
-        let at = |seconds: u32| {
-            let (now, timestamp) =
-                (DateTime::from_millis(seconds.into()), bson::Timestamp { time: seconds, increment: 0 });
-            self.stages_at(UpdateContext { now, timestamp })
-        };
-        let stages = at(0)?;
-        if stages == at(1)? { self.parse(namespace, &stages, resources) } else { Ok(()) }
+        let time =
+            UpdateContext { now: DateTime::from_millis(0), timestamp: bson::Timestamp { time: 0, increment: 0 } };
+        match self.stages_at(time).and_then(|stages| self.parse(namespace, &stages, resources)) {
+            Err(error) if error.code == UNKNOWN_STAGE => Err(error),
+            _ => Ok(()),
+        }
     }
 
     fn check_reach(&self, namespace: &str) -> Result<()> {

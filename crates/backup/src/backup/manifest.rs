@@ -8,7 +8,7 @@ use bson::{RawDocumentBuf, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::checksums::{Summed, Sums};
-use crate::definition::Definition;
+use crate::definition::{Definition, without};
 use crate::json;
 
 pub(super) const MANIFEST: &str = "manifest.json";
@@ -91,6 +91,13 @@ impl Manifest {
         let is_known = (1..=FORMAT).any(|known| *format == known);
         ensure!(is_known, "it has format {format}, and this version of Waybill reads only up to {FORMAT}");
         Ok(serde_json::from_value(value)?)
+    }
+
+    pub(super) fn remove_validator(&mut self, namespace: &str) -> Result<()> {
+        let found = self.collections.iter_mut().find(|it| namespace.split_once('.') == Some((&it.database, &it.name)));
+        let Extended(options) = &mut found.with_context(|| format!("the backup has no {namespace}"))?.options;
+        *options = without(options, "validator");
+        Ok(())
     }
 
     pub(super) fn files(&self) -> impl Iterator<Item = &DataFile> {

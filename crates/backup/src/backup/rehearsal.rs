@@ -11,7 +11,9 @@ use aws_lc_rs::digest::{self, SHA256};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
 use waybill_catalog::{CollectionEntry, Layout, SystemCollection, User, View, check_namespace};
-use waybill_document::{EntryBytes, Error, IndexSpec, KeyPattern, Resources, check_stored, encode_id, field, show};
+use waybill_document::{
+    EntryBytes, Error, IndexSpec, KeyPattern, Resources, UpdateContext, check_stored, encode_id, field, show,
+};
 
 use super::checksums::Sums;
 use super::manifest::{Collection, DataFile, Manifest, plain};
@@ -81,15 +83,22 @@ fn check_user(description: &RawDocument) -> Result<()> {
 }
 
 fn check_view(definition: &Definition) -> Result<()> {
-    let view = View::from_options(&definition.options);
-    view.and_then(|view| view.check_restored(&definition.namespace(), Resources::default())).map_err(plainly)
+    let (view, namespace) = (View::from_options(&definition.options).map_err(plainly)?, definition.namespace());
+    view.check_restored(&namespace, Resources::default()).map_err(plainly)?;
+    let now = bson::DateTime::now();
+    let timestamp = bson::Timestamp { time: (now.timestamp_millis() / 1000) as u32, increment: 0 };
+    if let Err(error) = view.check(&namespace, UpdateContext { now, timestamp }, Resources::default()) {
+        eprintln!("warning: the view {namespace} is kept as it was, but cannot be read: {}", error.message);
+    }
+    Ok(())
 }
 
 impl Rules {
     fn of(definition: &Definition) -> Result<Self> {
         check_namespace(&definition.namespace()).map_err(plainly)?;
         let blank = SystemCollection::Nothing.route().entry().clone();
-        let mut entry = CollectionEntry::with_options(blank, &definition.options).map_err(plainly)?;
+        let entry = CollectionEntry::with_options(blank, &definition.options).map_err(plainly);
+        let mut entry = entry.context("its validator is refused, and --skip-validator would leave that out")?;
         let mut shard_key = None;
         if let Some(key) = definition.shard_key.as_ref().map(RawDocumentBuf::try_from).transpose()? {
             entry = entry.shard_in_place(&key, &entry.layout.groups()).map_err(plainly)?;

@@ -45,6 +45,9 @@ pub struct RestoreArgs {
     /// Give users that the cluster has already the passwords and roles that they have in the backup
     #[arg(long)]
     replace_users: bool,
+    /// Restore this DATABASE.COLLECTION without its validator, such as one that only an earlier release accepted
+    #[arg(long, value_name = "NAMESPACE")]
+    skip_validator: Vec<String>,
     /// How many files to load at once
     #[arg(long, default_value_t = 8)]
     jobs: u16,
@@ -84,7 +87,8 @@ impl RestoreArgs {
     pub fn run(self) -> Result<()> {
         let refused = || format!("the backup in {} is refused, and nothing was changed", self.from.display());
         let sums = Sums::read(&self.from).with_context(refused)?;
-        let manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
+        let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
+        self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
         rehearse(&self.from, &sums, &manifest, self.jobs).with_context(refused)?;
         let summary = manifest.summary();
         if self.check {

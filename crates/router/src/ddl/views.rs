@@ -20,7 +20,7 @@ pub enum ViewChange {
     /// The view must not exist, unless it is the same.
     Create,
     /// As `Create`, even if it makes a cycle or too long a chain, as views that are defined at the same moment can,
-    /// or if its stages no longer make sense at the present time. Reading such a view fails.
+    /// or if its stages no longer parse. Reading such a view fails.
     Restore,
     /// The view must exist.
     Replace,
