@@ -4,14 +4,17 @@
 //! prefix of a log. `commit` assumes that much, and checks two-phase commit across elections, rollbacks and dead
 //! coordinators. `escrow` assumes that in turn, and checks increments that share a document, as
 //! `read_locks` checks updates that a router answers by itself. `replacement` checks that a member's place can pass to a new node.
+//! `claims` checks that only one attempt at an ID gets as far as `commit`, and `seats` that its arbiters can move.
 //!
 //! `cargo test` checks small bounds, and that each rule is needed. `cargo run --release` checks larger ones.
 
+mod claims;
 mod commit;
 mod escrow;
 mod group;
 mod read_locks;
 mod replacement;
+mod seats;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -19,6 +22,9 @@ use std::hash::Hash;
 use stateright::{Checker, Expectation, Model};
 
 fn main() {
+    report(claims::Claims { seats: 5, routers: &claims::EVERY_ERRAND[1..], without: None });
+    report(claims::Claims { seats: 5, routers: &claims::EVERY_ERRAND[..3], without: None });
+    report(seats::Seats { groups: 3, moves_max: 4, claims_max: 3, without: None });
     report(commit::Commit { groups: 2, elections_max: 3, without: None });
     report(commit::Commit { groups: 3, elections_max: 2, without: None });
     report(escrow::Escrow { transactions: 4, other_writers: false, without: None });
@@ -46,11 +52,13 @@ trait Checkable:
     + 'static
 {
 }
+impl Checkable for claims::Claims {}
 impl Checkable for commit::Commit {}
 impl Checkable for escrow::Escrow {}
 impl Checkable for group::Group {}
 impl Checkable for read_locks::ReadLocks {}
 impl Checkable for replacement::Replacement {}
+impl Checkable for seats::Seats {}
 
 /// Returns how many states there are, and a property that fails: an invariant with the steps that break it, or else an
 /// interesting state that is never reached.

@@ -1,0 +1,212 @@
+//! The claims that give one transaction ID one fate, however many routers hear of it.
+//!
+//! A claim, once sent, may reach any seat any number of times or never, and any reply may be lost. A seat is taken to be
+//! one durable row, which `group` and `seats` justify. What follows a seal is left to `commit`.
+
+use stateright::{Model, Property};
+
+#[derive(Debug)]
+pub(crate) struct Claims {
+    pub(crate) seats: usize,
+    pub(crate) routers: &'static [Errand],
+    pub(crate) without: Option<Rule>,
+}
+
+/// What a client has sent to one router.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Errand {
+    Start,
+    /// A later statement, or an abort.
+    Stray,
+    /// The start of the session's next number.
+    NextNumber,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Rule {
+    ClaimToStart,
+    ClaimToCommit,
+    RivalHearsMajority,
+    RivalSpoilsRow,
+    RefusalIsFinal,
+    CommittingIsFinal,
+    NoLabelIfCommitting,
+    NoLabelIfPassed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Row {
+    Blank,
+    Begun(usize),
+    Committing(usize),
+    Refused,
+    Passed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Ruling {
+    Granted,
+    Refused,
+    Passed,
+    Committing,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Router {
+    /// The seats that have answered its present claim, and the gravest of their rulings. Absent once it has answered its client.
+    asking: Option<(u8, Ruling)>,
+    /// It has run a statement, and may send its second claim.
+    has_run: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub(crate) struct State {
+    rows: Vec<Row>,
+    routers: Vec<Router>,
+    is_commit_begun: bool,
+    /// Some statement had failed by the time that the commit began.
+    has_failed_early: bool,
+    is_labelled_transient: bool,
+    is_sealed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Deliver {
+    router: usize,
+    seat: usize,
+    is_committing: bool,
+    is_heard: bool,
+}
+
+const UNANSWERED: Option<(u8, Ruling)> = Some((0, Ruling::Granted));
+
+impl Claims {
+    fn holds(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn rule(&self, row: Row, router: usize, is_committing: bool) -> (Row, Ruling) {
+        let granted = (if is_committing { Row::Committing(router) } else { Row::Begun(router) }, Ruling::Granted);
+        match row {
+            Row::Passed => (row, Ruling::Passed),
+            Row::Blank => granted,
+            Row::Begun(holder) if holder == router => granted,
+            Row::Committing(holder) if holder == router && !self.holds(Rule::CommittingIsFinal) => granted,
+            Row::Committing(holder) if holder == router => (row, Ruling::Granted),
+            Row::Committing(_) => (row, Ruling::Committing),
+            Row::Begun(_) if !self.holds(Rule::RivalSpoilsRow) => (row, Ruling::Refused),
+            Row::Refused if !self.holds(Rule::RefusalIsFinal) => granted,
+            Row::Begun(_) | Row::Refused => (Row::Refused, Ruling::Refused),
+        }
+    }
+
+    fn hear(&self, state: &mut State, router: usize, seat: usize, ruling: Ruling) -> Option<()> {
+        let (errand, own) = (self.routers[router], &mut state.routers[router]);
+        let (heard, gravest) = own.asking.filter(|(heard, _)| heard & 1 << seat == 0)?;
+        let (heard, gravest) = (heard | 1 << seat, gravest.max(ruling));
+        let skipped = if own.has_run { Rule::ClaimToCommit } else { Rule::ClaimToStart };
+        let gravest = if errand == Errand::Start && !self.holds(skipped) { Ruling::Granted } else { gravest };
+        let has_won = errand == Errand::Start && gravest == Ruling::Granted;
+        if heard.count_ones() as usize <= self.seats / 2 && (has_won || self.holds(Rule::RivalHearsMajority)) {
+            own.asking = Some((heard, gravest));
+            return Some(());
+        }
+        own.asking = None;
+        match (own.has_run, has_won) {
+            (false, true) => (own.has_run, own.asking) = (true, UNANSWERED),
+            (true, true) => state.is_sealed = true,
+            (true, false) => state.is_labelled_transient = true,
+            (false, false) => {
+                state.has_failed_early |= !state.is_commit_begun;
+                state.is_labelled_transient |= match gravest {
+                    Ruling::Committing => !self.holds(Rule::NoLabelIfCommitting),
+                    Ruling::Passed => !self.holds(Rule::NoLabelIfPassed),
+                    Ruling::Granted | Ruling::Refused => true,
+                };
+            }
+        }
+        Some(())
+    }
+}
+
+impl Model for Claims {
+    type State = State;
+    type Action = Deliver;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            rows: vec![Row::Blank; self.seats],
+            routers: vec![Router { asking: UNANSWERED, has_run: false }; self.routers.len()],
+            is_commit_begun: false,
+            has_failed_early: false,
+            is_labelled_transient: false,
+            is_sealed: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Deliver>) {
+        for (router, own) in state.routers.iter().enumerate() {
+            for seat in 0..self.seats {
+                let deliver = |is_committing, is_heard| Deliver { router, seat, is_committing, is_heard };
+                actions.extend([deliver(false, false), deliver(own.has_run, true)]);
+                actions.extend(own.has_run.then_some(deliver(true, false)));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, Deliver { router, seat, is_committing, is_heard }: Deliver) -> Option<State> {
+        let mut state = state.clone();
+        if self.routers[router] == Errand::NextNumber {
+            state.rows[seat] = Row::Passed;
+            return Some(state);
+        }
+        let (row, ruling) = self.rule(state.rows[seat], router, is_committing);
+        state.rows[seat] = row;
+        state.is_commit_begun |= is_committing;
+        if is_heard {
+            self.hear(&mut state, router, seat, ruling)?;
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("at most one attempt runs", |_, state: &State| {
+                state.routers.iter().filter(|router| router.has_run).count() <= 1
+            }),
+            Property::always("a failed statement stops the commit", |_, state: &State| {
+                !(state.is_sealed && state.has_failed_early)
+            }),
+            Property::always("the transient label is true", |_, state: &State| {
+                !(state.is_sealed && state.is_labelled_transient)
+            }),
+            Property::sometimes("commits though a seat has refused it", |_, state: &State| {
+                state.is_sealed && state.rows.contains(&Row::Refused)
+            }),
+        ]
+    }
+}
+
+pub(crate) const EVERY_ERRAND: &[Errand] = &[Errand::Start, Errand::Start, Errand::Stray, Errand::NextNumber];
+
+#[test]
+fn an_id_has_one_fate() {
+    crate::report(Claims { seats: 3, routers: EVERY_ERRAND, without: None });
+    crate::report(Claims { seats: 5, routers: &[Errand::Start, Errand::Start], without: None });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for rule in [
+        Rule::ClaimToStart,
+        Rule::ClaimToCommit,
+        Rule::RivalHearsMajority,
+        Rule::RivalSpoilsRow,
+        Rule::RefusalIsFinal,
+        Rule::CommittingIsFinal,
+        Rule::NoLabelIfCommitting,
+        Rule::NoLabelIfPassed,
+    ] {
+        crate::assert_breaks(Claims { seats: 3, routers: EVERY_ERRAND, without: Some(rule) });
+    }
+}
