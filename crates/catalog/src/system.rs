@@ -30,10 +30,12 @@ pub enum SystemCollection {
     Outcomes,
     /// A record of each `dropDatabase` that has collections or views still to drop.
     Drops,
+    /// The one `Seating`.
+    Seating,
 }
 
 impl SystemCollection {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Groups,
         Self::Collections,
         Self::Counters,
@@ -46,6 +48,7 @@ impl SystemCollection {
         Self::Renames,
         Self::Outcomes,
         Self::Drops,
+        Self::Seating,
     ];
 
     /// Users' collections have ids above this.
@@ -60,6 +63,7 @@ impl SystemCollection {
             Self::Nothing => "catalog.nothing",
             Self::Settings => "catalog.settings",
             Self::Outcomes => "catalog.outcomes",
+            Self::Seating => "catalog.seating",
             Self::Users => "catalog.users",
             Self::Keys => "catalog.keys",
             Self::Bulletins => "catalog.bulletins",

@@ -4,6 +4,7 @@
 //! is safe to repeat.
 
 mod checked;
+mod claim;
 mod clock;
 mod codec;
 mod collection;
@@ -24,6 +25,7 @@ mod witnesses;
 mod write;
 
 pub use checked::{COUNT_MAX, Documents, countable, well_formed};
+pub use claim::{Bucket, Claim, ClaimRow, ClaimRows, Ruling, SEATS_PER_BUCKET, Seat};
 pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{
     DecodeError, FORMAT_VERSION, MESSAGE_BYTES_MAX, check_size, decode, encode, encode_into, unknown_format,

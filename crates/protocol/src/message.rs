@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, CollectionId, CollectionRef, Decision, Entries, Footprint, Founding, GroupId, InDoubt, IndexId,
+    Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, Footprint, Founding, GroupId, InDoubt, IndexId,
     IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post,
-    Read, RequestId, Roster, RouterId, Seal, SessionCursor, SessionId, SessionPage, Sighting, SightingKey, Stall,
-    StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write, Written,
+    Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal, SessionCursor, SessionId, SessionPage, Sighting,
+    SightingKey, Stall, StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write,
+    Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +102,8 @@ pub enum Request {
     LookUp(Lookup),
     /// Answered with `IndexTraffic`. The counts start again, so some may be lost.
     TakeIndexTraffic,
+    /// Answered with `Rulings`, once they are majority-committed. Unless it insists, it may be declined with `Done`.
+    Claim(Claim),
 }
 
 impl Request {
@@ -209,6 +212,8 @@ pub enum Reply {
     /// Absent if the keeper has been told of an irregular document.
     Entries(Option<Entries>),
     IndexTraffic(Vec<(CollectionId, IndexId, IndexTraffic)>),
+    /// For each seat of the bucket that is open here.
+    Rulings([Option<Ruling>; SEATS_PER_BUCKET]),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

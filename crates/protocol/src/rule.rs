@@ -70,6 +70,14 @@ pub enum Rule {
     SpareShares,
     /// After the first prepare is sent, only a refusal aborts.
     AbortOnlyOnRefusal,
+    /// An attempt runs its first statement only once three seats have granted it the ID.
+    ClaimToStart,
+    /// It is sealed only once three have granted it again.
+    ClaimToCommit,
+    /// A seat's rows move with it.
+    CarryClaims,
+    /// A seat that moves is closed in the group that it leaves.
+    CloseSeats,
     /// A document that changes while its range is being copied is sent again.
     CatchUp,
     /// A donor's new primary knows which documents are still to be sent again.
@@ -171,6 +179,10 @@ impl Rule {
         Rule::CheckAhead,
         Rule::SpareShares,
         Rule::AbortOnlyOnRefusal,
+        Rule::ClaimToStart,
+        Rule::ClaimToCommit,
+        Rule::CarryClaims,
+        Rule::CloseSeats,
         Rule::CatchUp,
         Rule::LogChanges,
         Rule::ResendParcel,

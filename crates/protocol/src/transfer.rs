@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, MoveId, RouterId, SessionId,
-    Term, Timestamp,
+    ClaimRows, Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, MoveId, RouterId,
+    Seat, SessionId, Term, Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,10 @@ pub enum Transfer {
     KeepLedger { of: GroupId, rows: Vec<(Bytes, Bytes)> },
     /// One page of what has committed in any group, for a backup. Answered with `Outcomes`.
     ListOutcomes { with_prepared: bool, resume: Option<Bytes> },
+    /// Closes these seats for the move with this version, and gives one page of their rows. Answered with `Claims`.
+    YieldSeats { version: u64, seats: Vec<Seat>, resume: Option<(Seat, SessionId)> },
+    /// Stores such a page, and then opens the seats that have no more to come. Answered with `Ready`.
+    TakeSeats { version: u64, rows: ClaimRows, open: Vec<Seat> },
 }
 
 /// One router's stretch of a move. When it is cut short, the catalog numbers another, which goes on from there.
@@ -117,6 +121,10 @@ pub enum Transferred {
     Outcomes {
         blocks: Vec<crate::Outcomes>,
         resume: Option<Bytes>,
+    },
+    Claims {
+        rows: ClaimRows,
+        resume: Option<(Seat, SessionId)>,
     },
 }
 

@@ -14,7 +14,7 @@ use crate::access::{AccessConfig, Accounts, Secrets};
 use crate::global::{Misses, Steward};
 use crate::memory::{Shares, Transit};
 use crate::read::{Cursors, Pins};
-use crate::reshape::Sparing;
+use crate::reshape::{KnownSeating, Sparing};
 use crate::routing::{Directory, Foundings, Rosters, Routes};
 use crate::runtime::{SharedClock, lock};
 use crate::spread::Spread;
@@ -101,6 +101,7 @@ pub(crate) struct Process {
     pub(crate) accounts: Accounts,
     pub(crate) directory: Directory,
     pub(crate) foundings: Foundings,
+    pub(crate) seating: KnownSeating,
     pub(crate) rosters: Rosters,
     pub(crate) spread: Spread,
     pub(crate) routes: Routes,
@@ -178,6 +179,7 @@ impl Router {
             accounts: Accounts::default(),
             directory: Directory::default(),
             foundings: Foundings::default(),
+            seating: KnownSeating::default(),
             rosters: Rosters::default(),
             spread: Spread::default(),
             routes: Routes::new(),

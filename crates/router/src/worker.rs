@@ -58,6 +58,8 @@ pub(crate) struct Core {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Chore {
     LoadGroups,
+    LoadSeating,
+    MoveSeats,
     ForgetDropped,
     RefreshAccounts,
     RecordRoster(GroupId),
@@ -307,6 +309,7 @@ impl Worker {
         self.expire_sessions();
         self.forget_dropped_if_due();
         self.spread_primaries();
+        self.tend_seats();
         process.cursors.expire(now, &process.config);
         process.shares.forget_unused();
         let mut expiry_due = lock(&process.expiry_due);

@@ -1,6 +1,6 @@
 //! One of each key and value that this crate encodes by hand, for `waybill-formats` to hold to their golden bytes.
 
-use waybill_protocol::{CollectionId, IndexId, MoveId, NameFilter, NameHash, SessionId, Timestamp, encode};
+use waybill_protocol::{CollectionId, IndexId, MoveId, NameFilter, NameHash, Seat, SessionId, Timestamp, encode};
 
 use crate::keys::{self, DocumentKey, EntryKey};
 use crate::{dropped, sessions};
@@ -13,6 +13,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("document's key", document.bytes().to_vec()),
         ("twin's key", document.numbered_place(9).bytes().to_vec()),
         ("index entry's key", EntryKey::new(IndexId(7), b"key", &document).bytes().to_vec()),
+        ("claim's key", keys::claim(Seat::bucket_of(SessionId(*b"session of a van"))[1], session)),
         ("collection's key", keys::collection(collection)),
         ("custody's key", keys::custody(collection)),
         ("deletion's key", keys::deletion(time, document.bytes())),

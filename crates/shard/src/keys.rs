@@ -23,6 +23,8 @@
 //!            r, session, n                            receipts beyond those in the `s` row
 //!            s, session                               its highest number, with that block and those receipts
 //!            t                                        the ceiling
+//!            u, seat, session                         who has claimed its highest number; see `seats`
+//!            v                                        the seats that have moved here, or away
 //!            x, session                               what is left of an `s` row once its session is idle
 //!            y                                        the group has closed, to leave the cluster
 //!            z, collection                            its size
@@ -35,11 +37,12 @@ use bson::RawBsonRef;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use waybill_document::{Error, encode_id};
-use waybill_protocol::{CollectionId, IndexId, MoveId, SessionId, Timestamp};
+use waybill_protocol::{CollectionId, IndexId, MoveId, Seat, SessionId, Timestamp};
 
 pub(crate) const SURVIVORS: &[u8] = b"a";
 pub(crate) const ENROLMENT: &[u8] = b"g";
 pub(crate) const CEILING: &[u8] = b"t";
+pub(crate) const SEATS: &[u8] = b"v";
 pub(crate) const CLOSED: &[u8] = b"y";
 pub(crate) const MARKS: &[u8] = b"m";
 pub(crate) const DROPPED: [&[u8]; 2] = [b"b", b"c"];
@@ -267,6 +270,20 @@ pub(crate) fn ledger(session: SessionId, block: u64) -> Vec<u8> {
 
 pub(crate) fn receipts(session: SessionId, row: u32) -> Vec<u8> {
     [b"r".as_slice(), &session.0, &row.to_be_bytes()].concat()
+}
+
+pub(crate) fn claim(seat: Seat, session: SessionId) -> Vec<u8> {
+    [claims_prefix(seat).as_slice(), &session.0].concat()
+}
+
+/// The start and end of a seat's rows.
+pub(crate) fn claims_of(seat: Seat) -> [Vec<u8>; 2] {
+    [claims_prefix(seat).into(), prefix_end(&claims_prefix(seat))]
+}
+
+fn claims_prefix(seat: Seat) -> [u8; 3] {
+    let [high, low] = (seat.index() as u16).to_be_bytes();
+    [b'u', high, low]
 }
 
 /// Which block a `ledger` key is of.

@@ -62,6 +62,7 @@ mod routers;
 mod salvage;
 mod sealed;
 mod search;
+mod seats;
 mod sessions;
 mod shard;
 mod shedding;

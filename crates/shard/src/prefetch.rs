@@ -135,7 +135,7 @@ impl Parks {
     /// Whether the next run may end in another. A repeat rules that out for one run, so a batch's later ones still can.
     fn allow_another(&mut self, request: &Request) -> bool {
         let statements = match request {
-            Request::Read(_) => 1,
+            Request::Read(_) | Request::Claim(_) => 1,
             Request::Write(write) => write.statements.len(),
             _ => 0,
         };

@@ -39,6 +39,7 @@ use crate::replaced::Closing;
 use crate::rota::Rota;
 use crate::routers::Routers;
 use crate::sealed::SealedTransactions;
+use crate::seats::Seats;
 use crate::sessions::Sessions;
 use crate::sightings::Sightings;
 use crate::status::ShardCounters;
@@ -69,6 +70,7 @@ pub struct Shard {
     pub(crate) filters: ParsedFilters,
     pub(crate) kept_pages: KeptPages,
     pub(crate) sessions: Sessions,
+    pub(crate) seats: Seats,
     pub(crate) retirement: Retirement,
     pub(crate) open: OpenTransactions,
     pub(crate) sealed: SealedTransactions,
@@ -190,6 +192,7 @@ impl Shard {
             kept_pages: KeptPages::new(config.cache_bytes / 32, timeline.clock()),
             timeline,
             sessions: Sessions::new(config.cache_bytes / 8),
+            seats: Seats::load(store, group)?,
             retirement: Retirement::default(),
             open: OpenTransactions::default(),
             sealed: SealedTransactions::default(),
@@ -489,6 +492,14 @@ impl Shard {
                 }
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
+            }
+            Request::Claim(claim) if !claim.insists && self.is_short_of_room() => (Reply::Done, Gate::default()),
+            Request::Claim(claim) => {
+                let rulings = self.seats.rule(cached, &mut self.overlay, claim)?;
+                if claim.is_contended {
+                    self.contended_entry = self.overlay.latest();
+                }
+                (Reply::Rulings(rulings), self.gate_on_all())
             }
             Request::Poll { id, attempt } => (Reply::Vote(self.poll(store, *id, *attempt)?), self.gate_on_all()),
             Request::Namesakes(session) => {

@@ -14,6 +14,13 @@ const REQUESTS_MAX: usize = 100_000;
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 impl Shard {
+    /// Routers do not wait for a group whose seats they can do without, so nothing else would hold their claims back.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.disk_full
+            || self.waiting.len() + self.outbox.held() >= REQUESTS_MAX
+            || self.overlay.bytes() >= self.config.overlay_bytes_max
+    }
+
     pub(crate) fn reason_to_shed(&self, request: &Request) -> Option<Failure> {
         let (is_new, is_write) = match request {
             Request::Read(read) => (read.resume.is_none() && read.transaction.is_none_or(|it| it.sequence == 0), false),

@@ -105,6 +105,7 @@ impl Worker {
         // A successor could not be asked until it was listed.
         self.enrol(id).await?;
         self.pass_on_fences(id).await?;
+        self.seat_group(id).await?;
         // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
         if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
             let nothing = self.process().routes.system(SystemCollection::Nothing);

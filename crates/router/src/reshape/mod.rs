@@ -12,6 +12,7 @@ mod moves;
 mod plan;
 mod progress;
 mod removal;
+mod seats;
 mod settings;
 mod spacing;
 mod survey;
@@ -25,6 +26,7 @@ use waybill_protocol::{Failure, GroupId, Instant, Reply, Request, Transfer, Tran
 pub use self::load::Sparing;
 pub use self::progress::{BalancerStatus, MoveProgress};
 pub use self::removal::{Removal, RemovalState};
+pub(crate) use self::seats::KnownSeating;
 pub use self::settings::BalancerSettings;
 pub(crate) use self::spacing::Spacing;
 pub use self::usage::Share;

@@ -1,6 +1,6 @@
 //! Removing a group. `removeShard` only records the wish, and the balancer does the rest.
 //!
-//! Invariant: a group is listed as removed only when it owns nothing, can never vote for a transaction again, and the
+//! Invariant: a group is listed as removed only when it owns nothing, holds no seat, can never vote for a transaction again, and the
 //! catalog's group has its ledger. So every transaction's status outlives it. And at every moment some group is active.
 
 use std::collections::BTreeSet;
@@ -179,6 +179,7 @@ impl Worker {
         if self.standing(group).await? != Standing::Closing {
             return Ok(());
         }
+        self.unseat_group(group).await?;
         let began = self.now().instant;
         while !self
             .is_ready(group, Transfer::Close { await_readers: self.now().instant - began < READERS_TIME_MAX })

@@ -34,6 +34,7 @@ use crate::halt::Result;
 use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
+use crate::seats::list_claims;
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
@@ -42,6 +43,8 @@ const GENTLE_STEPS_IN_ONE: usize = 32;
 /// Where a round trip takes long for everyone, a step may be larger, or a move would all but stop. This is several
 /// times what a row costs, so that a step's own cost cannot make the next one grow without end.
 const MICROS_PER_ROW: u128 = 150;
+/// Copying this many of a seat's rows takes about as long as examining a document.
+const CLAIMS_PER_ROW: usize = 4;
 /// How soon a step looks again for documents that it has asked of the disk.
 const DISK_PAUSE: Duration = Duration::from_millis(1);
 
@@ -133,6 +136,18 @@ impl Shard {
                 self.list_outcomes(store, *with_prepared, resume.as_deref())?
             }
             Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,
+            Transfer::YieldSeats { version, seats, resume } => {
+                self.seats.close(&mut self.overlay, *version, seats);
+                self.effort += self.config.rows_per_turn as usize;
+                let rows_max = CLAIMS_PER_ROW * self.config.rows_per_turn as usize;
+                list_claims(self.overlay.view(store), seats, *resume, rows_max)?
+            }
+            Transfer::TakeSeats { version, rows, open } => {
+                self.seats.import(&mut self.overlay, *version, rows);
+                self.seats.open(&mut self.overlay, *version, open);
+                self.effort += rows.len() / CLAIMS_PER_ROW;
+                Transferred::Ready(true)
+            }
         };
         Ok((Reply::Transferred(answer), self.gate_on_all()))
     }

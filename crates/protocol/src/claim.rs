@@ -1,0 +1,112 @@
+//! Claims, by which one attempt wins a transaction's ID, and the seats that rule on them.
+//!
+//! A session's hash picks a *bucket*, and each bucket has five *seats*. A seat is a set of rows, one for each session,
+//! that is open in at most one group at a time. Any three seats decide, and any two sets of three share one.
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{Attempt, SessionId, TransactionId};
+
+pub const SEATS_PER_BUCKET: usize = 5;
+const BUCKET_BITS: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(#[serde(deserialize_with = "seat_number")] u16);
+
+/// A bucket's seats, in order.
+pub type Bucket = [Seat; SEATS_PER_BUCKET];
+
+/// For whichever seats of the session's bucket are open in the group that it is sent to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub id: TransactionId,
+    pub attempt: Attempt,
+    /// The attempt has won the ID already, and now asks leave to seal.
+    pub is_committing: bool,
+    /// As in `Seal`.
+    pub is_contended: bool,
+    /// The other seats have not been enough, so a group must rule even if it is short of disk or memory.
+    pub insists: bool,
+}
+
+/// In order of gravity. Each states a fact that stays true, so it does not matter how late it comes, or from which primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ruling {
+    /// This seat has granted the ID to no other attempt, and never will.
+    Granted,
+    /// It has met two attempts, and will never let either commit.
+    Refused,
+    /// The session has gone on to a higher number.
+    Passed,
+    /// It has let another attempt commit.
+    Committing,
+}
+
+/// What a seat knows of one session's highest number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimRow {
+    number: u64,
+    grant: Grant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Grant {
+    Begun(Attempt),
+    Committing(Attempt),
+    Refused,
+}
+
+/// Some of the rows of seats that are moving.
+pub type ClaimRows = Vec<(Seat, SessionId, ClaimRow)>;
+
+impl Seat {
+    pub const COUNT: usize = SEATS_PER_BUCKET << BUCKET_BITS;
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..Self::COUNT as u16).map(Self)
+    }
+
+    pub fn buckets() -> impl Iterator<Item = Bucket> {
+        (0..1 << BUCKET_BITS).map(Self::bucket)
+    }
+
+    pub fn bucket_of(session: SessionId) -> Bucket {
+        let id = u128::from_be_bytes(session.0);
+        Self::bucket(
+            (((id >> 64) as u64 ^ id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - BUCKET_BITS)) as usize,
+        )
+    }
+
+    /// Below `COUNT`.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    fn bucket(number: usize) -> Bucket {
+        std::array::from_fn(|place| Self((number * SEATS_PER_BUCKET + place) as u16))
+    }
+}
+
+impl Claim {
+    /// A seat's ruling, and what its row must first become. Only the highest number is kept, since no lower is granted.
+    pub fn rule(&self, row: Option<ClaimRow>) -> (Ruling, ClaimRow) {
+        let (number, attempt) = (self.id.number, self.attempt);
+        let asked = if self.is_committing { Grant::Committing(attempt) } else { Grant::Begun(attempt) };
+        let Some(row) = row.filter(|row| row.number >= number) else {
+            return (Ruling::Granted, ClaimRow { number, grant: asked });
+        };
+        match row.grant {
+            _ if row.number > number => (Ruling::Passed, row),
+            Grant::Begun(holder) if holder == attempt => (Ruling::Granted, ClaimRow { number, grant: asked }),
+            Grant::Committing(holder) if holder == attempt => (Ruling::Granted, row),
+            Grant::Committing(_) => (Ruling::Committing, row),
+            Grant::Begun(_) | Grant::Refused => (Ruling::Refused, ClaimRow { number, grant: Grant::Refused }),
+        }
+    }
+}
+
+fn seat_number<'de, D: Deserializer<'de>>(input: D) -> Result<u16, D::Error> {
+    let number = u16::deserialize(input)?;
+    if usize::from(number) < Seat::COUNT { Ok(number) } else { Err(D::Error::custom("there is no such seat")) }
+}
