@@ -14,6 +14,9 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 |---|---|--:|
 | `commit` | 2 groups, 3 elections | 193,196 |
 | `commit` | 3 groups, 2 elections | 3,241,960 |
+| [`claims`](one-fate.md) | 3 seats; two starts, a stray statement and the next number | 152,169 |
+| `claims` | 5 seats; two starts | 434,808 |
+| `seats` | 3 groups, 3 moves, 2 claims | 5,804 |
 | `escrow` | 4 transactions and a reader | 36,793 |
 | `group` | 2 terms, 3 restarts (of one member or all), 1 lost disk | 16,465,494 |
 | `group` | 3 terms, 1 restart, 1 lost disk | 23,348,003 |
@@ -34,11 +37,14 @@ tail survives, open transactions are lost, the old primary goes on answering); `
 | confirming before `Superseded` | a deposed primary shows a committed transaction as aborted |
 | the restart gate; hearing every peer; adopting their term; not voting in it | two primaries in one term |
 | the floor | a primary is elected without an acknowledged entry |
+| either claim; a rival's hearing a majority, or spoiling the row | two attempts run, or one commits without a statement that failed |
+| withholding the label after `Committing` or `Passed` | a transaction that was called transient commits |
+| closing a seat first; any of its three checks of the version | it is open in two groups, or lacks a claim |
 | guards under every outcome | a counter goes below zero |
 | pinning reads | write skew |
 | applying increments in commit order; readers waiting | a reader sees a sum that never held |
 
-**Left out.** Clocks and read timestamps (other than in `escrow`), a second attempt under one ID, the mark's own
+**Left out.** Clocks and read timestamps (other than in `escrow`), claims together with moving seats, the mark's own
 logic (a restart either has a proof or has none), resync, and more than one entry a term. The simulator covers those.
 
 **Two faults in the models themselves.** At first, switching off replicated refusals broke nothing, because a

@@ -35,6 +35,6 @@ and waits up to 0.2 s for them.
 A handover waits for the sessions that wrote to its range, but not for refusals that arrive during its pause. Anyone can cause
 those by asking for a status, and a stream of them would keep the range from ever moving.
 
-**What remains** is listed under [promise 4](../docs/guarantees.md#4-a-transactions-status-settles-once-and-for-good). Each of
-the seven tests in `router/reruns.rs` failed before the change. The simulator's clients never start a number twice, which is why
+**That left four cases** in which a second run could commit, which [seats](one-fate.md) have since closed. Each of
+the seven tests in `router/reruns.rs` failed before the change. The simulator's clients never started a number twice, which is why
 no seed had found this.

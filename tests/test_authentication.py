@@ -5,6 +5,7 @@ import json
 import os
 import stat
 import subprocess
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -307,6 +308,14 @@ def test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off(db):
         restart("false")
         with cluster.router(1) as anyone:
             assert (status(anyone, without), status(anyone, logged_in)) == ("committed", "committed")
+
+
+def test_a_reader_begins_new_sessions_slowly_since_each_leaves_a_record(db, user):
+    reader = user("read")
+    sessions, began = [reader.start_session() for _ in range(101)], time.monotonic()
+    for session in sessions:
+        session.with_transaction(lambda it: reader[db.name].invoices.find_one(session=it))
+    assert time.monotonic() - began >= 0.99
 
 
 def test_a_cursor_belongs_to_its_user(db, user):

@@ -29,6 +29,9 @@ pub enum Advice {
     RepeatWrite,
     /// Nothing was changed in any group: `SystemOverloadedError` and `RetryableError`.
     BackOff,
+    /// The statement has not run, but its transaction may be open on another router, and nobody could be told to stop it.
+    /// Any error would say that it has aborted. So close the connection: a driver then runs it again under a new number.
+    HangUp,
 }
 
 impl From<Cause> for Error {

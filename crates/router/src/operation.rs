@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
+use futures::FutureExt;
 use waybill_document::{Code, Resources, UpdateContext};
 use waybill_protocol::{SessionId, Timestamp, TransactionId};
 
@@ -124,13 +125,10 @@ impl Worker {
             Mode::Retryable { number } => Scope::Retryable(self.begin_retryable(id(number)?)?),
             Mode::Transaction { number, start, at } => {
                 let id = id(number)?;
-                match limit.clone().apply(std::pin::pin!(self.check_out(id, start, at))).await {
-                    Ok(transaction) => Scope::Transaction(transaction),
-                    Err(cause) => {
-                        self.abort_open(id, "one of its statements could not start");
-                        return Err(in_transaction(cause));
-                    }
-                }
+                let check_out = std::pin::pin!(self.check_out(id, start, at).map(Ok));
+                let transaction = limit.clone().apply(check_out).await.unwrap_or_else(|late| Err(late.into()));
+                let abort = |_: &Error| self.abort_open(id, "one of its statements could not start");
+                Scope::Transaction(transaction.inspect_err(abort)?)
             }
         };
         let mut operation = self.operation(scope);
@@ -307,8 +305,8 @@ impl Drop for Operation {
     }
 }
 
-/// The transaction has been aborted before any group was asked to prepare it.
-fn in_transaction(cause: Cause) -> Error {
+/// A transient cause must be one after which no router can seal the transaction.
+pub(crate) fn in_transaction(cause: Cause) -> Error {
     let advice = if is_transient(cause.code) { Advice::RerunTransaction } else { Advice::None };
     Error { cause, advice }
 }

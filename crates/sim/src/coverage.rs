@@ -126,6 +126,10 @@ paths! {
     Renamed,
     RenameUnanswered,
     BuildRefused,
+    // Where clients stray between routers.
+    StrayCommitted,
+    SecondRunRefused,
+    SeatsMovedInPages,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -13,6 +13,7 @@
 //! cargo run -p waybill-sim --release -- --seeds 200000000..200100000    # joins, `$out` and expiry
 //! cargo run -p waybill-sim --release -- --seeds 2000000000..2000100000  # snapshots that move; see `scenes`
 //! cargo run -p waybill-sim --release -- --seeds 800000000..800100000    # renames, and other changes to collections
+//! cargo run -p waybill-sim --release -- --seeds 100000000..100100000    # one ID through several routers
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! cargo run -p waybill-sim --release -- --busy-item 189,378             # latencies; see `busy_item`
 //! ```
@@ -51,7 +52,7 @@ pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS, TYING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
 pub use run::{
     BACKUP_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
-    RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, YARD_SEEDS, run,
+    RESHAPE_SEEDS, Report, STOCKTAKE_SEEDS, STRAY_SEEDS, YARD_SEEDS, run,
 };
 pub use scenes::SCENE_SEEDS;
 pub use script::Script;

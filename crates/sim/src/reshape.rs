@@ -28,6 +28,8 @@ pub(crate) struct Reshaping {
     pub groups: u32,
     /// Whether groups come and go, which moves every collection.
     pub changes_groups: bool,
+    /// Whether half of the commands add or remove one.
+    pub is_restless: bool,
     /// Whether there are several operators, who also change the collections' options.
     pub is_crowded: bool,
 }
@@ -85,7 +87,8 @@ impl Reshaping {
             Sharding::HashedId => doc! {"_id": hash},
             Sharding::HashedSite | Sharding::Unsharded => doc! {"site": hash},
         };
-        match dice.within(0..20) {
+        let kinds = if self.is_restless && dice.chance(0.5) { 2 } else { 20 };
+        match dice.within(0..kinds) {
             0 if self.groups < running => {
                 let members = World::addresses(GroupId(self.groups)).join(",");
                 (doc! {"addShard": format!("g{}/{members}", self.groups)}, Some(Path::GroupAdded))

@@ -13,7 +13,7 @@ use crate::faults::{Fault, Nemesis, Weather};
 use crate::reshape::{Reshaping, Shift};
 use crate::scenes::{self, SCENE_SEEDS};
 use crate::violation::{Promise, Violation, violation};
-use crate::workload::{Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Workload};
+use crate::workload::{Client, GlobalIndexes, Kind, LEASES, PALLETS, Sharding, Stories, TICKETS, Workload};
 use crate::world::{ClientId, Shape, Stage, World};
 
 /// A run that kept every promise.
@@ -55,6 +55,9 @@ pub const BACKUP_SEEDS: std::ops::Range<u64> = 250_000_000..300_000_000;
 /// These also rename, index, modify and shard collections, with more pauses and late copies. The even ones move ranges too.
 pub const YARD_SEEDS: std::ops::Range<u64> = 800_000_000..900_000_000;
 
+/// These also send one transaction's commands to several routers. The even ones add and remove groups, so that seats move.
+pub const STRAY_SEEDS: std::ops::Range<u64> = 100_000_000..200_000_000;
+
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
 /// A few of the passes that routers make every five seconds.
@@ -85,9 +88,10 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let takes_stock = STOCKTAKE_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(3);
     let has_yards = YARD_SEEDS.contains(&seed);
     let has_heirs = HEIR_SEEDS.contains(&seed);
+    let has_strays = STRAY_SEEDS.contains(&seed);
     let reshapes = RESHAPE_SEEDS.contains(&seed)
         || has_heirs
-        || (takes_stock || is_global || runs_pipelines || has_yards) && seed.is_multiple_of(2);
+        || (takes_stock || is_global || runs_pipelines || has_yards || has_strays) && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
@@ -97,7 +101,13 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     if has_heirs {
         shape.groups = 7;
     }
+    if has_strays {
+        (shape.routers, shape.groups) = (shape.routers.max(2), shape.groups + dice.pick(&[0, 0, 1, 3]));
+    }
     let mut workload = Workload::draw(&mut dice.fork(), shape.groups);
+    if has_strays && reshapes {
+        (workload.groups, workload.has_spare_group) = (dice.within(1..=shape.groups), false);
+    }
     let mut weather = Weather::draw(&mut dice.fork());
     if is_global {
         GlobalIndexes::adapt(&mut workload, &mut weather, &mut dice);
@@ -111,6 +121,9 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let workload = Rc::new(workload);
     if reshapes {
         weather.stages.extend(Stage::OF_MOVES.repeat(3));
+    }
+    if has_strays {
+        weather.stages.extend([Stage::Claim].into_iter().chain(Stage::OF_SEATS.repeat(4 * usize::from(reshapes))));
     }
     if MEMBERSHIP_SEEDS.contains(&seed) {
         weather.faults.extend(vec![Fault::Replace; weather.faults.len().div_ceil(2)]);
@@ -158,6 +171,17 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     }
 
     let mut clients = vec![spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep)];
+    let stories = Stories::default();
+    if has_strays {
+        let installer = spawn(&mut world, &workload, patient, Client::set_up_tickets);
+        world.finish(&[installer], PROGRESS_LIMIT, "creating the tickets")?;
+        for _ in 0..3 {
+            let timeout = millis(dice.pick(&[300, 1000, 3000]));
+            let habits =
+                Habits { strays: true, timeout, time_limit_max: dice.chance(0.2).then_some(timeout), ..patient };
+            clients.push(spawn(&mut world, &workload, habits, |client| client.stray(stories.clone())));
+        }
+    }
     if pallets.is_some() {
         let habits = Habits { timeout: seconds(3), ..patient };
         clients.push(spawn(&mut world, &workload, habits, Client::take_stock));
@@ -197,11 +221,13 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut collections = vec![("accounts", workload.accounts_sharding), ("items", workload.items_sharding)];
     collections.extend(pallets.map(|sharding| (PALLETS, sharding)));
     collections.extend(runs_pipelines.then_some((LEASES, Sharding::HashedId)));
+    collections.extend(has_strays.then_some((TICKETS, Sharding::HashedId)));
     let is_crowded = CROWDED_SEEDS.contains(&seed) || is_global && seed.is_multiple_of(8);
     let reshaping = reshapes.then(|| Reshaping {
         collections,
         groups: workload.groups,
-        changes_groups: dice.chance(0.5) || has_heirs,
+        changes_groups: dice.chance(0.5) || has_heirs || has_strays,
+        is_restless: has_strays,
         is_crowded,
     });
     let operator = reshaping.map(|reshaping| reshaping.start(&mut world));
@@ -220,6 +246,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     operator.iter().try_for_each(|operator| operator.check_tidy(&mut world))?;
     last.push(spawn(&mut world, &workload, patient, Client::audit));
     last.extend(has_yards.then(|| spawn(&mut world, &workload, brisk, Client::audit_yards)));
+    last.extend(has_strays.then(|| spawn(&mut world, &workload, brisk, |client| client.check_stories(stories))));
     world.finish(&last, seconds(120), "the audit")?;
     check(&world.ledger.borrow().history)?;
 

@@ -3,7 +3,7 @@
 use waybill_protocol::Rule;
 use waybill_sim::{
     COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS, Promise,
-    RESHAPE_SEEDS, STOCKTAKE_SEEDS, Script, run,
+    RESHAPE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, Script, run,
 };
 
 /// The rarest catch comes about once in a few hundred seeds.
@@ -64,6 +64,9 @@ fn catch(rule: Rule) -> Option<String> {
         | Rule::FillCutOffPage
         | Rule::HeedIrregular
         | Rule::FillBeforeReady => return catch_by_seed(rule, GLOBAL_INDEX_SEEDS.start),
+        Rule::ClaimToStart | Rule::ClaimToCommit | Rule::CarryClaims | Rule::CloseSeats => {
+            return catch_by_seed(rule, STRAY_SEEDS.start);
+        }
         Rule::CopyLeavingKeeper => return catch_by_seed(rule, HEIR_SEEDS.start),
         Rule::RetestExpiry => return catch_by_seed(rule, PIPELINE_SEEDS.start),
         _ => return catch_by_seed(rule, 0),

@@ -4,8 +4,8 @@ use std::num::NonZero;
 
 use waybill_sim::{
     BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS,
-    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, TYING_COUNTER_SEEDS,
-    YARD_SEEDS, run, run_batch,
+    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS,
+    TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -57,6 +57,8 @@ const PIPELINE_PATHS: [Path; 6] = [
 
 const YARD_PATHS: [Path; 3] = [Path::Renamed, Path::RenameUnanswered, Path::BuildRefused];
 
+const STRAY_PATHS: [Path; 3] = [Path::StrayCommitted, Path::SecondRunRefused, Path::SeatsMovedInPages];
+
 fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
     let missed: Vec<_> = paths.filter(|&path| batch.coverage.times(path) == 0).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
@@ -65,8 +67,9 @@ fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
     let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(TYING_COUNTER_SEEDS.take(80)));
-    let is_elsewhere =
-        |path: &Path| [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS].concat().contains(path);
+    let is_elsewhere = |path: &Path| {
+        [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS, &STRAY_PATHS].concat().contains(path)
+    };
     assert_reached(&batch, Path::ALL.iter().copied().filter(|path| !is_elsewhere(path)));
 }
 
@@ -106,6 +109,14 @@ fn one_state_explains_all_that_a_transaction_is_told() {
 #[test]
 fn a_change_to_a_collection_takes_effect_once_or_not_at_all() {
     assert_reached(&passing(YARD_SEEDS.take(60)), YARD_PATHS.into_iter());
+}
+
+#[test]
+fn an_id_has_one_fate_whichever_routers_hear_of_it() {
+    assert_reached(
+        &passing(STRAY_SEEDS.take(60)),
+        STRAY_PATHS.into_iter().chain([Path::GroupAdded, Path::GroupRemoved]),
+    );
 }
 
 #[test]

@@ -5,12 +5,13 @@
 //! `abort_refused` covers commands that are refused before they get one.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use bson::{RawBsonRef, RawDocument};
 use bytes::Bytes;
 use waybill_document::{Code, DOCUMENT_BYTES_MAX, Error, trusted};
-use waybill_protocol::SessionId;
-use waybill_router::{Advice, Context, Mode, Result};
+use waybill_protocol::{SessionId, TransactionId};
+use waybill_router::{Advice, Mode, Result};
 
 use crate::arguments::{Argument, Arguments};
 use crate::call::{Call, Subject};
@@ -24,6 +25,9 @@ use crate::writer::Writer;
 
 /// Room for a largest document and the command around it.
 const COMMAND_BYTES_MAX: usize = DOCUMENT_BYTES_MAX + (16 << 10);
+
+/// How long past its `maxTimeMS` a statement may take to abort its transaction.
+const OVERTIME_MAX: Duration = Duration::from_secs(1);
 
 const UNSUPPORTED_OP_QUERY_COMMAND: Code = Code(352);
 
@@ -47,12 +51,14 @@ pub(crate) async fn answer(
         Ok(message) => run(connection, message, legacy, is_repeat, reply).await,
         Err(invalid) => Err(invalid.error.clone().into()),
     };
+    let mut may_reply = true;
     if let Err(error) = &outcome {
         // An error that carries advice came from an operation, or from the end of a transaction.
-        if error.advice == Advice::None && !connection.is_stranger() {
-            let body = message.as_ref().map_or_else(|invalid| &invalid.unchecked_body, |message| &message.body);
-            Box::pin(abort_refused(connection, body)).await;
-        }
+        let body = message.as_ref().map_or_else(|invalid| &invalid.unchecked_body, |message| &message.body);
+        may_reply = match error.advice {
+            Advice::None => connection.is_stranger() || Box::pin(abort_refused(connection, body, &error.cause)).await,
+            advice => advice != Advice::HangUp,
+        };
         reply::failure(reply, &error.cause, reply::labels(error));
     }
     connection.time_shown.set(connection.host.worker.cluster_time());
@@ -64,26 +70,36 @@ pub(crate) async fn answer(
     if let Some(signature) = connection.host.worker.sign_time(connection.time_shown.get()) {
         reply::times(reply, connection.time_shown.get(), &signature);
     }
-    outcome.unwrap_or(Answer::Complete)
+    outcome.unwrap_or(if may_reply { Answer::Complete } else { Answer::HangUp })
 }
 
-/// Aborts the transaction that a failed command names, if any. `body` need not be valid BSON throughout.
-async fn abort_refused(connection: &Connection, body: &Bytes) {
-    let context = || {
+/// Aborts the transaction that a failed command names, if any, and returns false if that could not be done. `body` need
+/// not be valid BSON throughout.
+async fn abort_refused(connection: &Connection, body: &Bytes, cause: &Error) -> bool {
+    let named = || {
         let command = RawDocument::from_bytes(body).ok()?;
         let name = command.iter_elements().next()?.ok()?.key().as_str();
         if commands::named(name).is_some_and(|command| command.kind == Kind::EndTransaction) {
             return None;
         }
-        command.get("autocommit").ok()??;
+        command.get("autocommit").ok()?.filter(|value| *value != RawBsonRef::Boolean(true))?;
         let session = command.get_document("lsid").ok()?.get_binary("id").ok()?.bytes.try_into().ok()?;
         let number = u64::convert(command.get("txnNumber").ok()??, body)?;
-        let mode = Mode::Transaction { number, start: false, at: None };
-        Some(Context { session: Some(connection.own_session(SessionId(session))), mode, ..Context::default() })
+        Some(TransactionId { session: connection.own_session(SessionId(session)), number })
     };
-    if let Some(context) = context() {
-        drop(connection.host.worker.begin(context).await);
+    let Some(id) = named() else { return true };
+    let time_limit = (cause.code == Code::MaxTimeMSExpired).then_some(OVERTIME_MAX);
+    pace_new_session(connection, id.session).await.is_ok()
+        && connection.host.worker.abort_for_failure(id, time_limit).await
+}
+
+/// A session's first transaction leaves records for good, so a user who cannot otherwise fill a disk must go slowly.
+async fn pace_new_session(connection: &Connection, session: SessionId) -> Result<()> {
+    let worker = &connection.host.worker;
+    if !connection.may_change_anything() && !worker.knows_session(session) {
+        worker.sleep(connection.host.shared.new_sessions.take_turn(worker.now().instant)?).await;
     }
+    Ok(())
 }
 
 async fn run(
@@ -192,6 +208,9 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
     match command.handler {
         Handler::Direct(handler) => handler(call).await,
         Handler::Operation(handler) => {
+            if let (Some(session), Mode::Transaction { .. }) = (context.session, context.mode) {
+                pace_new_session(call.connection, session).await?;
+            }
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());

@@ -76,6 +76,8 @@ pub(crate) struct Shared {
     pub(crate) roleless: Ration,
     /// For users who may not write.
     pub(crate) inquiries: Ration,
+    /// For those users' transactions in sessions that this router has not met.
+    pub(crate) new_sessions: Ration,
 }
 
 /// What the connections of one thread share.

@@ -24,7 +24,7 @@ pub(crate) fn labels(error: &waybill_router::Error) -> &'static [&'static str] {
         Advice::None if is_overloaded => &[OVERLOADED],
         Advice::RerunTransaction if is_overloaded => &[TRANSIENT, OVERLOADED],
         Advice::RepeatWrite if is_overloaded => &[RETRYABLE_WRITE, OVERLOADED, RETRYABLE],
-        Advice::None => &[],
+        Advice::None | Advice::HangUp => &[],
         Advice::RerunTransaction => &[TRANSIENT],
         Advice::RepeatCommit if error.cause.code == Code::MaxTimeMSExpired => &[UNKNOWN_COMMIT],
         // Drivers differ in which of the two they look for.

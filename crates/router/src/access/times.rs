@@ -44,7 +44,7 @@ impl Worker {
             // Without the key, this router has run nothing of the client's.
             let advice = match context.mode {
                 _ if !is_outage(cause.code) => Advice::None,
-                Mode::Transaction { start: true, .. } => Advice::RerunTransaction,
+                Mode::Transaction { start: true, .. } => Advice::HangUp,
                 Mode::Retryable { .. } => Advice::RepeatWrite,
                 _ => Advice::None,
             };

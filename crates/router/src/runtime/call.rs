@@ -18,6 +18,7 @@ pub(crate) struct Call<'w> {
 }
 
 /// Requests to several groups, whose answers are taken as they come.
+#[derive(Default)]
 pub(crate) struct Calls<'w>(SmallVec<[(GroupId, Call<'w>); 5]>);
 
 impl Worker {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use waybill_document::Code;
-use waybill_protocol::{Ballot, Decision, RouterMessage, TransactionId};
+use waybill_protocol::{Ballot, Decision, RouterMessage, Rule, TransactionId};
 
 use super::session::{IN_USE_PAUSE, Stage, aborted};
 use super::turnstile::Pass;
@@ -57,20 +57,19 @@ impl Worker {
         token: Option<RecoveryToken>,
         time_limit: Option<Duration>,
     ) -> Result<()> {
-        self.forestall(id);
+        self.forestall(id, "its client aborted it");
         match self.find(id, token.as_ref(), false) {
             Found::Open(_) => return Ok(()),
             Found::Ended(Verdict::Aborted(reason)) => {
                 return Err(Error { cause: aborted(id, &reason), advice: Advice::RerunTransaction });
             }
             // Fencing it in every group would be a high price for a command whose result drivers ignore.
-            // A hint frees its locks and logs nothing.
+            // A hint frees its locks, and its seats see that it never commits.
             Found::Elsewhere if token.as_ref().is_none_or(|token| token.groups.is_empty()) => {
                 for group in self.process().directory.groups() {
                     self.tell(group, RouterMessage::Abandon { id });
                 }
-                let message = format!("this router does not know transaction {}", id.number);
-                return Err(Cause::new(Code::NoSuchTransaction, message).into());
+                return Err(self.time_limit(time_limit).apply(pin!(self.contest(id))).await?.into());
             }
             _ => {}
         }
@@ -148,11 +147,15 @@ impl Worker {
                 self.abort_session(session, "its client aborted it");
                 Found::InUse
             }
-            Stage::Running { .. } | Stage::Committing(_) => Found::InUse,
+            Stage::Claiming(_) if !commit => {
+                self.abort_session(session, "its client aborted it");
+                Found::Elsewhere
+            }
+            Stage::Claiming(_) | Stage::Running { .. } | Stage::Committing(_) => Found::InUse,
             Stage::InDoubt(ballot) => Found::InDoubt(ballot.clone()),
             Stage::Committed { .. } => Found::Ended(Verdict::Committed),
             Stage::Aborted { attempt: Some(_), reason } => Found::Ended(Verdict::Aborted(reason.clone())),
-            Stage::Aborted { attempt: None, .. } | Stage::Write => Found::Elsewhere,
+            Stage::Aborted { attempt: None, .. } | Stage::Lost(_) | Stage::Write => Found::Elsewhere,
         }
     }
 
@@ -163,7 +166,7 @@ impl Worker {
         let wrote = !transaction.voters().is_empty();
         let (sender, receiver) = oneshot::channel();
         let (worker, mut pass) = (self.clone(), transaction.pass.take());
-        self.commit(transaction, None, move |outcome| {
+        let report = move |outcome| {
             let process = worker.process();
             let (stage, verdict) = match outcome {
                 Outcome::Committed => {
@@ -183,6 +186,17 @@ impl Worker {
                 session.stage = stage;
             }
             drop(sender.send(verdict));
+        };
+        let worker = self.clone();
+        self.spawn(async move {
+            let leave = if Rule::ClaimToCommit.holds() { worker.claim_to_commit(&transaction).await } else { Ok(()) };
+            match leave {
+                Ok(()) => worker.commit(transaction, None, report),
+                Err(reason) => {
+                    worker.discard(&transaction);
+                    report(Outcome::Aborted(reason));
+                }
+            }
         });
         receiver.await.unwrap_or_else(|_| Err(Cause::new(Code::HostUnreachable, "the router is shutting down")))
     }

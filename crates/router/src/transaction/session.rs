@@ -1,6 +1,7 @@
 //! Each session's latest transaction on this router.
 //!
-//! Invariant: a number starts at most one attempt here, and a transaction that has lost a statement never commits.
+//! Invariant: an attempt is opened, and named by its session's stage, only once it has won its ID (see `claim`). A
+//! transaction that has lost a statement never commits, whichever router the statement was sent to.
 //! A command checks the transaction out, so its statements run one at a time, whichever threads they arrive on.
 
 use std::time::Duration;
@@ -8,12 +9,14 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use waybill_catalog::Groups;
 use waybill_document::Code;
-use waybill_protocol::{Attempt, Ballot, GroupId, Instant, SessionId, Stall, Timestamp, TransactionId};
+use waybill_protocol::{Attempt, Ballot, GroupId, Instant, Rule, Ruling, SessionId, Stall, Timestamp, TransactionId};
 
 use super::Transaction;
-use crate::Worker;
+use super::claim::defeat;
 use crate::error::{Cause, is_transient};
+use crate::operation::in_transaction;
 use crate::runtime::Sharded;
+use crate::{Advice, Error, Result, Worker};
 
 /// Threads never wake each other, so a command that finds its transaction in use looks again after this.
 pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
@@ -44,6 +47,10 @@ pub(super) struct Session {
 pub(super) enum Stage {
     /// The number is a retryable write's.
     Write,
+    /// Its first statement is waiting for the seats.
+    Claiming(Attempt),
+    /// The seats have answered this router as a rival, and this is what it may say.
+    Lost(Cause),
     Open(Box<Transaction>),
     /// Checked out by a statement. This much stays behind so that it can still be aborted.
     Running {
@@ -59,11 +66,35 @@ pub(super) enum Stage {
     Committed {
         wrote: bool,
     },
-    /// `attempt` is absent if it never started here, and so may have run elsewhere.
+    /// `attempt` is absent if this router never won the ID. Another may have, and only the seats can stop that.
     Aborted {
         attempt: Option<Attempt>,
         reason: String,
     },
+}
+
+/// What a statement is to do next.
+enum CheckOut {
+    Run(Box<Transaction>),
+    Wait,
+    Claim(Attempt),
+    Contest,
+}
+
+/// Leaves no session in `Stage::Claiming`, however its first statement ends.
+struct Claimant<'w> {
+    worker: &'w Worker,
+    id: TransactionId,
+    attempt: Attempt,
+}
+
+impl Drop for Claimant<'_> {
+    fn drop(&mut self) {
+        let mut shard = self.worker.process().sessions.0.shard(&self.id.session);
+        if let Some(session) = shard.get_mut(&self.id.session).filter(|session| is_claiming(session, self.attempt)) {
+            self.worker.abort_session(session, "its first statement was given up");
+        }
+    }
 }
 
 impl Sessions {
@@ -94,7 +125,7 @@ impl Stage {
             Stage::Running { attempt, .. } | Stage::Committing(attempt) => Some(*attempt),
             Stage::InDoubt(ballot) => Some(ballot.attempt),
             Stage::Aborted { attempt, .. } => *attempt,
-            Stage::Write | Stage::Committed { .. } => None,
+            Stage::Write | Stage::Claiming(_) | Stage::Lost(_) | Stage::Committed { .. } => None,
         }
     }
 
@@ -114,29 +145,101 @@ impl Worker {
         id: TransactionId,
         start: bool,
         at: Option<Timestamp>,
-    ) -> Result<Box<Transaction>, Cause> {
+    ) -> Result<Box<Transaction>> {
         let pass = match start.then(|| self.process().sessions.crowded_out_age(id)).flatten() {
             Some(age) => Box::pin(self.0.turnstile.enter(self, age)).await,
             None => None,
         };
+        let hang_up = |cause| Error { cause, advice: Advice::HangUp };
         loop {
-            match self.try_check_out(id, start, at)? {
-                Some(mut transaction) => {
+            match self.try_check_out(id, start).map_err(in_transaction)? {
+                CheckOut::Run(mut transaction) => {
                     transaction.pass = transaction.pass.take().or(pass);
                     return Ok(transaction);
                 }
-                None => self.sleep(IN_USE_PAUSE).await,
+                CheckOut::Wait => self.sleep(IN_USE_PAUSE).await,
+                CheckOut::Claim(attempt) => {
+                    let _claimant = Claimant { worker: self, id, attempt };
+                    let ruling = match Rule::ClaimToStart.holds() {
+                        true => Box::pin(self.claim(id, attempt)).await.map_err(hang_up)?,
+                        false => Ruling::Granted,
+                    };
+                    if ruling != Ruling::Granted || !self.open(id, attempt, at) {
+                        return Err(in_transaction(self.concede(id, attempt, ruling)));
+                    }
+                }
+                CheckOut::Contest => return Err(Box::pin(self.contest(id)).await.map_or_else(hang_up, in_transaction)),
             }
         }
     }
 
+    /// For an attempt that has won its ID. False if it has been aborted meanwhile.
+    fn open(&self, id: TransactionId, attempt: Attempt, at: Option<Timestamp>) -> bool {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let Some(session) = shard.get_mut(&id.session).filter(|session| is_claiming(session, attempt)) else {
+            return false;
+        };
+        let tick = self.tick();
+        let mut transaction =
+            Transaction::new(self, id, attempt, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
+        session.was_crowded_out = false;
+        let is_rerun = transaction.age != tick;
+        transaction.may_defer = !(std::mem::replace(&mut session.was_rerun, is_rerun) && is_rerun);
+        transaction.may_share = self.now().instant >= session.shares_from;
+        if at.is_some() {
+            transaction.shown.fix_snapshot();
+        }
+        session.stage = Stage::Open(transaction);
+        true
+    }
+
+    /// Stops whichever router has won the ID from committing it, unless that is too late. Returns what its client may
+    /// then be told. An error promises nothing.
+    pub(super) async fn contest(&self, id: TransactionId) -> Result<Cause, Cause> {
+        if let Some(Session { number, stage: Stage::Lost(cause), .. }) =
+            self.process().sessions.0.shard(&id.session).get(&id.session)
+            && *number == id.number
+        {
+            return Ok(cause.clone());
+        }
+        let rival = self.process().new_attempt();
+        Ok(self.concede(id, rival, self.claim(id, rival).await?))
+    }
+
+    /// For an attempt that the seats have ruled on, and that will never run.
+    fn concede(&self, id: TransactionId, attempt: Attempt, ruling: Ruling) -> Cause {
+        let mut shard = self.process().sessions.0.shard(&id.session);
+        let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) else {
+            return defeat(id, ruling, None);
+        };
+        let cause = match &session.stage {
+            Stage::Aborted { attempt: None, reason } => defeat(id, ruling, Some(reason)),
+            _ if is_claiming(session, attempt) => defeat(id, ruling, None),
+            _ => return defeat(id, ruling, None),
+        };
+        session.stage = Stage::Lost(cause.clone());
+        cause
+    }
+
+    /// For a statement that has failed, perhaps before it could `begin`. Returns whether its transaction has been
+    /// stopped, or was committing already. If not, the failure must not be reported: see `Advice::HangUp`.
+    pub async fn abort_for_failure(&self, id: TransactionId, time_limit: Option<Duration>) -> bool {
+        const REASON: &str = "one of its commands failed";
+        self.forestall(id, REASON);
+        self.abort_open(id, REASON);
+        let has_won = |it: &Session| it.stage.attempt().is_some() || matches!(it.stage, Stage::Committed { .. });
+        let shard = || self.process().sessions.0.shard(&id.session);
+        let is_ours = shard().get(&id.session).is_some_and(|session| session.number == id.number && has_won(session));
+        is_ours || self.time_limit(time_limit).apply(std::pin::pin!(self.contest(id))).await.is_ok()
+    }
+
+    /// If not, a transaction of that session may leave new records for good.
+    pub fn knows_session(&self, session: SessionId) -> bool {
+        self.process().sessions.0.shard(&session).contains_key(&session)
+    }
+
     /// A second `start` joins the transaction: drivers send it on each of several statements run in parallel.
-    fn try_check_out(
-        &self,
-        id: TransactionId,
-        start: bool,
-        at: Option<Timestamp>,
-    ) -> Result<Option<Box<Transaction>>, Cause> {
+    fn try_check_out(&self, id: TransactionId, start: bool) -> Result<CheckOut, Cause> {
         let now = self.now().instant;
         let mut shard = self.process().sessions.0.shard(&id.session);
         let mut is_new = false;
@@ -146,21 +249,13 @@ impl Worker {
         });
         session.used = now;
         if self.move_on(session, id.number)? || is_new {
-            session.stage = if start {
-                let tick = self.tick();
-                let mut transaction =
-                    Transaction::new(self, id, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
-                session.was_crowded_out = false;
-                let is_rerun = transaction.age != tick;
-                transaction.may_defer = !(std::mem::replace(&mut session.was_rerun, is_rerun) && is_rerun);
-                transaction.may_share = now >= session.shares_from;
-                if at.is_some() {
-                    transaction.shown.fix_snapshot();
-                }
-                Stage::Open(transaction)
-            } else {
-                Stage::Aborted { attempt: None, reason: "this router did not see its first statement".to_owned() }
-            };
+            if start {
+                let attempt = self.process().new_attempt();
+                session.stage = Stage::Claiming(attempt);
+                return Ok(CheckOut::Claim(attempt));
+            }
+            let reason = "this router did not see its first statement".to_owned();
+            session.stage = Stage::Aborted { attempt: None, reason };
         }
         let running = match &session.stage {
             Stage::Open(open) => Stage::Running {
@@ -170,7 +265,9 @@ impl Worker {
                 age: open.age,
                 expires: open.expires,
             },
-            Stage::Running { .. } => return Ok(None),
+            Stage::Claiming(_) | Stage::Running { .. } => return Ok(CheckOut::Wait),
+            Stage::Lost(cause) => return Err(cause.clone()),
+            Stage::Aborted { attempt: None, .. } => return Ok(CheckOut::Contest),
             Stage::Aborted { reason, .. } => return Err(aborted(id, reason)),
             Stage::Write => return Err(number_in_use(id)),
             Stage::Committing(_) | Stage::InDoubt(_) | Stage::Committed { .. } => {
@@ -179,7 +276,7 @@ impl Worker {
             }
         };
         match std::mem::replace(&mut session.stage, running) {
-            Stage::Open(transaction) => Ok(Some(transaction)),
+            Stage::Open(transaction) => Ok(CheckOut::Run(transaction)),
             _ => unreachable!("the transaction was open"),
         }
     }
@@ -214,9 +311,9 @@ impl Worker {
 
     /// A driver that gives up on a first statement sends its abort on another connection, so that may arrive first.
     /// The statement must not then open a transaction, and take locks, that nobody will ever end.
-    pub(super) fn forestall(&self, id: TransactionId) {
+    pub(super) fn forestall(&self, id: TransactionId, reason: &str) {
         let now = self.now().instant;
-        let aborted = || Stage::Aborted { attempt: None, reason: "its client aborted it".to_owned() };
+        let aborted = || Stage::Aborted { attempt: None, reason: reason.to_owned() };
         let mut shard = self.process().sessions.0.shard(&id.session);
         let session = shard.entry(id.session).or_insert_with(|| Session::new(id.number, aborted(), now));
         if self.move_on(session, id.number) == Ok(true) {
@@ -361,11 +458,16 @@ impl Worker {
             Stage::Open(transaction) => self.discard(transaction),
             // The statement releases them again when it ends, with any group that it has added.
             Stage::Running { attempt, groups, .. } => self.release(*attempt, groups),
+            Stage::Claiming(_) => {}
             _ => return,
         }
         session.stage = Stage::Aborted { attempt: session.stage.attempt(), reason: reason.to_owned() };
         self.process().aborted.increment();
     }
+}
+
+fn is_claiming(session: &Session, attempt: Attempt) -> bool {
+    matches!(session.stage, Stage::Claiming(claiming) if claiming == attempt)
 }
 
 fn is_running(session: &Session, transaction: &Transaction) -> bool {

@@ -70,10 +70,16 @@ pub(crate) struct Company {
 }
 
 impl Transaction {
-    pub(crate) fn new(worker: &Worker, id: TransactionId, snapshot: Timestamp, age: Timestamp) -> Box<Self> {
+    pub(crate) fn new(
+        worker: &Worker,
+        id: TransactionId,
+        attempt: Attempt,
+        snapshot: Timestamp,
+        age: Timestamp,
+    ) -> Box<Self> {
         Box::new(Self {
             id,
-            attempt: worker.process().new_attempt(),
+            attempt,
             snapshot,
             posted_at: Timestamp::ZERO,
             age,

@@ -167,7 +167,8 @@ impl Operation {
             }
         };
         let lent = self.worker.lend_id();
-        let mut transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
+        let mut transaction =
+            Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
         // The search need not hold at a later time if any match will do, but it must if it found the first, or none.
         if found.is_none() || write.query().is_some_and(|query| query.sort.is_some()) {
             transaction.shown.fix_snapshot();
@@ -186,7 +187,8 @@ impl Operation {
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
     async fn fail_for_good(&self, home: Option<Home<'_>>, cause: &Cause, age: Timestamp) -> Result<bool, Cause> {
         let lent = self.worker.lend_id();
-        let transaction = Transaction::new(&self.worker, lent.id, self.read_time, age);
+        let transaction =
+            Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
         self.commit_with_receipt(transaction, lent, home, &StatementResult::Failed(cause.clone())).await
     }
 

@@ -114,10 +114,16 @@ impl Cluster {
         self.groups[&id].identity()
     }
 
-    fn start_group(&mut self, id: GroupId) {
+    pub(crate) fn start_group(&mut self, id: GroupId) {
         let founding = Founding(self.groups.values().map(|group| group.founding.0 + 1).max().unwrap_or(0));
         let group = Group { founding, store: MemoryStore::default(), shard: None, term: Term(0), lead: Duration::ZERO };
         self.groups.insert(id, group);
+        self.elect(id);
+    }
+
+    /// As if an operator had vouched for disks from before the group was added.
+    pub(crate) fn forget_everything(&mut self, id: GroupId) {
+        self.groups.get_mut(&id).unwrap().store = MemoryStore::default();
         self.elect(id);
     }
 

@@ -4,6 +4,7 @@ mod advances;
 mod bounds;
 mod catalog;
 mod changes;
+mod claims;
 mod client;
 mod cluster;
 mod crossings;

@@ -53,7 +53,10 @@ fn no_group_is_prepared_while_another_is_silent() {
 fn a_group_wrongly_taken_for_silent_costs_a_commit_nothing() {
     let mut cluster = Cluster::with_stock();
     cluster.write_in(0, id(1), vec![add(0, -1), add(1, 1)]).unwrap();
-    cluster.lose(|_, request| if matches!(request, Request::Write(_)) { Lose::Request } else { Lose::Nothing });
+    cluster.lose(|group, request| match request {
+        Request::Write(_) | Request::Claim(_) if group == G1 => Lose::Request,
+        _ => Lose::Nothing,
+    });
     cluster.start(0, async |client| client.write(add(1, 0)).await);
     cluster.pass(30);
     cluster.commit(0, id(1), None).unwrap();

@@ -39,6 +39,8 @@ pub(crate) type ClusterTime = (Timestamp, Document);
 pub(crate) struct Habits {
     /// Ranges are being moved and groups removed.
     pub meets_reshaping: bool,
+    /// It sends transactions' commands that are malformed, or that come too late.
+    pub strays: bool,
     pub routers: usize,
     /// Otherwise each operation knows nothing of the earlier ones, like the first in a new process.
     pub causal: bool,
@@ -137,7 +139,9 @@ impl Driver {
         }
         let reply = Reply(Some(body));
         ensure!(
-            reply.is_expected(&command) || self.habits.meets_reshaping && reply.was_overtaken(&command),
+            reply.is_expected(&command)
+                || self.habits.strays && reply.is_rebuke()
+                || self.habits.meets_reshaping && reply.was_overtaken(&command),
             Promise::SaneReply,
             "{command} got {reply:?}"
         );
@@ -242,6 +246,10 @@ fn lsid(session: SessionId) -> Document {
 }
 
 impl Transaction {
+    pub(crate) fn resumed(id: TransactionId, recovery_token: Option<Document>, started: bool) -> Self {
+        Self { id, recovery_token, started }
+    }
+
     fn mark(&self, mut command: Document) -> Document {
         command.extend(doc! {"txnNumber": self.id.number as i64, "autocommit": false});
         command
@@ -272,6 +280,11 @@ impl Reply {
     pub(crate) fn has_label(&self, label: &str) -> bool {
         let labels = self.0.as_ref().and_then(|body| body.get_array("errorLabels").ok());
         labels.is_some_and(|labels| labels.iter().any(|found| found.as_str() == Some(label)))
+    }
+
+    fn is_rebuke(&self) -> bool {
+        let codes = [Code::ConflictingOperationInProgress, Code::TransactionCommitted, Code::InvalidLength];
+        self.error().is_some_and(|code| codes.contains(&code))
     }
 
     /// An operator's command may meet a group that has just been drained, or a move that has just been called off.

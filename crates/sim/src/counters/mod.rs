@@ -129,6 +129,7 @@ pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation
     }
     // Receipts stay where they are: their versions' times are the record of commits.
     let reshaping = Reshaping {
+        is_restless: false,
         collections: vec![(model::COUNTERS, plan.sharding)],
         groups: plan.groups,
         changes_groups: false,

@@ -10,6 +10,7 @@ mod placement;
 mod reads;
 mod schema;
 mod stocktake;
+mod strays;
 mod transactions;
 mod writes;
 mod yards;
@@ -25,6 +26,7 @@ pub(crate) use global::GlobalIndexes;
 pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
 pub(crate) use stocktake::{PALLETS, SITES, TWIN_ID};
+pub(crate) use strays::{Stories, TICKETS};
 pub(crate) use yards::{YARD, YARD_REFUSALS};
 
 use crate::client::ClusterTime;

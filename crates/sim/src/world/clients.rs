@@ -64,6 +64,7 @@ impl World {
     pub(crate) fn patient_habits(&self) -> Habits {
         Habits {
             meets_reshaping: self.shape.router.balancer_period.is_some(),
+            strays: false,
             routers: self.routers.len(),
             causal: true,
             timeout: seconds(30),

@@ -25,8 +25,8 @@ struct RouterProcess {
     router: Router,
     threads: Vec<Thread>,
     inbox: Vec<Input>,
-    /// The worker that took each call in progress.
-    calls: BTreeMap<ConnectionId, usize>,
+    /// The worker that took each call in progress, and its request.
+    calls: BTreeMap<ConnectionId, (usize, Bytes)>,
 }
 
 struct Thread {
@@ -127,11 +127,12 @@ impl World {
     fn pass_in(&mut self, process: &mut RouterProcess, now: Now, input: Input) {
         let worker = match input {
             Input::Message { worker, .. } | Input::LinkUp { worker, .. } | Input::LinkDown { worker, .. } => worker,
-            Input::Frame { client, wait, .. } => {
-                *process.calls.entry(client.connection(wait)).or_insert(self.dice.within(0..self.shape.workers))
+            Input::Frame { client, wait, ref frame } => {
+                let call = (self.dice.within(0..self.shape.workers), frame.clone());
+                process.calls.entry(client.connection(wait)).or_insert(call).0
             }
             Input::HangUp { client, wait } => match process.calls.remove(&client.connection(wait)) {
-                Some(worker) => worker,
+                Some((worker, _)) => worker,
                 None => return,
             },
         };
@@ -166,6 +167,13 @@ impl World {
                 process.calls.remove(&connection);
                 frontend.handle_closed(connection);
             }
+            waybill_wire::Effect::Close { connection, cause: None }
+                if process.calls.remove(&connection).is_some_and(|(_, request)| is_statement(&request)) =>
+            {
+                let (client, wait) = ClientId::of_connection(connection);
+                self.answer(client, wait, None);
+                frontend.handle_closed(connection);
+            }
             other => result = Err(violation!(Promise::SaneReply, "router-{router} gave {other:?}")),
         });
         thread.worker.drain_effects(|effect| match effect {
@@ -188,4 +196,12 @@ impl World {
         });
         result
     }
+}
+
+/// Of a transaction. A router hangs up on one of these if too few seats answer, and on nothing else.
+fn is_statement(request: &[u8]) -> bool {
+    crate::client::frame::decode(request).is_some_and(|(_, command)| {
+        let is_ending = ["commitTransaction", "abortTransaction"].iter().any(|name| command.contains_key(name));
+        command.contains_key("autocommit") && !is_ending
+    })
 }

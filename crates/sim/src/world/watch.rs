@@ -62,10 +62,14 @@ pub(crate) enum Stage {
     Post,
     LookUp,
     Install,
+    Claim,
+    YieldSeats,
+    TakeSeats,
 }
 
 impl Stage {
     pub(crate) const OF_MOVES: [Stage; 4] = [Self::Import, Self::Pause, Self::HandOver, Self::Close];
+    pub(crate) const OF_SEATS: [Stage; 2] = [Self::YieldSeats, Self::TakeSeats];
     pub(crate) const OF_GLOBAL_INDEXES: [Stage; 3] = [Self::Post, Self::LookUp, Self::Install];
     pub(crate) const ALL: [Stage; 8] =
         [Self::Read, Self::Write, Self::Written, Self::Seal, Self::Vote, Self::Poll, Self::Decide, Self::Forget];
@@ -85,6 +89,7 @@ impl World {
             RouterMessage::Request { request: Request::Post(_), .. } => (Some(Stage::Post), Some(Path::Posted)),
             RouterMessage::Request { request: Request::LookUp(_), .. } => (Some(Stage::LookUp), Some(Path::LookedUp)),
             RouterMessage::Request { request: Request::Install(_), .. } => (Some(Stage::Install), None),
+            RouterMessage::Request { request: Request::Claim(_), .. } => (Some(Stage::Claim), None),
             RouterMessage::HandOver { .. } => (None, Some(Path::Spread)),
             RouterMessage::Request { request: Request::Transfer(transfer), .. } => match **transfer {
                 Transfer::Import { .. } => (Some(Stage::Import), None),
@@ -96,6 +101,10 @@ impl World {
                 Transfer::HandOver { ref next, .. } => {
                     (Some(Stage::HandOver), next.ownership.begun.running.first().map(|_| Path::MovesAtOnce))
                 }
+                Transfer::YieldSeats { resume, .. } => {
+                    (Some(Stage::YieldSeats), resume.map(|_| Path::SeatsMovedInPages))
+                }
+                Transfer::TakeSeats { .. } => (Some(Stage::TakeSeats), None),
                 Transfer::Close { .. } => (Some(Stage::Close), None),
                 _ => (None, None),
             },

@@ -1,0 +1,174 @@
+//! Winning a transaction's ID from every other router, by asking its session's five seats.
+//!
+//! Invariant: at most one attempt at an ID ever runs a statement, since that takes three grants and a seat grants an ID
+//! to one attempt only. It is sealed only after three more, and a seat that has met any other attempt gives none. So
+//! once any three seats have answered a *rival*, the ID can commit only if one of them said that it was committing.
+//!
+//! Three rulings of any kind end the wait. A split between two routers is never waited out: both lose.
+
+use std::ops::RangeInclusive;
+use std::pin::pin;
+use std::time::Duration;
+
+use waybill_catalog::{Groups, Seating};
+use waybill_document::Code;
+use waybill_protocol::{
+    Attempt, Bucket, Claim, GroupId, Reply, Request, RouterMessage, Ruling, SEATS_PER_BUCKET, Seat, Stall,
+    TransactionId,
+};
+
+use super::Transaction;
+use super::session::aborted;
+use crate::Worker;
+use crate::error::Cause;
+use crate::runtime::{Calls, cut_off};
+
+const MAJORITY: usize = SEATS_PER_BUCKET / 2 + 1;
+/// Before groups that have answered without a seat's ruling are asked again.
+const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
+/// A seat that has been missing for this long is sought in every group, whatever the catalog says.
+const SEARCH_AFTER: Duration = Duration::from_secs(1);
+
+/// One claim on its way round the seats. Dropping it drops its requests, so a silent group builds up no backlog.
+struct Canvass<'w> {
+    worker: &'w Worker,
+    claim: Claim,
+    bucket: Bucket,
+    rulings: [Option<Ruling>; SEATS_PER_BUCKET],
+    calls: Calls<'w>,
+    awaited: Groups,
+}
+
+impl Worker {
+    /// Before an attempt's first statement, or for a rival that will never run one. An error promises nothing.
+    pub(super) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<Ruling, Cause> {
+        let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
+        Canvass::new(self, claim).run(&[]).await
+    }
+
+    /// An error is the reason why it must abort.
+    pub(super) async fn claim_to_commit(&self, transaction: &Transaction) -> Result<(), String> {
+        let (id, attempt, is_contended) = (transaction.id, transaction.attempt, transaction.is_contended());
+        let claim = Claim { id, attempt, is_committing: true, is_contended, insists: false };
+        match Canvass::new(self, claim).run(&transaction.groups()).await {
+            Ok(Ruling::Granted) => Ok(()),
+            Ok(Ruling::Passed) => Err("its session started another".to_owned()),
+            Ok(Ruling::Refused | Ruling::Committing) => Err(SPLIT.to_owned()),
+            Err(cause) => Err(cause.message),
+        }
+    }
+}
+
+const SPLIT: &str = "some of its commands were sent to another router";
+
+/// What a rival may tell its client. Only `NoSuchTransaction` says that the ID will never commit.
+pub(super) fn defeat(id: TransactionId, ruling: Ruling, reason: Option<&str>) -> Cause {
+    match ruling {
+        Ruling::Granted | Ruling::Refused => aborted(id, reason.unwrap_or(SPLIT)),
+        Ruling::Passed => {
+            let message = format!("transaction {} is too old: this session has started a later one", id.number);
+            Cause::new(Code::TransactionTooOld, message)
+        }
+        Ruling::Committing => {
+            let message = format!("transaction {} has been run before, and told to commit", id.number);
+            Cause::new(Code::ConflictingOperationInProgress, message)
+        }
+    }
+}
+
+impl<'w> Canvass<'w> {
+    fn new(worker: &'w Worker, claim: Claim) -> Self {
+        let (bucket, rulings) = (Seat::bucket_of(claim.id.session), [None; SEATS_PER_BUCKET]);
+        Self { worker, claim, bucket, rulings, calls: Calls::default(), awaited: Groups::new() }
+    }
+
+    /// Returns the gravest ruling, once a majority has ruled. While it waits for an election, the attempt's locks
+    /// in `locked` go to whoever wants them.
+    async fn run(mut self, locked: &[GroupId]) -> Result<Ruling, Cause> {
+        let (worker, began, attempt) = (self.worker, self.worker.now().instant, self.claim.attempt);
+        let report = |stall| {
+            for &group in locked.iter().filter(|&&group| !is_silent(worker, group)) {
+                worker.tell(group, RouterMessage::Stalled { attempt, stall });
+            }
+        };
+        let (mut pause, mut was_stranded) = (*PAUSES.start(), false);
+        loop {
+            let (seating, now) = (worker.process().seating.get(), worker.now().instant);
+            if pause == *PAUSES.end() || !self.expects_majority(&seating) {
+                self.ask(&seating, now - began >= SEARCH_AFTER);
+            }
+            if let Some(ruling) = worker.until(now + pause, pin!(self.listen(&seating))).await.flatten() {
+                was_stranded.then(|| report(Stall::Running));
+                return Ok(ruling);
+            }
+            if self.claim.insists && self.awaited.is_empty() {
+                worker.sleep(pause).await;
+            }
+            let patience = worker.process().config.election_wait;
+            if worker.0.links.borrow().is_cut_off() {
+                return Err(cut_off());
+            } else if worker.now().instant - began >= patience {
+                let message = format!("too few of the groups that rule on its ID have answered in {patience:?}");
+                return Err(Cause::new(Code::HostUnreachable, message));
+            }
+            if self.is_stranded(&seating) {
+                was_stranded = true;
+                report(Stall::Stranded);
+            }
+            (self.claim.insists, pause) = (true, (pause * 2).min(*PAUSES.end()));
+        }
+    }
+
+    /// Whichever groups may hold a seat that has not ruled, and have no request outstanding.
+    fn ask(&mut self, seating: &Seating, is_overdue: bool) {
+        let worker = self.worker;
+        let mut groups: Groups = self.unruled().flat_map(|seat| seating.places_of(seat)).collect();
+        let is_missing = self.claim.insists && groups.iter().any(|group| !self.awaited.contains(group));
+        if is_missing && (is_overdue || is_silent(worker, GroupId::CATALOG)) {
+            groups.extend(worker.process().directory.groups().into_iter().chain([GroupId::CATALOG]));
+        }
+        for group in groups {
+            if !self.awaited.contains(&group) {
+                self.awaited.push(group);
+                self.calls.push(group, worker.call(group, Request::Claim(self.claim), None));
+            }
+        }
+    }
+
+    /// `None` if every group has answered, and that is not enough.
+    async fn listen(&mut self, seating: &Seating) -> Option<Ruling> {
+        while self.rulings.iter().flatten().count() < MAJORITY {
+            let (group, answer) = self.calls.next().await?;
+            self.awaited.retain(|awaited| *awaited != group);
+            let Ok(Reply::Rulings(rulings)) = answer.result else { continue };
+            for ((seat, known), ruling) in self.bucket.into_iter().zip(&mut self.rulings).zip(rulings) {
+                *known = known.or(ruling);
+                if ruling.is_none() && seating.places_of(seat).eq([group]) {
+                    self.worker.note_missed_seat();
+                }
+            }
+        }
+        self.rulings.iter().flatten().copied().max()
+    }
+
+    fn expects_majority(&self, seating: &Seating) -> bool {
+        let will_answer = |group| self.awaited.contains(&group) && !is_silent(self.worker, group);
+        self.is_majority_without(|seat| !seating.places_of(seat).any(will_answer))
+    }
+
+    fn is_stranded(&self, seating: &Seating) -> bool {
+        !self.is_majority_without(|seat| seating.places_of(seat).any(|group| is_silent(self.worker, group)))
+    }
+
+    fn is_majority_without(&self, is_lacking: impl Fn(Seat) -> bool) -> bool {
+        SEATS_PER_BUCKET - self.unruled().filter(|&seat| is_lacking(seat)).count() >= MAJORITY
+    }
+
+    fn unruled(&self) -> impl Iterator<Item = Seat> {
+        self.bucket.into_iter().zip(self.rulings).filter_map(|(seat, ruling)| ruling.is_none().then_some(seat))
+    }
+}
+
+fn is_silent(worker: &Worker, group: GroupId) -> bool {
+    worker.0.links.borrow().is_silent(worker.now().instant, group)
+}

@@ -1,0 +1,72 @@
+# One fate for each transaction ID
+
+**Problem.** Only the router that ran a transaction, and the groups that voted on it, knew of its ID. So two routers could each run
+[a part of it](bug-parallel_statements_through_two_routers_half_commit.md), one could [commit what another had refused](bug-transient_error_then_half_commits.md),
+and a replay could [commit it again](bug-one_transaction_id_commits_twice.md). An ID needs an arbiter, and one group cannot be that:
+its election would hold up transactions in all the others.
+
+## Seats and claims
+
+A session's hash picks one of 64 buckets, and each bucket has five *seats*. A seat keeps one row for each session: its highest
+number, and which attempt has it. A router *claims* the ID twice, before its first statement and before it seals, and goes on with
+three grants. Seats neither vote nor keep outcomes, so ballots, prepares and ledgers are as they were.
+
+| The row has | It becomes | Ruling |
+|---|---|---|
+| nothing, or a lower number | this attempt's | granted |
+| a higher number | unchanged | passed |
+| this attempt | committing, if that is asked | granted |
+| another attempt, committing | unchanged | committing |
+| another attempt, or a refusal | a refusal | refused |
+
+A router that must fail a statement of an ID that it has not won is a *rival*. It claims with an attempt that it never runs, and
+answers after any three rulings. Unless one is *committing* or *passed*, those three seats will never grant a commit, which
+leaves two, so `TransientTransactionError` is true. With fewer than three it closes the connection, which promises nothing.
+
+Retryable writes, status queries and a router's own transactions do not claim.
+
+## Where the seats are
+
+| Data groups | 1 | 2 | 3 | 4 | 5 or more |
+|---|---|---|---|---|---|
+| A bucket's seats | 5 | 2, 2, catalog 1 | 2, 2, 1 | 1 each, catalog 1 | five groups, spread evenly |
+
+One catalog document lists them, but no answer rests on it: a claim names no seat, and a group rules for whichever are open in it.
+A router that misses one reads the document again, and asks every group if the catalog is silent.
+
+Quorums never change. A seat *moves*: the document numbers the move, the donor closes the seat, a router copies its rows, and the
+recipient opens it. A group heeds a step only if its number is above the seat's there. Each bucket moves one seat at a time, and only
+between groups that answer. `addShard` moves seats before the group takes data, and a removal before the group closes. Any router
+finishes a move that has stood still for two seconds.
+
+A group that is short of disk or memory declines a claim, unless the router has found that it cannot do without it.
+
+## Simpler designs that fail
+
+- *One claim, at the start.* Once it is won, a second router's refusal can stop nothing, and the rest still commits.
+- *One claim, at the commit.* Both routers have already said `ok` to parallel statements, so half commits.
+- *Three seats.* The script `lost_keepers` commits with two of four groups down, as promised. That takes five.
+- *Binding a session to a router.* Drivers pick a router for each transaction, and the old one must still be stopped by a quorum.
+
+## What it costs
+
+- **Speed.** Each transaction gains two replication rounds, one of them with its locks held, and ten small logged rows. Plain
+  reads and writes pay nothing. It has not been measured.
+- **Availability.** Two runs that hear from no common group cannot exclude each other, so no design outlasts any number of silent
+  groups. This one outlasts any one, and from four data groups on any two. Before, a transaction needed only its own groups.
+  A moving seat counts as down, so with up to three groups an election can delay a bucket until the copy ends.
+- **Space.** Each session that ever runs a transaction leaves five rows of about 40 bytes, for good, and a seat that moves leaves its rows behind.
+- **Format.** There are new messages, two new kinds of row, and a new catalog document.
+
+## What it does not do
+
+- A retryable write can still take a transaction's number in a group that never heard of it. The ID's status stays permanent.
+- Seats are not backed up, so a restored cluster does not refuse a run by them.
+- Vouching for an old disk, or adding a wiped group again, gives up claims along with other writes. If it gives up a seat, routers
+  open that again as it is.
+
+## How it is checked
+
+`model/src/claims.rs` and `seats.rs` [exhaust](model-checking.md) the two protocols, each alone. The simulator's `STRAY_SEEDS` run them
+together, with clients that share IDs, send their commands to any router and commit after failures, while groups come and go. Those
+seeds fail if either claim, the closing of a seat or the copying of its rows is switched off.
