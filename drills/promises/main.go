@@ -108,7 +108,7 @@ func parseFlags(args []string) (c Config, err error) {
 	flags.BoolVar(&c.late, "shard-late", false, "begin with unsharded collections; move them about, and shard them, under load")
 	flags.BoolVar(&c.keep, "keep", false, "keep the directory and the history after a pass too")
 	flags.StringVar(&c.faketime, "faketime", "", "the path of libfaketimeMT.so.1: every clock is then wrong, and keeps jumping")
-	flags.DurationVar(&c.clockError, "clock-error", slices.Max(clockErrors), "with --faketime, the largest jump past the fastest clock")
+	flags.DurationVar(&c.clockError, "clock-error", slices.Max(clockErrors), "with --faketime, the largest jump past the fastest clock; 0 leaves clocks to the faults")
 	flags.IntVar(&c.floor, "min-ops", 50, "successes needed of each kind of operation")
 	flags.DurationVar(&c.recoveryLimit, "recovery-limit", 2*time.Minute, "time allowed to regain full health after a fault")
 	flags.DurationVar(&c.untouchedLimit, "untouched-limit", 3*time.Second, "longest gap in writes allowed to a group that a fault did not touch")
@@ -288,7 +288,7 @@ func (r *Run) choose(status Status) ([]fault, []workload) {
 	all := []workload{r.appendWorkload(), r.bankWorkload(), r.sessionWorkload(), r.registerWorkload(), r.incWorkload(), r.statusWorkload(),
 		r.escrowWorkload(), r.skewWorkload(), r.lookupWorkload(), r.moveWorkload(),
 		r.pagesWorkload(), r.indexedWorkload(), r.orderWorkload(), r.advanceWorkload(), r.uniqueWorkload(), r.manyWorkload(), r.queueWorkload(),
-		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload()}
+		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload()}
 	return filter(faults, func(f fault) bool {
 			return r.selected(r.faultList, f.name, !f.optIn, f.needs == nil || f.needs(status))
 		}),
@@ -334,6 +334,15 @@ func (r *Run) prepare(ctx context.Context, w workload, n int) (placement []strin
 
 // applyLoad runs the workloads and the faults, and returns when every operation has ended.
 func (r *Run) applyLoad(ctx context.Context, chosen []fault, workloads []workload) error {
+	for _, w := range filter(workloads, func(w workload) bool { return w.first != nil }) {
+		c, err := r.connect(w.name, 0, majority)
+		if err != nil {
+			return err
+		}
+		if err := w.first(ctx, c); err != nil {
+			return fmt.Errorf("preparing %s: %w", w.name, err)
+		}
+	}
 	placement, err := r.prepare(ctx, workload{name: "availability"}, 50*len(r.groups))
 	if err != nil {
 		return err
@@ -394,7 +403,7 @@ func (r *Run) applyLoad(ctx context.Context, chosen []fault, workloads []workloa
 		}
 		load.Go(func() { c.shardLate(stop, w) })
 	}
-	if r.faketime != "" {
+	if r.faketime != "" && r.clockError != 0 {
 		load.Go(func() { r.jumpClocks(stop) })
 	}
 	if err := r.injectFaults(ctx, chosen); err != nil {
