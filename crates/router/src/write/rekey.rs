@@ -4,9 +4,11 @@
 //! version, which the router inserts at its new owner in the same transaction. Outside a transaction the group does
 //! nothing, and the router runs the write again in one of its own, as it does a write that must search.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bson::RawBsonRef;
+use smallvec::SmallVec;
 use waybill_catalog::Route;
 use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Change, Document, Statement, StatementResult};
@@ -21,34 +23,54 @@ impl Operation {
         let mut results: Vec<_> = runs.iter_mut().flat_map(|run| run.results.iter_mut().flatten()).collect();
         // A failure has aborted the transaction in its group, and is about to in the others.
         let mut failed = results.iter().any(|result| matches!(result, StatementResult::Failed(_)));
-        let mut round = Round::default();
+        let mut undelivered = BTreeMap::new();
         for (number, result) in (0..).zip(&mut results) {
             if let StatementResult::Departed { document, result: done } = result {
-                let (group, bytes) = (route.owner(trusted(document))?, document.len());
-                round.push(group, Statement { number, change: Change::Insert(std::mem::take(document)) }, bytes);
+                undelivered.insert(number, std::mem::take(document));
                 **result = (**done).clone();
             }
         }
-        if failed {
-            return Ok(());
+        let mut route = route.clone();
+        while !failed {
+            for run in self.insert_at_owners(&route, &undelivered).await? {
+                let Some(arrived) = run.results else { continue };
+                for (&number, result) in run.numbers.iter().zip(&arrived) {
+                    undelivered.remove(&number);
+                    if !matches!(result, StatementResult::Done { .. }) {
+                        (*results[number as usize], failed) = (result.clone(), true);
+                    }
+                }
+                if arrived.len() < run.numbers.len() && !failed {
+                    return Err(unexpected_reply());
+                }
+            }
+            if undelivered.is_empty() {
+                break;
+            }
+            // The group that they left may accept a route from before a move between two others.
+            let later = self.worker.route_after(&route).await?;
+            let gone = || Cause::new(Code::SnapshotUnavailable, "a collection was replaced while a shard key changed");
+            let placement = |route: &Route| (route.entry().id, route.entry().placed_at);
+            route = later.filter(|later| placement(later) == placement(&route)).ok_or_else(gone)?;
         }
-        // Its old group has validated it, knowing what it was before.
+        Ok(())
+    }
+
+    async fn insert_at_owners(
+        &mut self,
+        route: &Arc<Route>,
+        documents: &BTreeMap<u32, Document>,
+    ) -> Result<SmallVec<[RunResult; 1]>, Cause> {
+        let mut round = Round::default();
+        for (&number, document) in documents {
+            let statement = Statement { number, change: Change::Insert(document.clone()) };
+            round.push(route.owner(trusted(document))?, statement, document.len());
+        }
+        // Their old group has validated them, knowing what they were before.
         let unvalidated = std::mem::replace(&mut self.unvalidated, true);
         let arrivals = self.send_round(route, round, None, true).await;
         self.unvalidated = unvalidated;
-        for run in arrivals? {
-            let moved = || Cause::new(Code::SnapshotUnavailable, "a collection moved while a shard key was changing");
-            let arrived = run.results.ok_or_else(moved)?;
-            for (&number, result) in run.numbers.iter().zip(&arrived) {
-                if !matches!(result, StatementResult::Done { .. }) {
-                    (*results[number as usize], failed) = (result.clone(), true);
-                }
-            }
-            if arrived.len() < run.numbers.len() && !failed {
-                return Err(unexpected_reply());
-            }
-        }
-        Ok(())
+        arrivals
     }
 }
 

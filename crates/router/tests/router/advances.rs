@@ -278,3 +278,15 @@ fn an_increment_that_reads_the_clock_never_turns_a_date_back() {
     cluster.finish(plain).unwrap();
     assert!(date(&mut cluster) > seen);
 }
+
+#[test]
+fn a_change_of_shard_key_follows_a_move_that_its_router_had_not_heard_of() {
+    let mut cluster = Cluster::with_stock();
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
+    alone(&mut cluster, async |it| it.move_range(STOCK, range, "g1").await);
+    cluster.pass(10);
+    // The group that the document leaves took no part in the move, and accepts the old route.
+    write(&mut cluster, 1, STOCK, set(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "site": 2 }));
+    cluster.commit(0, id(1), None).unwrap();
+    assert_eq!(numbers(&read(&mut cluster, 2, STOCK, find(rawdoc! { "site": 2 })), "_id"), [0, 2]);
+}

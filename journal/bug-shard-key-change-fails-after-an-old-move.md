@@ -1,0 +1,14 @@
+# A change of shard key failed after a move that was long over
+
+**How it showed.** `test_update_many_never_takes_one_for_another` failed now and then. A transaction that changed a shard key got
+`SnapshotUnavailable`, though nothing was moving.
+
+**Cause.** Only a move's two groups hear of it. So the group that the document left accepted a router's old route, and the one that it
+was sent to did not. The insert gave up where any other write would have fetched the route and tried again.
+
+**Fix.** It does so too (`Operation::deliver`). A move that ended after the snapshot is still a write conflict.
+
+**Test.** `a_change_of_shard_key_follows_a_move_that_its_router_had_not_heard_of`, in `crates/router/tests/router/advances.rs`. It fails
+without the fix.
+
+**Cost.** None is expected. Not measured.
