@@ -79,3 +79,18 @@ func TestRestores(t *testing.T) {
 		{"given up", "failed", history(access("restore", Unknown, 0, 0), holding(0, 0))},
 	})
 }
+
+func TestSplits(t *testing.T) {
+	of := func(kind string, o Outcome) *Op { return access(kind, o, 1, 3) }
+	first, second := Doc{ID: 2}, Doc{ID: 3}
+	verify(t, checkSplits, []example{
+		{"committed", "", history(of("statement", OK), of("commit", OK), told("committed", of("ask", OK)), final(first, second))},
+		{"aborted", "", history(of("statement", OK), of("commit", Failed), told("aborted", of("ask", OK)), final())},
+		{"a statement that was never answered", "", history(of("statement", Unknown), of("commit", OK), final(first))},
+		{"half", "half-applied", history(of("statement", OK), of("commit", Unknown), final(first))},
+		{"told to run again", "aborted-visible", history(of("statement", Failed), final(first))},
+		{"told that it had aborted", "aborted-visible", history(of("abort", OK), final(first, second))},
+		{"lost", "lost", history(of("commit", OK), final())},
+		{"a wrong status", "contradicts-data", history(told("aborted", of("ask", OK)), final(first, second))},
+	})
+}

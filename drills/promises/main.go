@@ -101,7 +101,7 @@ func parseFlags(args []string) (c Config, err error) {
 	flags.BoolVar(&c.sabotage, "sabotage", false, "no transactions or causal sessions, and repeated increments: any server should fail")
 	flags.BoolVar(&c.strict, "strict", false, "expect plain reads to be atomic and fresh even if the server is no mongos")
 	flags.BoolVar(&c.ranged, "ranged", false, "shard the workloads' collections by ranges of their keys, not by hashes")
-	flags.BoolFunc("logins", "run with auth=true, and so with TLS between processes; not for the rerun and backup workloads", func(string) error {
+	flags.BoolFunc("logins", "run with auth=true, and so with TLS between processes; not for rerun, split, backup or restore", func(string) error {
 		c.password, c.settings = rand.Text(), append(c.settings, "--set", "auth=true")
 		return os.Setenv("WAYBILL_ADMIN_PASSWORD", c.password)
 	})
@@ -288,7 +288,7 @@ func (r *Run) choose(status Status) ([]fault, []workload) {
 	all := []workload{r.appendWorkload(), r.bankWorkload(), r.sessionWorkload(), r.registerWorkload(), r.incWorkload(), r.statusWorkload(),
 		r.escrowWorkload(), r.skewWorkload(), r.lookupWorkload(), r.moveWorkload(),
 		r.pagesWorkload(), r.indexedWorkload(), r.orderWorkload(), r.advanceWorkload(), r.uniqueWorkload(), r.manyWorkload(), r.queueWorkload(),
-		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload()}
+		r.rerunWorkload(), r.buildWorkload(), r.backupWorkload(), r.namesWorkload(), r.cursorsWorkload(), r.expiryWorkload(), r.restoreWorkload(), r.splitWorkload()}
 	return filter(faults, func(f fault) bool {
 			return r.selected(r.faultList, f.name, !f.optIn, f.needs == nil || f.needs(status))
 		}),
