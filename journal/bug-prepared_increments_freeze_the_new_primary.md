@@ -17,4 +17,8 @@ first eight writers in line look through its holders, and a pool keeps its prepa
 `a_crowd_of_waiting_writers_is_reviewed_a_turns_worth_at_a_time`, in `crates/shard/tests/shard/prepared.rs`. The `prepared-failover`
 drill stages it at full size.
 
+**What is left.** The script's longest gap is now under a second. With 10,000 increments of the one document in place of 3,000, on a busy
+machine, it was 5.1 s. Letting readers sleep until the last increment that they need did not shorten that, and was not kept. The likely
+cause is that each decision still goes through all of the pool's shares, and that new writes are shed while decisions are a second behind.
+
 **Cost.** A primary with many waiters reaches its breaks sooner. Not measured.
