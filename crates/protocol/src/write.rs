@@ -107,6 +107,9 @@ pub enum Change {
     /// As `Insert`, but a document with the same `_id` is a duplicate only if it also has the same shard key. It is for
     /// restoring what several groups held into one, and is not sent in transactions.
     InsertTwin(#[serde(deserialize_with = "crate::well_formed")] Document),
+    /// A statement that its router has found fault with. It fails with this error, which so gets a receipt, unless an
+    /// earlier copy has left one. It is not sent in transactions.
+    Fail(Error),
 }
 
 /// The first document that matches the query.

@@ -20,19 +20,20 @@ pub(crate) fn note_uncached(documents: &Documents, request: &Request, keys: &mut
     match request {
         Request::Read(read) => note(read.collection.id, &read.query.filter),
         Request::Write(write) => {
-            let namings = write.statements.iter().take(STATEMENTS_MAX).map(naming);
+            let namings = write.statements.iter().take(STATEMENTS_MAX).filter_map(naming);
             namings.for_each(|naming| note(write.collection.id, naming));
         }
         _ => {}
     }
 }
 
-fn naming(statement: &Statement) -> &Document {
+fn naming(statement: &Statement) -> Option<&Document> {
     match &statement.change {
-        Change::Insert(document) | Change::InsertTwin(document) => document,
+        Change::Insert(document) | Change::InsertTwin(document) => Some(document),
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
-            &target.query.filter
+            Some(&target.query.filter)
         }
+        Change::Fail(_) => None,
     }
 }
 

@@ -131,6 +131,7 @@ impl Shard {
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
             Change::Delete { target, .. } => (target, None),
             Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
+            Change::Fail(error) => return Err(error.clone().into()),
         };
         meter.check()?;
         let (search, located) = self.locate(context, target)?;

@@ -122,7 +122,7 @@ impl Shown {
         };
         let target = match change {
             Change::Update { target, .. } | Change::Delete { target, .. } => target,
-            Change::Insert(_) | Change::InsertTwin(_) | Change::Lock { .. } => return,
+            Change::Insert(_) | Change::InsertTwin(_) | Change::Lock { .. } | Change::Fail(_) => return,
         };
         // The scan that named the document has been noted.
         if target.only.is_some() || matched && rests_on_its_lock(route, change) {
@@ -162,6 +162,7 @@ impl Reading {
 pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
     match change {
         Change::Insert(_) | Change::InsertTwin(_) => true,
+        Change::Fail(_) => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))
         }

@@ -168,6 +168,7 @@ impl Operation {
             if pacer.is_due() {
                 Box::pin(pacer.pause()).await;
             }
+            let repeated = self.id_if_repeated(batch, index, id);
             let has_followers = self.transaction().is_some() && index + 1 < batch.writes.len();
             let (write, number) = (&mut batch.writes[index], batch.first_number + index as u32);
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
@@ -187,6 +188,24 @@ impl Operation {
             let path = checked.and_then(|()| {
                 if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.worker.object_id()) }
             });
+            let path = path.and_then(|path| match path {
+                Path::Many if self.retryable_id().is_some() => {
+                    Err(Cause::new(Code::InvalidOptions, "Cannot use retryable writes with multi=true or limit=0"))
+                }
+                path => Ok(path),
+            });
+            // Another copy may meet another shard key, or none. So this error too must leave a receipt, or yield to one.
+            if let (Err(cause), Some(id)) = (&path, repeated)
+                && !is_unsettled(cause.code)
+            {
+                let group = route.receipt_group(id.session);
+                if one_group && !round.is_only_for(group) {
+                    break;
+                }
+                round.push(group, Statement { number, change: Change::Fail(cause.clone()) }, cause.message.len());
+                batch.take(index);
+                continue;
+            }
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
                     if let WriteOp::Insert(document) = write {
@@ -252,6 +271,11 @@ impl Operation {
         Fault::unless_moved(self.poster.post(self, route, postings).await).map(drop)
     }
 
+    /// The batch's `id`, if some copy of this write may have a receipt: its client can repeat it, or it has been sent before.
+    fn id_if_repeated(&self, batch: &Batch, index: usize, id: Option<TransactionId>) -> Option<TransactionId> {
+        id.filter(|_| self.retryable_id().is_some() || index < batch.next)
+    }
+
     pub(crate) fn retryable_id(&self) -> Option<TransactionId> {
         match self.scope {
             Scope::Retryable(id) => Some(id),
@@ -292,21 +316,23 @@ impl Batch {
         Ok(())
     }
 
-    /// Fails if the error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
-    /// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
-    /// what became of a statement that stopped its primary, or whose reply could not be decoded.
+    /// Fails if the error is the whole command's.
     fn record(&mut self, index: usize, result: Result<Applied, Cause>) -> Result<(), Cause> {
-        let unsettled = |code| {
-            is_transient(code)
-                || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace)
-                || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable)
-        };
         match result {
-            Err(cause) if unsettled(cause.code) => return Err(cause),
+            Err(cause) if is_unsettled(cause.code) => return Err(cause),
             Err(_) => self.stopped = self.strict,
             Ok(_) => {}
         }
         self.outcomes.push(WriteOutcome { index, result });
         Ok(())
     }
+}
+
+/// Whether an error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
+/// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
+/// what became of a statement that stopped its primary, or whose reply could not be decoded.
+fn is_unsettled(code: Code) -> bool {
+    is_transient(code)
+        || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace)
+        || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable)
 }

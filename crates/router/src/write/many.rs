@@ -48,11 +48,6 @@ impl Operation {
         route: &Arc<Route>,
         write: &mut WriteOp,
     ) -> Result<Option<Applied>, Fault> {
-        if self.retryable_id().is_some() {
-            return Err(
-                Cause::new(Code::InvalidOptions, "Cannot use retryable writes with multi=true or limit=0").into()
-            );
-        }
         write.check()?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;

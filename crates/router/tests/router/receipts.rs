@@ -265,3 +265,25 @@ fn a_change_to_a_collection_passes_on_only_the_sessions_that_wrote_to_it() {
     copies.iter().for_each(|sent| drop(sent.deliver_late(&mut cluster).unwrap()));
     assert!(cluster.counts().is_empty());
 }
+
+fn drop_stock(cluster: &mut Cluster) {
+    cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap();
+}
+
+#[test]
+fn a_refusal_that_depends_on_the_shard_key_is_final_and_contradicts_no_receipt() {
+    let straddling = || insert(rawdoc! { "_id": 1, "site": [1, 2], "count": 1 });
+    let mut cluster = Cluster::with_sites();
+    let refused = Sent::new(&cluster, id(1), straddling());
+    let code = refused.deliver(&mut cluster).unwrap_err().cause.code;
+    drop_stock(&mut cluster);
+    assert_eq!(refused.deliver_late(&mut cluster).unwrap_err().cause.code, code);
+    assert!(cluster.counts().is_empty());
+
+    let applied = Sent::new(&cluster, id(2), straddling());
+    let answer = applied.deliver(&mut cluster).unwrap();
+    drop_stock(&mut cluster);
+    let key = bytes(rawdoc! { "site": "hashed" });
+    cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    assert_eq!(applied.deliver_late(&mut cluster).unwrap(), answer);
+}

@@ -102,6 +102,7 @@ impl CollectionState {
                 return moves.iter().any(|moved| moved.keys.contains(&key));
             }
             Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => target,
+            Change::Fail(_) => return false,
         };
         let (Some(key), Ok(filter)) = (&self.shard_key, Filter::parse(trusted(&target.query.filter))) else {
             return true;
