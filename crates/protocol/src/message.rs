@@ -72,6 +72,9 @@ pub enum Request {
     /// Looks for a `Seal::receipt`, waiting for any prepared transaction that carries it. Answered with `Receipt`, or
     /// with an error if the ID is fenced or too old.
     Recall { id: TransactionId, statement: u32, collection: CollectionRef },
+    /// The receipts of statements `first..end` of a write, once no prepared transaction carries one. Answered with
+    /// `Receipts`, by a primary that has made sure of its lead.
+    ListReceipts { id: TransactionId, first: u32, end: u32 },
     /// The sessions that have written here lately, from this one on. With `name`, those that have not written to
     /// it may be left out. Answered with `Sessions`.
     ListSessions { from: SessionCursor, name: Option<NameHash> },
@@ -202,6 +205,11 @@ pub enum Reply {
     /// Each as its tag's difference from the one that was asked about, which `SessionId::kept_for` does not change.
     Namesakes(Vec<u64>),
     Receipt(Option<StatementResult>),
+    Receipts {
+        receipts: Vec<(u32, StatementResult)>,
+        /// Why no other statement of that write may run, if none may.
+        refusal: Option<waybill_document::Error>,
+    },
     Sessions(SessionPage),
     Placement(Placement),
     Whereabouts(Option<GroupId>),

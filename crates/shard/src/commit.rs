@@ -5,17 +5,19 @@
 
 use std::time::Duration;
 
-use waybill_document::Code;
+use std::ops::Range;
+
+use waybill_document::{Code, Error};
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, NameFilter, Receipt, Rule, Seal, SessionId, StatementResult,
-    Timestamp, TransactionId, Vote,
+    Attempt, Ballot, CollectionRef, Decision, Failure, NameFilter, Receipt, Reply, Rule, Seal, SessionId,
+    StatementResult, Timestamp, TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
 
 use crate::burden::rows_to_stage;
 use crate::edit::SealedEdit;
 use crate::effort::{LOCKS_PER_ROW, ROWS_PER_STATEMENT, TRANSACTION_BYTES_PER_ROW};
-use crate::halt::{Result, fail};
+use crate::halt::Result;
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
@@ -319,6 +321,23 @@ impl Shard {
         }
     }
 
+    pub(crate) fn list_receipts(
+        &mut self,
+        store: &dyn Store,
+        id: TransactionId,
+        statements: Range<u32>,
+    ) -> Result<Reply> {
+        if let Some(lock) = self.sealed.receipt_lock(id) {
+            return Err(Wait::ToRead(lock).into());
+        }
+        let view = self.overlay.view(store);
+        let session = self.sessions.take(view, id.session)?;
+        let refusal = (session.bars(view, id.number)? || session.is_spent(id.number)).then(|| too_old(id));
+        let receipts = statements.filter_map(|it| Some((it, session.receipt(id.number, it)?.clone()))).collect();
+        self.sessions.put_back(session);
+        Ok(Reply::Receipts { receipts, refusal })
+    }
+
     fn is_stale(&self, collection: CollectionRef) -> bool {
         matches!(self.collections.routed(&self.overlay, collection), Err(Failure::StaleRouting))
     }
@@ -331,15 +350,15 @@ impl Shard {
     ) -> Result<Result<Option<StatementResult>>, StoreError> {
         let view = self.overlay.view(store);
         let session = self.sessions.take(view, id.session)?;
-        let usable = !session.has_passed(id.number) && session.fate(view, id.number)? != Fate::Refused;
+        let usable = !session.bars(view, id.number)?;
         let receipt = session.receipt(id.number, statement).cloned();
         self.sessions.put_back(session);
-        Ok(if usable { Ok(receipt) } else { Err(too_old(id)) })
+        Ok(if usable { Ok(receipt) } else { Err(too_old(id).into()) })
     }
 }
 
-pub(crate) fn too_old(id: TransactionId) -> crate::halt::Halt {
+pub(crate) fn too_old(id: TransactionId) -> Error {
     let message =
         format!("Write {} of this session cannot run: a later one has, or its status was asked for", id.number);
-    fail(Code::TransactionTooOld, message)
+    Error::new(Code::TransactionTooOld, message)
 }

@@ -213,6 +213,11 @@ impl Session {
         })
     }
 
+    /// Whether no statement of a retryable write with this number may run here.
+    pub(crate) fn bars(&self, view: View<'_>, number: u64) -> Result<bool, StoreError> {
+        Ok(self.has_passed(number) || self.fate(view, number)? == Fate::Refused)
+    }
+
     /// Whether this number's receipts have been replaced by a later one's, or have expired.
     pub(crate) fn has_passed(&self, number: u64) -> bool {
         number < self.head.highest || number == self.head.highest && self.head.receipts_expired

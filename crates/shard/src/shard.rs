@@ -517,6 +517,9 @@ impl Shard {
             Request::Recall { id, statement, collection } => {
                 (Reply::Receipt(self.recall(store, *id, *statement, *collection)?), self.gate_on_all())
             }
+            Request::ListReceipts { id, first, end } => {
+                (self.list_receipts(store, *id, *first..*end)?, self.confirmed_if(true, self.gate_on_all()))
+            }
             Request::ListSessions { from, name } => {
                 let page = self.list_sessions(store, *from, *name, progress)?;
                 (Reply::Sessions(page), self.confirmed_if(true, self.gate_on_all()))

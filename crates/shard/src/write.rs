@@ -17,7 +17,7 @@ use crate::locks::{LockKey, Mode};
 use crate::open::{Open, aborted};
 use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
-use crate::sessions::{Fate, Receipts, Session};
+use crate::sessions::{Receipts, Session};
 use crate::shard::{Progress, Shard};
 use crate::statement::{Context, Executed, done};
 use crate::waiting::Wait;
@@ -90,13 +90,11 @@ impl Shard {
         if let Some(lock) = self.sealed.receipt_lock(id) {
             return Err(Wait::ToRead(lock).into());
         }
-        let fenced = session.fate(self.overlay.view(store), id.number)? == Fate::Refused;
-        if session.has_passed(id.number)
+        if session.bars(self.overlay.view(store), id.number)?
             || session.is_spent(id.number)
-            || fenced
             || self.sealed.attempt_of(id).is_some()
         {
-            return Err(too_old(id));
+            return Err(too_old(id).into());
         }
         let collection = self.collections.routed(&self.overlay, write.collection)?;
         self.check_not_closed()?;

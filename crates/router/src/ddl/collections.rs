@@ -74,24 +74,34 @@ impl Worker {
                 return Ok((found, false));
             }
             check_not_view(found.entry())?;
-            let groups = self.active_groups().await?;
-            let id = self.new_collection_id().await?;
-            // A late copy of a write to the dropped collection would come to this one.
-            let holders = found.entry().layout.receipt_holders();
-            let group = match holders[..] {
-                [holder] if groups.contains(&holder) => holder,
-                _ => groups[id.0 as usize % groups.len()],
-            };
-            let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(found.entry())))?;
-            if found.entry().was_view() {
-                entry.placed_at = entry.placed_at.max(self.tick());
-            }
-            entry.retries_after =
-                entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
-            if self.store_entry(&entry).await? {
+            if let Some(entry) = self.create_over(found.entry(), prepare).await? {
                 return Ok((Arc::new(Route::new(entry)?), true));
             }
         }
+    }
+
+    /// The new collection's entry, unless the name's has changed since it was `dropped`.
+    pub(crate) async fn create_over(
+        &self,
+        dropped: &CollectionEntry,
+        prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
+    ) -> Result<Option<CollectionEntry>, Cause> {
+        let namespace = &dropped.namespace;
+        let groups = self.active_groups().await?;
+        let id = self.new_collection_id().await?;
+        // A late copy of a write to the dropped collection would come to this one.
+        let holders = dropped.layout.receipt_holders();
+        let group = match holders[..] {
+            [holder] if groups.contains(&holder) => holder,
+            _ => groups[id.0 as usize % groups.len()],
+        };
+        let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(dropped)))?;
+        if dropped.was_view() {
+            entry.placed_at = entry.placed_at.max(self.tick());
+        }
+        entry.retries_after =
+            entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
+        Ok(self.store_entry(&entry).await?.then_some(entry))
     }
 
     pub(crate) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {

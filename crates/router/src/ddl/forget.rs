@@ -45,7 +45,7 @@ struct Batch {
 
 impl Worker {
     /// As `load_finished`, for whoever means to put a collection under the name.
-    pub(super) async fn load_or_vacancy(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
+    pub(crate) async fn load_or_vacancy(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
         let collections = SystemCollection::Collections;
         loop {
             if let Some(route) = self.load_finished(namespace).await? {

@@ -39,7 +39,7 @@ struct Cache {
 pub(crate) type Loads = FxHashMap<String, Vec<oneshot::Sender<()>>>;
 
 /// Wakes those others when it is dropped, however the load ended.
-struct Loading<'a>(&'a Worker, &'a str);
+pub(crate) struct Loading<'a>(&'a Worker, &'a str);
 
 impl Routes {
     pub(crate) fn new() -> Self {
@@ -216,7 +216,7 @@ impl Worker {
         Ok(route)
     }
 
-    async fn await_other_load<'a>(&'a self, namespace: &'a str) -> Option<Loading<'a>> {
+    pub(crate) async fn await_other_load<'a>(&'a self, namespace: &'a str) -> Option<Loading<'a>> {
         let (sender, receiver) = oneshot::channel();
         {
             let mut loads = self.0.loads.borrow_mut();

@@ -88,11 +88,15 @@ impl Operation {
         }
         let (mut routed_by, mut pacer) = (None, self.worker.pacer());
         while let Some((index, _)) = batch.peek() {
-            match self.route(namespace, create).await? {
+            let repeated = self.id_if_repeated(&batch, index, id);
+            match self.route(namespace, create && repeated.is_none()).await? {
                 Some(route) => {
                     self.check_receipts_reach(&route)?;
                     self.step(&mut batch, &route, id).await?;
                     routed_by = Some(route);
+                }
+                None if create && let Some(id) = repeated => {
+                    Box::pin(self.replay_or_create(namespace, &mut batch, index, id)).await?;
                 }
                 None if self.retryable_id().is_some() && batch.writes[index].check().is_ok() => {
                     Box::pin(self.miss_for_good(&mut batch, index)).await?;
@@ -124,18 +128,23 @@ impl Operation {
 
     /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`, which is one.
     async fn miss_for_good(&mut self, batch: &mut Batch, first: usize) -> Result<(), Cause> {
-        let fresh = if first == batch.next { batch.writes.len() - first } else { 1 };
         let pacer = self.worker.pacer();
-        let others = batch.writes[first + 1..][..fresh.min(MISSES_AT_ONCE) - 1].iter();
+        let others = batch.writes[first + 1..][..batch.run_from(first) - 1].iter();
         let well_formed = 1 + others.take_while(|write| !pacer.is_due() && write.check().is_ok()).count();
         let number = batch.first_number + first as u32;
-        for (index, result) in (first..).zip(self.record_misses(number..number + well_formed as u32).await?) {
-            if !batch.stopped {
-                batch.take(index);
-                batch.record(index, Applied::from_result(result))?;
-            }
-        }
-        Ok(())
+        batch.take_run(first, self.record_misses(number..number + well_formed as u32).await?)
+    }
+
+    /// Takes the next run of writes that have receipts, starting at `first`, or else tries to make their collection.
+    async fn replay_or_create(
+        &self,
+        namespace: &str,
+        batch: &mut Batch,
+        first: usize,
+        id: TransactionId,
+    ) -> Result<(), Cause> {
+        let (number, count) = (batch.first_number + first as u32, batch.run_from(first) as u32);
+        batch.take_run(first, self.recall_or_create(namespace, id, number..number + count).await?)
     }
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".
@@ -295,6 +304,21 @@ impl Batch {
         if self.again.remove(&index).is_none() {
             self.next += 1;
         }
+    }
+
+    /// How many writes to a missing collection can be taken together, if `first` is the next.
+    fn run_from(&self, first: usize) -> usize {
+        if first == self.next { (self.writes.len() - first).min(MISSES_AT_ONCE) } else { 1 }
+    }
+
+    fn take_run(&mut self, first: usize, results: Vec<StatementResult>) -> Result<(), Cause> {
+        for (index, result) in (first..).zip(results) {
+            if !self.stopped {
+                self.take(index);
+                self.record(index, Applied::from_result(result))?;
+            }
+        }
+        Ok(())
     }
 
     fn absorb(&mut self, run: RunResult) -> Result<(), Cause> {

@@ -6,7 +6,7 @@ use waybill_protocol::{Request, Timestamp, TransactionId, Transfer, Write, Write
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::{Cluster, SESSION_TIMEOUT};
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
 
 /// A retryable write as it left its driver, which can be delivered any number of times.
 struct Sent {
@@ -286,4 +286,73 @@ fn a_refusal_that_depends_on_the_shard_key_is_final_and_contradicts_no_receipt()
     let key = bytes(rawdoc! { "site": "hashed" });
     cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
     assert_eq!(applied.deliver_late(&mut cluster).unwrap(), answer);
+}
+
+/// Whether it was there to be dropped.
+fn stock_exists(cluster: &mut Cluster) -> bool {
+    cluster.run(0, async |client| client.begin().await?.drop_collection(STOCK).await).unwrap().is_some()
+}
+
+fn rename_stock(cluster: &mut Cluster) {
+    cluster.run(0, async |client| client.begin().await?.rename_collection(STOCK, "freight.other", true).await).unwrap();
+}
+
+#[test]
+fn a_late_copy_of_a_batch_does_not_make_its_collection_again() {
+    for (take_away, ordered) in [(drop_stock as fn(&mut Cluster), false), (rename_stock, false), (rename_stock, true)] {
+        let mut cluster = Cluster::with_sites();
+        let mut writes: Vec<_> = (0..600).map(|n| insert(rawdoc! { "_id": n, "site": n / 200 })).collect();
+        writes.push(update(rawdoc! { "_id": -1 }, rawdoc! { "$set": { "site": 1 } }, true, false));
+        writes.push(insert(rawdoc! { "_id": [1], "site": 1 }));
+        writes.push(update(rawdoc! {}, rawdoc! { "$set": { "count": 1 } }, true, true));
+        writes.push(insert(rawdoc! { "_id": 0, "site": 0 }));
+        let deliver = |cluster: &mut Cluster, router| {
+            let writes = writes.clone();
+            let outcomes = cluster.run(router, async move |it| it.retryable(id(1)).write_all(writes, ordered).await);
+            outcomes.unwrap().into_iter().map(|outcome| (outcome.index, outcome.result)).collect::<Vec<_>>()
+        };
+        let answer = deliver(&mut cluster, 0);
+        take_away(&mut cluster);
+        assert_eq!(deliver(&mut cluster, 1), answer);
+        assert!(!stock_exists(&mut cluster));
+    }
+}
+
+#[test]
+fn a_copy_that_is_refused_does_not_make_its_collection_again() {
+    for idle_timeouts in [0, 4, 12] {
+        let mut cluster = Cluster::with_sites();
+        let sent = Sent::new(&cluster, id(1), stock_site(1));
+        sent.deliver(&mut cluster).unwrap();
+        Sent::new(&cluster, TransactionId { number: 2, ..id(1) }, add(1, 1)).deliver(&mut cluster).unwrap();
+        rename_stock(&mut cluster);
+        timeouts(&mut cluster, idle_timeouts);
+        assert!(sent.deliver_late(&mut cluster).is_err());
+        assert!(!stock_exists(&mut cluster));
+    }
+}
+
+#[test]
+fn a_copy_that_found_no_receipt_makes_no_collection_once_another_copy_has_run() {
+    let mut cluster = Cluster::with_sites();
+    drop_stock(&mut cluster);
+    // Its collection's id is the last thing that it needs before it stores the entry.
+    let counters = waybill_catalog::SystemCollection::Counters.route().entry().id;
+    let mut held = None;
+    cluster.lose(move |_, request| match request {
+        Request::Write(Write { collection, scope: WriteScope::Alone { id, .. }, .. })
+            if collection.id == counters && held.get_or_insert(*id) == id =>
+        {
+            Lose::Request
+        }
+        _ => Lose::Nothing,
+    });
+    let slow = cluster.start(1, async |client| client.retryable(id(1)).write(stock_site(1)).await);
+    cluster.pass(100);
+    let answer = Sent::new(&cluster, id(1), stock_site(1)).deliver(&mut cluster).unwrap();
+    rename_stock(&mut cluster);
+    assert!(!slow.is_done());
+    cluster.heal();
+    assert_eq!(cluster.finish(slow).unwrap(), answer);
+    assert!(!stock_exists(&mut cluster));
 }
