@@ -214,8 +214,13 @@ impl Session {
     }
 
     /// Whether no statement of a retryable write with this number may run here.
+    ///
+    /// A status query makes every group that has no record refuse the number, even if another has applied the write. That
+    /// group's receipts, when they come, lift the bar. The refusal stays as this group's vote.
     pub(crate) fn bars(&self, view: View<'_>, number: u64) -> Result<bool, StoreError> {
-        Ok(self.has_passed(number) || self.fate(view, number)? == Fate::Refused)
+        let mut receipts = results(&self.head.receipts).chain(self.earlier_receipts.values());
+        let mut is_applied_here = || number == self.head.highest && receipts.any(is_applied);
+        Ok(self.has_passed(number) || self.fate(view, number)? == Fate::Refused && !is_applied_here())
     }
 
     /// Whether this number's receipts have been replaced by a later one's, or have expired.
@@ -260,11 +265,11 @@ impl Session {
         names: NameFilter,
         time: Timestamp,
     ) -> Result<(), StoreError> {
-        let committed = receipts.is_empty() || any_applied(&receipts);
+        let (is_transaction, is_applied) = (receipts.is_empty(), any_applied(&receipts));
         self.add_names(overlay, names, time);
         self.record(store, overlay, number, receipts, time)?;
         self.change_block(store, overlay, number, |block| {
-            if committed {
+            if is_transaction || is_applied && !block.refused.contains(number) {
                 block.committed.insert(number);
             }
         })
@@ -527,7 +532,11 @@ pub(crate) fn usage(row: &[u8]) -> Result<(Timestamp, NameFilter), StoreError> {
 }
 
 fn any_applied(receipts: &Receipts) -> bool {
-    receipts.iter().any(|(_, result)| !matches!(result, StatementResult::Failed(_)))
+    results(receipts).any(is_applied)
+}
+
+fn is_applied(result: &StatementResult) -> bool {
+    !matches!(result, StatementResult::Failed(_))
 }
 
 fn results(receipts: &Receipts) -> impl Iterator<Item = &StatementResult> {

@@ -356,3 +356,23 @@ fn a_copy_that_found_no_receipt_makes_no_collection_once_another_copy_has_run() 
     assert_eq!(cluster.finish(slow).unwrap(), answer);
     assert!(!stock_exists(&mut cluster));
 }
+
+#[test]
+fn a_write_whose_status_was_asked_for_is_still_answered_after_its_range_has_moved() {
+    let keyless = update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+    for (write, session) in [add(1, 1), keyless].iter().flat_map(|write| (1..4).map(move |n| (write, n))) {
+        let mut cluster = Cluster::with_stock();
+        let id = TransactionId { session: waybill_protocol::SessionId([session; 16]), number: 1 };
+        let sent = Sent::new(&cluster, id, write.clone());
+        let answer = sent.deliver(&mut cluster).unwrap();
+        assert_eq!(cluster.status(2, id), Status::Committed);
+        cluster.pass(100);
+        for (site, to) in [(1, "g2"), (0, "g2"), (1, "g0")] {
+            let range = RangeChoice::Holding(bytes(rawdoc! { "site": site }));
+            cluster.run(0, async move |client| client.begin().await?.move_range(STOCK, range, to).await).unwrap();
+            assert_eq!(sent.deliver(&mut cluster).unwrap(), answer);
+        }
+        assert_eq!(cluster.counts(), [0, 1, 0]);
+        assert_eq!(cluster.status(1, id), Status::Committed);
+    }
+}

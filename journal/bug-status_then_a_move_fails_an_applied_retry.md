@@ -1,0 +1,15 @@
+# After a status query and a move, an applied write's retry failed
+
+**How it showed.** A retryable write was applied, `transactionStatus` said `committed`, and its range moved. The retry got
+`TransactionTooOld`.
+
+**Cause.** The query makes every group that has no record refuse the number. The move brought the receipt to such a group,
+which looked at its refusal first.
+
+**Fix.** A refusal no longer bars a retryable write in a group that holds a receipt of one of its statements being applied
+(`Session::bars`). Such a receipt proves that the status is `committed`. The refusal stays as that group's vote, so no vote changes,
+and the group that applied the statement goes on answering for the status.
+
+**Test.** `a_write_whose_status_was_asked_for_is_still_answered_after_its_range_has_moved` in `router/receipts.rs`.
+
+**Cost.** None expected; not measured.
