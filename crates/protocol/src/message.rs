@@ -75,8 +75,8 @@ pub enum Request {
     /// The receipts of statements `first..end` of a write, once no prepared transaction carries one. Answered with
     /// `Receipts`, by a primary that has made sure of its lead.
     ListReceipts { id: TransactionId, first: u32, end: u32 },
-    /// The sessions that have written here lately, from this one on. With `name`, those that have not written to
-    /// it may be left out. Answered with `Sessions`.
+    /// The sessions that have written here lately, or whose receipts have expired, from this one on. With `name`, those
+    /// that have not written to it may be left out. Answered with `Sessions`.
     ListSessions { from: SessionCursor, name: Option<NameHash> },
     /// Takes in what another group listed. Answered with `Done`.
     AdoptSessions(Vec<LiveSession>),

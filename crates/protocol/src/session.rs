@@ -17,6 +17,8 @@ pub struct LiveSession {
     pub names: NameFilter,
     /// `highest` has committed, and has no receipts to show for it, as a transaction never has.
     pub is_spent: bool,
+    /// `highest` had receipts, and they went when the session fell idle. So no repeat of it may run.
+    pub has_expired: bool,
     /// The numbers from `highest` up that the group has refused.
     pub refused: Vec<u64>,
 }
@@ -58,6 +60,8 @@ impl NameFilter {
 /// A place in a listing of sessions, which may be part-way through one's receipts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SessionCursor {
+    /// The listing has passed the live sessions, and is among the idle ones.
+    pub is_idle: bool,
     pub session: SessionId,
     /// The receipts before `statement` have been listed, unless the session has since moved on from `number`.
     pub number: u64,
@@ -66,9 +70,10 @@ pub struct SessionCursor {
 
 impl SessionCursor {
     pub const FIRST: Self = Self::start_of(SessionId([0; 16]));
+    pub const FIRST_IDLE: Self = Self { is_idle: true, ..Self::FIRST };
 
     pub const fn start_of(session: SessionId) -> Self {
-        Self { session, number: 0, statement: 0 }
+        Self { is_idle: false, session, number: 0, statement: 0 }
     }
 }
 
@@ -77,7 +82,7 @@ pub struct SessionPage {
     pub sessions: Vec<LiveSession>,
     /// Where the next page starts, if there is one.
     pub next: Option<SessionCursor>,
-    /// Idle sessions are left out. Every copy of their writes was sent before its client had seen this time.
+    /// Of an idle session, only a last write is listed. Every copy of its others was sent before its client had seen this time.
     pub complete_from: Timestamp,
 }
 

@@ -51,6 +51,7 @@ pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
 pub(crate) const OUTBOUND: [&[u8]; 2] = [b"n", b"o"];
 pub(crate) const OUTBOUND_BYTES: usize = 1 + COLLECTION_BYTES + 8;
 pub(crate) const SESSIONS_END: &[u8] = b"t";
+pub(crate) const IDLE_SESSIONS_END: &[u8] = b"y";
 pub(crate) const SEALED_END: &[u8] = b"q";
 
 const COLLECTION_BYTES: usize = 4;

@@ -3,6 +3,9 @@
 //! Invariant: a session is either listed, or every copy of its writes carries a cluster time below
 //! `Marks::sessions_complete_from`. That rests on a driver retrying within `ShardConfig::session_timeout`. Idleness is
 //! judged by this primary's own stopwatch, so a clock that jumps retires nobody early.
+//!
+//! A client that was frozen can still retry its last write later than that, with a fresh time. So an idle session whose
+//! receipts expired is listed too, after the live ones, and its number is refused wherever the write could run.
 
 use std::collections::VecDeque;
 
@@ -13,7 +16,7 @@ use waybill_storage::{Scan, Store, StoreError, Table};
 
 use crate::halt::{Result, damaged};
 use crate::keys;
-use crate::sessions::usage;
+use crate::sessions::{Usage, usage};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
@@ -30,7 +33,7 @@ pub(crate) struct Retirement {
     marks: VecDeque<Timestamp>,
     mark_due: Instant,
     /// While a sweep runs: the next session to look at, and the time that it must have been used since.
-    sweep: Option<(SessionId, Timestamp)>,
+    sweep: Option<(SessionCursor, Timestamp)>,
 }
 
 impl Shard {
@@ -57,14 +60,23 @@ impl Shard {
         from: SessionCursor,
         name: Option<NameHash>,
     ) -> Result<SessionPage, StoreError> {
-        let (ids, next) = self.live_session_ids(store, from.session, |id, _, names| is_for(name, id, names))?;
-        let (mut sessions, mut next, mut room) = (Vec::new(), next.map(SessionCursor::start_of), PAGE_BYTES);
-        for id in ids {
+        let wanted = |place: SessionCursor, usage: Usage| {
+            (!place.is_idle || usage.receipts_expired) && is_for(name, place.session, usage.names)
+        };
+        let (mut places, mut next) = self.sessions_from(store, from, wanted)?;
+        if next.is_none() && !from.is_idle {
+            let idle;
+            (idle, next) = self.sessions_from(store, SessionCursor::FIRST_IDLE, wanted)?;
+            places.extend(idle);
+        }
+        let (mut sessions, mut room) = (Vec::new(), PAGE_BYTES);
+        for place in places {
             if room == 0 {
-                next = Some(SessionCursor::start_of(id));
+                next = Some(place);
                 break;
             }
-            let session = self.sessions.take(self.overlay.view(store), id)?;
+            let from = if (place.is_idle, place.session) == (from.is_idle, from.session) { from } else { place };
+            let session = self.sessions.take(self.overlay.view(store), place.session)?;
             let (summary, rest) = session.summary(self.overlay.view(store), from, &mut room)?;
             self.sessions.put_back(session);
             sessions.push(summary);
@@ -99,15 +111,15 @@ impl Shard {
             self.retirement.marks.push_back(self.cluster_time());
             if let [idle_since, retried_by, _] = *self.retirement.marks.make_contiguous() {
                 self.retirement.marks.pop_front();
-                self.retirement.sweep = Some((SessionCursor::FIRST.session, idle_since));
+                self.retirement.sweep = Some((SessionCursor::FIRST, idle_since));
                 self.marks.sessions_complete_from = self.marks.sessions_complete_from.max(retried_by);
                 self.overlay.log_record(keys::MARKS, &self.marks);
             }
         }
         let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !self.disk_full) else { return Ok(()) };
-        let (ids, next) = self.live_session_ids(store, from, |_, used, _| used < idle_since)?;
-        for id in ids {
-            self.sessions.take(self.overlay.view(store), id)?.retire(&mut self.overlay);
+        let (places, next) = self.sessions_from(store, from, |_, usage| usage.used_at < idle_since)?;
+        for place in places {
+            self.sessions.take(self.overlay.view(store), place.session)?.retire(&mut self.overlay);
         }
         self.retirement.sweep = next.map(|next| (next, idle_since));
         if self.now.instant >= self.retirement.mark_due {
@@ -116,27 +128,29 @@ impl Shard {
         Ok(())
     }
 
-    /// A turn's worth of those that are `wanted`, by their last use and their names, and where to go on from.
-    fn live_session_ids(
+    /// A turn's worth of the live sessions that are `wanted`, or of the idle ones, and where to go on from.
+    fn sessions_from(
         &self,
         store: &dyn Store,
-        from: SessionId,
-        wanted: impl Fn(SessionId, Timestamp, NameFilter) -> bool,
-    ) -> Result<(Vec<SessionId>, Option<SessionId>), StoreError> {
-        let start = keys::session(from);
-        let scan =
-            Scan { table: Table::Records, start: &start, end: keys::SESSIONS_END, reverse: false, one_document: false };
-        let (mut rows, mut ids, mut examined) = (self.overlay.view(store).scan(scan), Vec::new(), 0);
+        from: SessionCursor,
+        wanted: impl Fn(SessionCursor, Usage) -> bool,
+    ) -> Result<(Vec<SessionCursor>, Option<SessionCursor>), StoreError> {
+        let (start, end) = match from.is_idle {
+            false => (keys::session(from.session), keys::SESSIONS_END),
+            true => (keys::idle_session(from.session), keys::IDLE_SESSIONS_END),
+        };
+        let scan = Scan { table: Table::Records, start: &start, end, reverse: false, one_document: false };
+        let (mut rows, mut places, mut examined) = (self.overlay.view(store).scan(scan), Vec::new(), 0);
         while rows.advance()? {
             let id = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
-            if ids.len() == SESSIONS_PER_TURN || examined == ROWS_PER_TURN {
-                return Ok((ids, Some(id)));
+            let place = SessionCursor { is_idle: from.is_idle, ..SessionCursor::start_of(id) };
+            if places.len() == SESSIONS_PER_TURN || examined == ROWS_PER_TURN {
+                return Ok((places, Some(place)));
             }
             examined += 1;
-            let (used_at, names) = usage(rows.value())?;
-            ids.extend(wanted(id, used_at, names).then_some(id));
+            places.extend(wanted(place, usage(rows.value())?).then_some(place));
         }
-        Ok((ids, None))
+        Ok((places, None))
     }
 }
 

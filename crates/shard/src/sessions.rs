@@ -59,7 +59,7 @@ struct Head {
     /// The highest number that has been refused here.
     highest_refused: u64,
     used_at: Timestamp,
-    /// Since it was last idle, here or in a group that passed it on.
+    /// Here or in a group that passed it on. They go when it falls idle, unless its receipts expire then.
     names: NameFilter,
 }
 
@@ -321,7 +321,7 @@ impl Session {
         from: SessionCursor,
         room: &mut usize,
     ) -> Result<(LiveSession, Option<SessionCursor>), StoreError> {
-        let Head { highest, used_at, names, .. } = self.head;
+        let Head { highest, used_at, names, receipts_expired: has_expired, .. } = self.head;
         let first = if (from.session, from.number) == (self.id, highest) { from.statement } else { 0 };
         // A later receipt for the same statement replaces an earlier one.
         let latest: BTreeMap<_, _> =
@@ -332,10 +332,11 @@ impl Session {
             latest.into_iter().chain(earlier).min_by_key(|(statement, _)| *statement)
         };
         let (is_spent, refused) = (self.is_spent(highest), self.refusals(view)?);
-        let mut summary = LiveSession { id: self.id, highest, used_at, names, receipts: Vec::new(), is_spent, refused };
+        let mut summary =
+            LiveSession { id: self.id, highest, used_at, names, receipts: Vec::new(), is_spent, has_expired, refused };
         for (statement, result) in std::iter::successors(next(first), |(last, _)| next(last.checked_add(1)?)) {
             if *room == 0 {
-                return Ok((summary, Some(SessionCursor { session: self.id, number: highest, statement })));
+                return Ok((summary, Some(SessionCursor { session: self.id, number: highest, statement, ..from })));
             }
             *room = room.saturating_sub(ReceiptBytes::of(result).total());
             summary.receipts.push((statement, result.clone()));
@@ -374,10 +375,16 @@ impl Session {
         let news: Receipts = other.receipts.iter().filter(is_news).cloned().collect();
         let committed =
             (other.is_spent || any_applied(&news)) && self.fate(overlay.view(store), number)? == Fate::Undecided;
-        if self.has_passed(number) || number == self.head.highest && news.is_empty() && !committed {
+        if self.has_passed(number) || number == self.head.highest && news.is_empty() && !committed && !other.has_expired
+        {
             return Ok(false);
         }
         self.record(store, overlay, number, news, other.used_at)?;
+        if other.has_expired {
+            // Any that are here are of the same write, whose other statements can no longer be answered.
+            self.drop_receipts(overlay);
+            self.head.receipts_expired = true;
+        }
         self.change_block(store, overlay, number, |block| {
             if committed {
                 block.committed.insert(number);
@@ -390,7 +397,9 @@ impl Session {
     pub(crate) fn retire(mut self, overlay: &mut Overlay) {
         self.head.receipts_expired |= !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
         self.drop_receipts(overlay);
-        self.head.names = NameFilter::default();
+        if !self.head.receipts_expired {
+            self.head.names = NameFilter::default();
+        }
         overlay.put_record(keys::idle_session(self.id), &self.head);
         overlay.delete_record(keys::session(self.id));
     }
@@ -526,9 +535,15 @@ pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, Store
     Ok(Outcomes { session, first: place.saturating_mul(BLOCK_NUMBERS), bits: block.committed.0.into() })
 }
 
-/// When the session whose row this is was last used, and for which names.
-pub(crate) fn usage(row: &[u8]) -> Result<(Timestamp, NameFilter), StoreError> {
-    decode_row::<Head>(row).map(|head| (head.used_at, head.names))
+pub(crate) struct Usage {
+    pub(crate) used_at: Timestamp,
+    pub(crate) names: NameFilter,
+    pub(crate) receipts_expired: bool,
+}
+
+/// Of the session whose row this is.
+pub(crate) fn usage(row: &[u8]) -> Result<Usage, StoreError> {
+    decode_row(row).map(|Head { used_at, names, receipts_expired, .. }| Usage { used_at, names, receipts_expired })
 }
 
 fn any_applied(receipts: &Receipts) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: before a group serves keys that another served, it knows the other's live sessions that have
 //! written under that name. So it answers a repeat of their latest writes, and refuses late copies of earlier ones.
-//! Copies from idle sessions are stopped by their age.
+//! It refuses an idle session's last write too, and copies of that session's others are stopped by their age.
 
 use futures::future::try_join_all;
 use waybill_catalog::Route;

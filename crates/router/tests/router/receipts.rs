@@ -376,3 +376,29 @@ fn a_write_whose_status_was_asked_for_is_still_answered_after_its_range_has_move
         assert_eq!(cluster.status(1, id), Status::Committed);
     }
 }
+
+#[test]
+fn a_retry_with_a_fresh_time_is_refused_wherever_its_expired_write_would_now_run() {
+    let move_on = |cluster: &mut Cluster| {
+        empty_and_move(cluster, 1, "g2");
+        timeouts(cluster, 4);
+        empty_and_move(cluster, 1, "g0");
+    };
+    let replace = |cluster: &mut Cluster| {
+        drop_stock(cluster);
+        let key = bytes(rawdoc! { "site": "hashed" });
+        cluster.run(0, async |client| client.begin().await?.shard_collection(STOCK, key, false).await).unwrap();
+    };
+    for change in [move_on as fn(&mut Cluster), replace] {
+        let mut cluster = Cluster::with_sites();
+        // More sessions than fit in a page.
+        let send = |cluster: &mut Cluster, n: u32| {
+            Sent::new(cluster, id(n), insert(rawdoc! { "site": 1 + n as i32 % 2, "count": 1 })).deliver(cluster)
+        };
+        (1..500).for_each(|n| drop(send(&mut cluster, n).unwrap()));
+        timeouts(&mut cluster, 4);
+        change(&mut cluster);
+        (1..500).for_each(|n| assert_eq!(send(&mut cluster, n).unwrap_err().cause.code, Code::TransactionTooOld));
+        assert!(cluster.counts().is_empty());
+    }
+}
