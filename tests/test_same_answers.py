@@ -67,6 +67,22 @@ def test_a_retry_of_an_insert_without_ids_adds_nothing(cluster, db, key):
     assert sorted(thing["number"] for thing in things.find()) == list(range(12))
 
 
+@pytest.mark.parametrize("old_key", [None, {"number": "hashed"}], ids=str)
+def test_a_retry_adds_nothing_though_the_ids_were_made_before_their_router_knew_the_shard_key(cluster, db, old_key):
+    documents = [{"number": number} for number in range(30)]
+    insert = {"insert": "things", "documents": documents, "ordered": False, "lsid": new_session(), "txnNumber": Int64(1)}
+    with Connection(cluster.ports[0]) as stale, Connection(cluster.ports[1]) as fresh:
+        fresh.command(db.name, {"create": "things"})
+        if old_key:
+            fresh.command("admin", {"shardCollection": db.things.full_name, "key": old_key})
+        stale.command(db.name, {"find": "things"})
+        if old_key:
+            fresh.command(db.name, {"drop": "things"})
+        assert fresh.command("admin", {"shardCollection": db.things.full_name, "key": {"_id": "hashed"}})["ok"]
+        assert [router.command(db.name, insert)["n"] for router in (stale, fresh)] == [30, 30]
+    assert db.things.count_documents({}) == 30
+
+
 @pytest.mark.parametrize("in_transaction", [False, True])
 def test_no_two_documents_get_the_same_timestamp(db, in_transaction):
     stamp = {"$currentDate": {"at": {"$type": "timestamp"}}}

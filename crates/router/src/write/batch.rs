@@ -192,7 +192,10 @@ impl Operation {
                 batch.record(index, Ok(applied))?;
                 continue;
             }
-            // A retry would be given another `_id`, and so might not find its receipt in the document's group.
+            // A retry would be given another `_id`, and so might not find its receipt in the document's group. For the same
+            // reason an `_id` that is made for this route is not kept for the next, whose shard key it may be.
+            let mut copy = (self.retryable_id().is_some() && write.needs_new_id()).then(|| write.clone());
+            let write = copy.as_mut().unwrap_or(write);
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
             let path = checked.and_then(|()| {
                 if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.worker.object_id()) }
