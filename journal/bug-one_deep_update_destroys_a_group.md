@@ -20,5 +20,5 @@ with a mended build, but with all its data.
 `test_deep_javascript_fails_only_its_own_request` in `tests/test_containment.py`.
 
 **Cost.** One more walk over each document that is written, not measured. A document that is over 180 levels deep only
-through scopes used to be accepted, against the documented limit; a backup that holds one is now refused by name before
-anything is restored.
+through scopes used to be accepted, against the documented limit; in a backup, one is now
+[named and left out](bug-first-release-backup-refused-whole.md).

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_capital_is_a_capital_even_when_case_is_ignored` in `tests/test_same_answers.py`.
 
-**Cost.** Those patterns are missing. An older backup whose validator or view has one is refused by name.
+**Cost.** Those patterns are missing. In an older backup, a validator that has one needs [`--skip-validator`](bug-first-release-backup-refused-whole.md).

@@ -11,4 +11,4 @@ refused with 238: privileges are checked on the first, so heeding the last is no
 **Test.** `test_the_first_of_two_arguments_of_one_name_is_not_heeded` in `tests/test_same_answers.py`, and a case in
 `tests/differential/cases/found.jsonl`.
 
-**Cost.** An older backup whose view or validator has such a repeat is refused by name.
+**Cost.** In an older backup, a validator with such a repeat needs [`--skip-validator`](bug-first-release-backup-refused-whole.md).

@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tarfile
 from pathlib import Path
 
 import bson
@@ -371,3 +372,34 @@ def test_what_only_the_first_release_accepted_stops_no_restore(own, client, tmp_
     assert "--skip-validator" in waybill("restore", "--uri", own.uri, "--from", backup, succeeds=False)
     assert "shop.few is kept" in waybill("restore", "--uri", own.uri, "--from", backup, "--skip-validator", "shop.scans")
     assert client.shop.scans.count_documents({}) == 3 and client.shop.few.options()["pipeline"] == [{"$sort": {"$natural": -1}}]
+
+
+def test_what_is_too_deep_in_the_first_releases_backup_is_named_and_the_rest_is_restored(own, client, tmp_path):
+    """59a52e3 made this too. Each `scope` is JavaScript that is 185 deep, and the others use what is now refused."""
+    with tarfile.open(Path(__file__).parent / "backup_59a52e3_refused.tar.gz") as archive:
+        archive.extractall(tmp_path / "old", filter="data")
+    left_out = {
+        "the validator of shop.scoped",
+        "the view shop.view_scope",
+        "the index scoped of shop.things",
+        "the customData of ada@shop",
+        'the document with _id "deep" of shop.things, in data/4-g1.bson.zst,',
+    }
+    skips = ["--skip-validator=shop.capitals", "--skip-validator=shop.repeated"]
+    for arguments in [["--check", *skips], ["--uri", own.uri, *skips]]:
+        said = waybill("restore", "--from", tmp_path / "old", *arguments, succeeds=False)
+        assert set(re.findall("(.*) is left out: ", said)) == left_out and "refuses 5 " in said
+        assert set(re.findall(r"the view shop.view_(\w+) is kept", said)) == {"capital", "huge", "sorted_twice", "two_ids"}
+
+    shop = client.shop
+    assert "waybill_unfinished_restore" not in client.list_database_names()
+    assert sorted(shop.things.distinct("_id")) == list(range(10)) and "name_1" in shop.things.index_information()
+    assert all(shop[name].find_one() for name in ["capitals", "repeated", "scoped", "sound", "view_first"])
+    assert shop.command("usersInfo", "ada")["users"][0]["roles"] == [{"role": "read", "db": "shop"}]
+    with fails(121):
+        shop.sound.insert_one({"name": 1})
+    with fails(238):
+        shop.view_capital.find_one()
+    # The views that were kept spoil no later backup.
+    waybill("backup", "--uri", own.uri, "--out", tmp_path / "new")
+    waybill("restore", "--uri", own.uri, "--from", tmp_path / "new", "--drop")

@@ -36,11 +36,17 @@ pub(crate) struct Records<R> {
     input: R,
     next: Position,
     is_lost: bool,
+    checks_storable: bool,
 }
 
 impl<R: BufRead> Records<R> {
     pub(crate) fn new(input: R, format: Format) -> Self {
-        Self { input, next: Position { format, number: 1, offset: 0 }, is_lost: false }
+        Self { input, next: Position { format, number: 1, offset: 0 }, is_lost: false, checks_storable: true }
+    }
+
+    /// Any well-formed document will do.
+    pub(crate) fn storable_or_not(self) -> Self {
+        Self { checks_storable: false, ..self }
     }
 
     pub(crate) fn offset(&self) -> u64 {
@@ -85,17 +91,19 @@ impl<R: BufRead> Iterator for Records<R> {
                 Format::Json if bytes.trim_ascii().is_empty() => continue,
                 Format::Json => json::read(bytes.trim_ascii_end()).map(RawDocumentBuf::into_bytes).map_err(in_line),
             };
-            return Some((position, bytes.and_then(check)));
+            return Some((position, bytes.and_then(|bytes| check(bytes, self.checks_storable))));
         }
         None
     }
 }
 
 /// One that would spoil a whole command is stopped here, where its position is known.
-fn check(bytes: Vec<u8>) -> Result<RawDocumentBuf> {
+fn check(bytes: Vec<u8>, checks_storable: bool) -> Result<RawDocumentBuf> {
     let document = validate(&bytes).map_err(|error| anyhow!(error.message))?;
-    waybill_document::storable(document, || bson::oid::ObjectId::from_bytes([0; 12]))
-        .map_err(|it| anyhow!(it.message))?;
+    if checks_storable {
+        waybill_document::storable(document, || bson::oid::ObjectId::from_bytes([0; 12]))
+            .map_err(|it| anyhow!(it.message))?;
+    }
     Ok(RawDocumentBuf::from_bytes(bytes)?)
 }
 

@@ -53,7 +53,7 @@ pub(super) struct DataFile {
 /// A document that is kept as Extended JSON, or as its bytes if that would change it or be too deep.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "serde_json::Value", into = "serde_json::Value")]
-pub(super) struct Extended(RawDocumentBuf);
+pub(super) struct Extended(pub(super) RawDocumentBuf);
 
 impl Manifest {
     pub(super) fn new(
@@ -100,6 +100,10 @@ impl Manifest {
         Ok(())
     }
 
+    pub(super) fn is_of_first_release(&self) -> bool {
+        self.format == 1
+    }
+
     pub(super) fn files(&self) -> impl Iterator<Item = &DataFile> {
         self.collections.iter().flat_map(|collection| &collection.files)
     }
@@ -125,6 +129,10 @@ impl Collection {
             shard_key.map(|key| Extended((&key).try_into().expect("it came from BSON"))),
         );
         Self { database, name, options, indexes, shard_key, boundaries: extend(boundaries), files: Vec::new() }
+    }
+
+    pub(super) fn redefine(&mut self, Definition { options, indexes, .. }: Definition) {
+        (self.options, self.indexes) = (Extended(options), extend(indexes));
     }
 
     pub(super) fn documents(&self) -> u64 {

@@ -10,6 +10,7 @@
 mod checksums;
 mod comparison;
 mod manifest;
+mod omissions;
 mod outcomes;
 mod rehearsal;
 mod restore;

@@ -10,13 +10,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
-use waybill_catalog::{CollectionEntry, Layout, SystemCollection, User, View, check_namespace};
+use waybill_catalog::{Layout, User, View, check_namespace};
 use waybill_document::{
     EntryBytes, Error, IndexSpec, KeyPattern, Resources, UpdateContext, check_stored, encode_id, field, show,
 };
 
 use super::checksums::Sums;
 use super::manifest::{Collection, DataFile, Manifest, plain};
+use super::omissions::{Omissions, blank_entry};
 use super::verify::read_file;
 use crate::definition::Definition;
 use crate::progress::Progress;
@@ -40,7 +41,13 @@ struct Seen {
 }
 
 /// Reads every byte, and checks every sum too.
-pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs: u16) -> Result<()> {
+pub(super) fn rehearse(
+    directory: &Path,
+    sums: &Sums,
+    manifest: &Manifest,
+    omissions: &Omissions,
+    jobs: u16,
+) -> Result<()> {
     let progress = Progress::new(manifest.bytes(), None);
     let rehearse_one = |collection: &Collection| {
         let rules = Rules::of(&collection.definition())?;
@@ -54,6 +61,12 @@ pub(super) fn rehearse(directory: &Path, sums: &Sums, manifest: &Manifest, jobs:
                         progress.add(1, document.as_bytes().len() as u64);
                     }
                     failure.check()?;
+                    if omissions.include(&document) {
+                        if pass == 0 {
+                            omissions.note_document(&rules.namespace, &name_of(&document), &file.path);
+                        }
+                        return Ok(());
+                    }
                     rules.admit(&document, &seen).map_err(plainly).with_context(|| name_of(&document))
                 })
             };
@@ -96,8 +109,7 @@ fn check_view(definition: &Definition) -> Result<()> {
 impl Rules {
     fn of(definition: &Definition) -> Result<Self> {
         check_namespace(&definition.namespace()).map_err(plainly)?;
-        let blank = SystemCollection::Nothing.route().entry().clone();
-        let entry = CollectionEntry::with_options(blank, &definition.options).map_err(plainly);
+        let entry = blank_entry().with_options(&definition.options).map_err(plainly);
         let mut entry = entry.context("its validator is refused, and --skip-validator would leave that out")?;
         let mut shard_key = None;
         if let Some(key) = definition.shard_key.as_ref().map(RawDocumentBuf::try_from).transpose()? {

@@ -18,6 +18,7 @@ use waybill_bench::Deployment;
 use super::checksums::Sums;
 use super::comparison::Holdings;
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest, plain};
+use super::omissions::Omissions;
 use super::outcomes::restore_outcomes;
 use super::rehearsal::rehearse;
 use super::users::{replace_user, restore_users};
@@ -66,6 +67,7 @@ struct Restore<'a> {
     client: Client,
     manifest: &'a Manifest,
     sums: Sums,
+    omissions: &'a Omissions,
 }
 
 /// A run that has loaded every part, as its marker names it.
@@ -89,14 +91,18 @@ impl RestoreArgs {
         let sums = Sums::read(&self.from).with_context(refused)?;
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
-        rehearse(&self.from, &sums, &manifest, self.jobs).with_context(refused)?;
+        let omissions = Omissions::find(&mut manifest);
+        rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
         let summary = manifest.summary();
         if self.check {
+            omissions.verdict("A restore would leave them out, and restore all the rest")?;
             println!("The backup is whole: {summary}");
             return Ok(());
         }
         let deployment = self.target.connect()?;
-        Restore { args: &self, client: Client::new(&deployment, 0)?, deployment, manifest: &manifest, sums }.run()?;
+        let client = Client::new(&deployment, 0)?;
+        Restore { args: &self, client, deployment, manifest: &manifest, sums, omissions: &omissions }.run()?;
+        omissions.verdict("All the rest has been restored, and the restore is finished")?;
         println!("Restored {summary}");
         Ok(())
     }
@@ -171,7 +177,7 @@ impl<'a> Restore<'a> {
     /// Each comes with its collection's real namespace, and its part's name.
     fn load_files(&self, files: &[(String, String, &DataFile)]) -> Result<()> {
         let progress = Progress::new(self.manifest.bytes(), self.args.mib_per_s);
-        let Self { args, deployment, sums, .. } = self;
+        let Self { args, deployment, sums, omissions, .. } = self;
         let load = |client: &mut Client, (namespace, name, file): &(String, String, &DataFile), failure: &Failure| {
             let mut batch = Batch::default();
             let mut send = |batch: Batch| {
@@ -179,6 +185,9 @@ impl<'a> Restore<'a> {
                 insert(client, name, &batch).map(|()| progress.add(batch.documents.len() as u64, batch.bytes()))
             };
             let read = read_file(&args.from, sums, file, |document| {
+                if omissions.include(&document) {
+                    return Ok(());
+                }
                 if !batch.has_room_for(&document) {
                     send(std::mem::take(&mut batch))?;
                 }
@@ -203,7 +212,8 @@ impl<'a> Restore<'a> {
                     // It has its real name, so its documents may have begun to expire.
                     return holdings.check_but_for_expiry(&real);
                 };
-                let (count, wanted) = (found.count(&mut self.client)?, collection.documents());
+                let count = found.count(&mut self.client)?;
+                let wanted = collection.documents() - self.omissions.documents_of(&real.namespace());
                 ensure!(count == wanted, "it has {count} documents, not {wanted}");
                 holdings.check(&staged)
             };

@@ -15,6 +15,7 @@ use waybill_bench::Deployment;
 
 use super::checksums::{Summed, Sums};
 use super::manifest::{Collection, DataFile, MANIFEST, Manifest};
+use super::omissions::Omissions;
 use super::outcomes::OUTCOMES;
 use super::rehearsal::rehearse;
 use super::verify::verify_contents;
@@ -122,7 +123,7 @@ impl BackupArgs {
         sums.0.insert(MANIFEST.to_owned(), manifest.write(&self.out)?);
         let read_back = Manifest::read(&self.out, &sums)?;
         ensure!(read_back == manifest, "{MANIFEST} does not read back as it was written");
-        let refusal = rehearse(&self.out, &sums, &read_back, self.jobs).err();
+        let refusal = rehearse(&self.out, &sums, &read_back, &Omissions::default(), self.jobs).err();
         if refusal.is_some() {
             verify_contents(&self.out, &sums, &read_back, self.jobs)?;
         }
