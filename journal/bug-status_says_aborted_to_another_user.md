@@ -21,3 +21,10 @@ when the forger names himself.
 
 **Cost.** Such an `aborted` takes two more rounds to every group, which log nothing. A new message, and stored IDs of users'
 sessions have a new meaning. Not measured.
+
+**An independent check** tried some 2,000 transactions with logins on, half of them raced by a question from their user
+(with a token or without), from `root` or from another user, while primaries were killed and groups removed and added.
+It asked again afterwards, with the removed group's nodes dead. No commit was called `aborted`, and the other user was
+never told `committed`. The changed test is as strict: it keeps each old assertion, for the forger's own session. It
+found by reading that the tag alone chose the receipt group when there were 2, 4 or 8 groups, so that all of a user's
+sessions had the same one. The tag is now masked by the stem (`one_users_sessions_differ_in_their_last_bits`).

@@ -65,12 +65,20 @@ impl SessionId {
     pub const TAG_BITS: u32 = 40;
     pub const TAG_MAX: u64 = (1 << Self::TAG_BITS) - 1;
 
+    /// It is stored masked by the stem, so that one user's sessions differ in their last bits, which choose a receipt group.
     pub fn tag(self) -> u64 {
-        u128::from_be_bytes(self.0) as u64 & Self::TAG_MAX
+        let id = u128::from_be_bytes(self.0);
+        (id ^ (id >> 64)) as u64 & Self::TAG_MAX
     }
 
     pub fn with_tag(self, tag: u64) -> Self {
         Self((u128::from_be_bytes(self.0) ^ u128::from(self.tag() ^ (tag & Self::TAG_MAX))).to_be_bytes())
+    }
+
+    /// The least and the greatest of its namesakes.
+    pub fn namesakes(self) -> [Self; 2] {
+        let (id, tags) = (u128::from_be_bytes(self.0), u128::from(Self::TAG_MAX));
+        [id & !tags, id | tags].map(|id| Self(id.to_be_bytes()))
     }
 
     pub fn is_namesake_of(self, other: Self) -> bool {
@@ -93,4 +101,16 @@ pub struct TransactionId {
 pub struct Attempt {
     pub router: RouterId,
     pub serial: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_users_sessions_differ_in_their_last_bits() {
+        let sessions = [0, 1, 2, 3].map(|byte| SessionId([byte; 16]).with_tag(7));
+        assert!(sessions.iter().all(|session| session.tag() == 7));
+        assert_eq!(std::collections::BTreeSet::from(sessions.map(|session| session.0[15] % 4)).len(), 4);
+    }
 }

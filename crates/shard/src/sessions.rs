@@ -508,7 +508,7 @@ impl Session {
 pub(crate) fn committed_namesakes(view: View<'_>, of: SessionId) -> Result<BTreeSet<SessionId>, StoreError> {
     let mut found = BTreeSet::new();
     for key_of in [keys::session, keys::idle_session] {
-        let (start, mut end) = (key_of(of.with_tag(0)), key_of(of.with_tag(SessionId::TAG_MAX)));
+        let [start, mut end] = of.namesakes().map(key_of);
         end.push(0);
         let mut rows =
             view.scan(Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false });
