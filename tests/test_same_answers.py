@@ -46,6 +46,35 @@ def test_on_error_never_takes_the_place_of_a_good_date(db, text, format, date):
     assert db.things.find_one()["at"] in (text, date)
 
 
+@pytest.mark.parametrize(
+    ("text", "millis"),
+    [("1969-12-31T23:59:59.9995Z", 0), ("1969-12-31T23:59:59.9990001Z", -1), ("1969-12-31T23:30:00.0005-01:00", 1_800_000)],
+)
+def test_microseconds_in_a_date_are_rounded_towards_1970(db, text, millis):
+    db.things.insert_one({"at": text})
+    assert db.things.find_one({}, {"at": {"$toLong": {"$toDate": "$at"}}})["at"] == millis
+
+
+@pytest.mark.parametrize(
+    ("rule", "values", "is_accepted"),
+    [
+        ({"minimum": 3}, [1, [5]], True),
+        ({"minimum": 3}, [1, [2]], False),
+        ({"bsonType": "null", "maximum": 2}, [5, None], True),
+        ({"dependencies": {"a": ["b"]}}, [{"a": 1}, {}], False),
+    ],
+)
+def test_a_rule_for_a_path_through_an_array_weighs_its_values_together(db, rule, values, is_accepted):
+    db.things.insert_one({"stops": [{"load": value} for value in values]})
+    assert db.things.count_documents({"$jsonSchema": {"properties": {"stops.load": rule}}}) == is_accepted
+
+
+def test_a_field_that_an_updates_project_leaves_empty_keeps_its_place(db):
+    db.things.insert_one({"_id": 1, "a": 5, "b": 6})
+    db.things.update_one({}, [{"$project": {"a.x": 1, "b": 1, "c": "$none", "d": "$b"}}, {"$set": {"c": 7, "a": 8}}])
+    assert list(db.things.find_one()) == ["_id", "a", "b", "c", "d"]
+
+
 def test_an_id_that_the_server_makes_has_the_present_time(collection):
     for number in range(20):
         collection.insert_one(RawBSONDocument(bson.encode({"number": number})))

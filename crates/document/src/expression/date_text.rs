@@ -212,6 +212,8 @@ struct Reader<'a> {
     /// In the order of `SPECIFIERS`.
     parts: [Option<i16>; READABLE],
     zone: Option<TimeZone>,
+    /// Whether it is some microseconds later than its parts say.
+    has_micros: bool,
 }
 
 const YEAR: usize = 0;
@@ -225,7 +227,7 @@ const ISO_WEEK_YEAR: usize = 7;
 
 impl<'a> Reader<'a> {
     fn new(text: &'a str) -> Self {
-        Self { rest: text, parts: [None; READABLE], zone: None }
+        Self { rest: text, parts: [None; READABLE], zone: None, has_micros: false }
     }
 
     fn piece(&mut self, piece: &Piece) -> Option<()> {
@@ -276,7 +278,8 @@ impl<'a> Reader<'a> {
             self.number(SECOND)?;
             if self.skip(&['.']).is_some() {
                 self.number(MILLISECOND)?;
-                self.rest = &self.rest[self.digits_ahead()..];
+                let (finer, rest) = self.rest.split_at(self.digits_ahead());
+                (self.has_micros, self.rest) = (finer.bytes().take(3).any(|digit| digit != b'0'), rest);
             }
         }
         Some(())
@@ -336,6 +339,8 @@ impl<'a> Reader<'a> {
         };
         let nanos = i32::from(self.parts[MILLISECOND].unwrap_or(0)) * 1_000_000;
         let time = Time::new(small(HOUR, 0), small(MINUTE, 0), small(SECOND, 0), nanos).ok()?;
-        Some(calendar::millis(date.to_datetime(time), &self.zone.or(given_zone).unwrap_or(TimeZone::UTC)))
+        let millis = calendar::millis(date.to_datetime(time), &self.zone.or(given_zone).unwrap_or(TimeZone::UTC));
+        // MongoDB rounds microseconds towards 1970.
+        Some(millis + i64::from(millis < 0 && self.has_micros))
     }
 }

@@ -77,6 +77,11 @@ impl Schema {
 
     /// For the values at a path through arrays. As in MongoDB, each keyword is content with any one that it is about.
     fn accepts_some(&self, values: &[Value]) -> Result<bool> {
+        // A schema that names one type ignores its keywords about others.
+        let only_type = self.0.iter().find_map(|keyword| match keyword {
+            Keyword::Type(kinds) if kinds.0.len() == 1 || kinds.0 == Kinds::NUMBERS => Some(kinds),
+            _ => None,
+        });
         all(&self.0, |keyword| {
             work::charge(work::STEP_WORK * values.len());
             let count = |schemas: &[Schema]| {
@@ -87,9 +92,18 @@ impl Schema {
                 Keyword::AnyOf(schemas) => count(schemas)? > 0,
                 Keyword::OneOf(schemas) => count(schemas)? == 1,
                 Keyword::Not(schema) => !schema.accepts_some(values)?,
+                Keyword::Dependencies(dependencies) => all(dependencies, |(name, schema)| {
+                    work::charge(work::STEP_WORK * values.len());
+                    Ok(!values.iter().any(|value| value.is_document() && has(*value, name))
+                        || schema.accepts_some(values)?)
+                })?,
+                Keyword::Type(kinds) => values.iter().any(|value| kinds.contains(value.kind)),
                 _ => {
-                    let mut concerned = values.iter().filter(|value| keyword.is_about(**value)).peekable();
-                    concerned.peek().is_none() || any(concerned, |value| keyword.accepts(*value))?
+                    let is_about = |value: &Value| keyword.is_about(*value);
+                    let arrays = values.iter().filter(|value| value.is_array() && keyword.looks_into_arrays());
+                    let candidates = values.iter().copied().chain(arrays.flat_map(|array| array.items()));
+                    let mut typed = values.iter().filter(|value| only_type.is_none_or(|it| it.contains(value.kind)));
+                    !typed.any(is_about) || any(candidates.filter(is_about), |value| keyword.accepts(value))?
                 }
             })
         })
@@ -139,6 +153,11 @@ impl Keyword {
             Self::Required(_) | Self::Properties { .. } | Self::Paths(_) | Self::Dependencies(_) => value.is_document(),
             Self::Type(_) | Self::Enum(_) | Self::AllOf(_) | Self::AnyOf(_) | Self::OneOf(_) | Self::Not(_) => true,
         }
+    }
+
+    /// Whether, once it is about one of a path's values, an item of another will satisfy it.
+    fn looks_into_arrays(&self) -> bool {
+        matches!(self, Self::Bound(..) | Self::MultipleOf(_) | Self::Length(Kind::String, ..) | Self::Pattern(_))
     }
 
     fn accepts(&self, value: Value) -> Result<bool> {

@@ -78,8 +78,9 @@ impl Reshape {
         for stage in stages {
             let scope = Scope::new((&current).into(), Some(now));
             (current, with_holes) = match stage {
-                Self::Project(projection) if projection.keeps_others() && stages.len() > 1 => {
-                    let next = projection.reshape(with_holes.as_ref().unwrap_or(&current).into(), &scope, true)?;
+                Self::Project(projection) if stages.len() > 1 => {
+                    let input = with_holes.as_ref().filter(|_| projection.keeps_others()).unwrap_or(&current);
+                    let next = projection.reshape(input.into(), &scope, true)?;
                     (Value::from(&next).without_holes(), Some(next))
                 }
                 _ => (stage.apply(&scope)?, None),

@@ -129,7 +129,11 @@ impl Projection {
                 None | Some(Rule::Computed(_) | Rule::ItemMatch(_)) => {}
                 Some(Rule::Exclude) => out.field(element.name, Value::MISSING),
                 Some(Rule::Include) => out.raw(element.raw),
-                Some(Rule::Nested(level)) => drop(self.select(level, element.name, element.value, out)?),
+                Some(Rule::Nested(level)) => {
+                    if !self.select(level, element.name, element.value, out)? {
+                        out.field(element.name, Value::MISSING);
+                    }
+                }
                 Some(Rule::Slice { skip, limit }) => {
                     out.field(element.name, slice(element.value, *skip, *limit).view())
                 }
