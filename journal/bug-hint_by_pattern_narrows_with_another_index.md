@@ -11,3 +11,6 @@ collection's indexes has, since it might then ask no group at all.
 **Test.** `test_it_is_refused_though_a_global_one_of_them_points_to_no_group` in `tests/test_same_answers.py`.
 
 **Cost.** None.
+
+**An independent check** read the change, and ran the bug's script and pymongo's suite. It staged nothing more, and
+found nothing.

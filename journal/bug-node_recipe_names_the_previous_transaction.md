@@ -12,3 +12,7 @@ when it sends a command. Until then the difference is in `session.txnNumberIncre
 another, and all but Go's take the ID before their first statement. With the old recipe, the three on Node's driver fail.
 
 **Cost.** None.
+
+**An independent check** tried the recipe in 150 bodies, before and after their first statement, against the number on
+the wire: after retryable writes, after empty transactions, and in bodies that were run again. All agreed. It did not
+try mongoose or mongosh.

@@ -22,3 +22,9 @@ with a mended build, but with all its data.
 **Cost.** One more walk over each document that is written, not measured. A document that is over 180 levels deep only
 through scopes used to be accepted, against the documented limit; in a backup, one is now
 [named and left out](bug-first-release-backup-refused-whole.md).
+
+**An independent check** tried some 40 ways to store or compute a deep value, at 16 depths around the limits, nested in
+three ways: in updates, upserts, keys, shared increments, pipelines, `$out`, `$merge`, indexes, validators, views and
+users, the statements also in transactions. It then killed each primary, drained a group, and backed up and restored.
+Nothing was undecodable. It only read the handling of a row that is. It found that [older backups were refused
+whole](bug-first-release-backup-refused-whole.md).

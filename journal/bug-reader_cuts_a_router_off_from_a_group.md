@@ -15,3 +15,7 @@ the command's error and not one of its `writeErrors`, since its outcome is unkno
 `protocol/src/undecodable.rs`, and `a_request_that_cannot_be_decoded_is_answered` (shard).
 
 **Cost.** A new variant of `Request`, so a new format version.
+
+**An independent check** tried deep `let` variables in filters, projections, deletes and joins, and deep results of
+`$group`, `$reduce` and `$graphLookup`, at 16 depths. Each succeeded or failed with 15, and no log spoke of a message
+that did not decode. It only read the code for one that does not.

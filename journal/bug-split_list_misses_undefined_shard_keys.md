@@ -10,3 +10,6 @@ null}` found.
 **Test.** `test_null_in_a_list_of_shard_keys_finds_undefined_in_another_group` in `tests/test_same_answers.py`.
 
 **Cost.** None.
+
+**An independent check** tried finds, counts and updates with null in `$in`, `$or` and `$and`, under hashed, ranged and
+compound keys. All agreed with an unsharded collection.

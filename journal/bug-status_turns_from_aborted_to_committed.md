@@ -13,3 +13,8 @@ the ID and the catalog holds its fence. Until then the answer is `pending`.
 
 **Cost.** With a token, `aborted` waits for an election in any group, and costs a write in each. A commit that is repeated
 with its token does not.
+
+**An independent check** tried some 2,000 transactions with logins on, half of them raced by a question from their user
+(with a token or without), from `root` or from another user, while primaries were killed and groups removed and added.
+It asked again afterwards, with the removed group's nodes dead. No answer disagreed with the data. It did not run one
+number twice, beyond the bug's own script.

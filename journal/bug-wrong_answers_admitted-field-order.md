@@ -11,3 +11,8 @@ last, also in what `$out` and `$merge` store.
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
 **Cost.** An update of several stages copies its document once more for each; not measured.
+
+**An independent check** tried 1,100 random updates against MongoDB 6.0.5. A `$project` that includes fields left no
+holes, which is mended (`test_a_field_that_an_updates_project_leaves_empty_keeps_its_place`). MongoDB also keeps holes
+for an array's dropped items, and for some fields that never were there. The latter, and aggregations, are still open:
+`tests/bugs/aggregation_forgets_a_removed_fields_place.py`.

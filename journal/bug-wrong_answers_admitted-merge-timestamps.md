@@ -9,3 +9,6 @@
 **Test.** `test_merge_gives_the_time_to_empty_timestamps_in_whole_documents` in `tests/test_same_answers.py`.
 
 **Cost.** None.
+
+**An independent check** ran 16,000 new random commands against MongoDB 6.0.5. They were not aimed at this fix, and none
+of their differences concerned it.

@@ -10,3 +10,6 @@ ask for a scan of the collection, still scans by `_id`.
 **Test.** `test_natural_order_is_never_that_of_the_ids` in `tests/test_same_answers.py`.
 
 **Cost.** An application whose `_id`s do rise must now sort by `_id`.
+
+**An independent check** ran pymongo's suite, which meets no such refusal. The changed line of
+`hints_are_obeyed_or_refused` is as strict, and now covers both directions.

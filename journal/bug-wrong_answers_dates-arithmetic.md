@@ -12,3 +12,6 @@
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
 **Cost.** None.
+
+**An independent check** ran 16,000 new random commands against MongoDB 6.0.5. They were not aimed at this fix, and none
+of their differences concerned it.

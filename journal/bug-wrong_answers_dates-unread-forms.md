@@ -16,3 +16,7 @@ formats put to both, no date that MongoDB read came to `onError`.
 
 **Cost.** The other forms are still missing. Some text that is no date, such as "order 123456", now fails the command
 with 238 where `onError` used to take it, as it does in MongoDB.
+
+**An independent check** tried 22 common good and bad texts against MongoDB 6.0.5. Three were refused with 238, and the
+rest agreed. It mended another difference: microseconds before 1970 were rounded down, and there towards 1970
+(`test_microseconds_in_a_date_are_rounded_towards_1970`).

@@ -10,3 +10,6 @@ differ from MongoDB in the last digit.
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
 **Cost.** One more decimal power; not measured.
+
+**An independent check** ran 16,000 new random commands against MongoDB 6.0.5. They were not aimed at this fix. One
+logarithm differed: of infinity to the base 0.1, which is minus infinity here and infinity there.

@@ -12,3 +12,6 @@ refused with 238: privileges are checked on the first, so heeding the last is no
 `tests/differential/cases/found.jsonl`.
 
 **Cost.** In an older backup, a validator with such a repeat needs [`--skip-validator`](bug-first-release-backup-refused-whole.md).
+
+**An independent check** ran pymongo's suite, which meets no such refusal, and restored a backup of 59a52e3 that has
+such a view and validator.

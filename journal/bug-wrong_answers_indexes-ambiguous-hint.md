@@ -10,3 +10,6 @@ documents.
 **Test.** `test_a_hint_whose_pattern_two_indexes_have_is_refused` in `tests/test_same_answers.py`.
 
 **Cost.** None.
+
+**An independent check** read the change, and ran the bug's script and pymongo's suite. It staged nothing more, and
+found nothing.

@@ -15,3 +15,7 @@ the session's receipt group, as an upsert without the key does.
 one after another. An ordered batch of 2,000 over three groups took 5.3 s against 1.9 s, in one run on a busy machine
 and with a less optimised build. An unordered batch, which went to all groups at once, loses more; that was not
 measured. Drivers add an `_id` themselves, except to raw BSON or when told not to.
+
+**An independent check** tried retries through another router after `shardCollection`, moves, drops and failovers, and
+8,000 inserts while routers and primaries were killed. It found that [a stale route made a retry insert
+again](bug-retry-repeats-an-insert-whose-id-was-made-early.md), which is mended.

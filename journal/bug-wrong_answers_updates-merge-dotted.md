@@ -10,3 +10,6 @@ when it did not.
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
 **Cost.** One more parse for each inserted result; not measured.
+
+**An independent check** ran 16,000 new random commands against MongoDB 6.0.5. They were not aimed at this fix, and none
+of their differences concerned it.

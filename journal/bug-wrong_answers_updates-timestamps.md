@@ -12,3 +12,6 @@ MongoDB, two groups may still give the same value.
 **Test.** `test_no_two_documents_get_the_same_timestamp` in `tests/test_same_answers.py`.
 
 **Cost.** Those updates queue for their document and take a round trip; not measured.
+
+**An independent check** tried 2,263 such updates of six documents, in and out of transactions, while routers and
+primaries were killed and a group was drained. All the values differed, and each document's rose.

@@ -10,3 +10,8 @@ content with any one value, as in MongoDB.
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
 **Cost.** A collection with such a validator now enforces it.
+
+**An independent check** tried random schemas against MongoDB 6.0.5, and found three differences where a path has
+several values: a bound or a pattern may be met by an item of one that is an array, a schema that names one type ignores
+keywords about others, and a dependency of any one value counts. They are mended
+(`test_a_rule_for_a_path_through_an_array_weighs_its_values_together`), and 4,000 schemas then agreed on 300 documents.

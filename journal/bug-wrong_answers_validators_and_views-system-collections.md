@@ -10,3 +10,6 @@ which command to use.
 **Test.** `test_the_list_of_views_is_never_read_as_empty` in `tests/test_same_answers.py`.
 
 **Cost.** They are still missing.
+
+**An independent check** read the change, and ran the bug's script and pymongo's suite. It staged nothing more, and
+found nothing.

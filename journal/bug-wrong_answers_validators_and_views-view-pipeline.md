@@ -9,3 +9,6 @@
 **Test.** `test_pointing_a_view_elsewhere_does_not_drop_its_pipeline` in `tests/test_same_answers.py`.
 
 **Cost.** None.
+
+**An independent check** read the change, and ran the bug's script and pymongo's suite. It staged nothing more, and
+found nothing.
