@@ -193,22 +193,28 @@ impl Route {
         Ok(if let (true, [group]) = (pinned, &self.targets_of(&filter)[..]) { Some(*group) } else { None })
     }
 
-    /// Whether the filter gives a whole `_id`, or a whole key of an index that is unique over every document. It errs
-    /// towards no.
+    /// Whether no second document could ever match: the filter gives the whole shard key, and a whole `_id` or a whole
+    /// key of an index that is unique over every document. It errs towards no.
     pub fn names_one_document(&self, filter: &RawDocument) -> bool {
-        let is_whole = |index: &IndexSpec| index.is_unique() && !index.is_sparse() && index.partial_filter().is_none();
         let indexes = || self.constraints().into_iter().flat_map(|it| it.indexes.iter().zip(&self.entry.indexes));
         let is_built = |id| !self.entry.building().contains(&id);
-        gives_value(filter, "_id")
-            || filter.as_bytes().len() <= NAMING_FILTER_BYTES_MAX
-                && indexes().any(|(spec, index)| {
-                    is_whole(spec) && spec.pattern().paths().all(|path| gives_value(filter, path)) && is_built(index.id)
-                })
+        let is_named = || {
+            gives_value(filter, "_id")
+                || filter.as_bytes().len() <= NAMING_FILTER_BYTES_MAX
+                    && indexes().any(|(spec, index)| {
+                        is_naming(spec)
+                            && spec.pattern().paths().all(|path| gives_value(filter, path))
+                            && is_built(index.id)
+                    })
+        };
+        self.shard_key.iter().flat_map(KeyPattern::paths).all(|path| gives_value(filter, path)) && is_named()
     }
 
-    /// Whether the filter gives the whole shard key, if there is one. It errs towards no.
-    pub fn names_shard_key(&self, filter: &RawDocument) -> bool {
-        self.shard_key.iter().flat_map(KeyPattern::paths).all(|path| gives_value(filter, path))
+    /// Whether a filter that names one document by this route does so by a later one.
+    pub fn names_like(&self, later: &Route) -> bool {
+        let is_kept = |id| later.entry.indexes.iter().any(|index| index.id == id);
+        self.shard_key.is_some() == later.shard_key.is_some()
+            && self.entry.indexes.iter().all(|index| is_kept(index.id))
     }
 
     /// Where a session's retryable writes leave their receipts, when they could be in more than one group.
@@ -216,6 +222,13 @@ impl Route {
         let groups = &self.entry.layout.receipt_groups;
         groups[(u128::from_be_bytes(session.0) % groups.len() as u128) as usize]
     }
+}
+
+/// Two paths into one array can match different elements, and the index has no key for that pair of values.
+fn is_naming(index: &IndexSpec) -> bool {
+    let roots = || index.pattern().paths().map(|path| path.split('.').next());
+    let has_own_roots = || roots().enumerate().all(|(place, root)| roots().take(place).all(|other| other != root));
+    index.is_unique() && !index.is_sparse() && index.partial_filter().is_none() && has_own_roots()
 }
 
 /// Null and arrays are left out, since each is equal to several keys.

@@ -12,6 +12,7 @@ use crate::documents::DocumentScan;
 use crate::global::keeper;
 use crate::halt::Result;
 use crate::keys::{collection_prefix, index_prefix, prefix_end};
+use crate::replaced::admits_more_matches;
 use crate::shard::Shard;
 
 /// A collection with more deleted documents than this awaiting removal is not searched further, and counts as in use.
@@ -51,6 +52,10 @@ impl Shard {
                 Collection { placed_at: self.tick(), ..install.collection.clone() }
             }
         };
+        if self.collections.known(id).is_some_and(|held| admits_more_matches(held, &collection)) {
+            self.await_leases(id)?;
+            self.end_locks_in(id);
+        }
         self.redefine(collection.clone())?;
         Ok(self.placement(collection))
     }

@@ -5,12 +5,15 @@
 //!
 //! Invariant: no transaction relies on such a lock at a time after the change. An open one loses its locks, a pin is
 //! refused, and the change waits for those that are prepared, so that it comes after their commits.
+//!
+//! Open transactions lose their locks too when a filter that could match only the locked document may now match others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_protocol::{CollectionId, Instant, Seal};
+use waybill_protocol::{Collection, CollectionId, Instant, Seal};
 
+use crate::collections::{Build, CollectionState, Index};
 use crate::keys::DocumentKey;
 use crate::locks::documents_in;
 use crate::sealed::Sealed;
@@ -24,6 +27,13 @@ const CLOSED_FOR: Duration = Duration::from_millis(100);
 /// The collections whose changes are waiting, each with when that was last so. A stream of prepares must not hold them up.
 #[derive(Default)]
 pub(crate) struct Closing(BTreeMap<CollectionId, Instant>);
+
+/// Whether an `_id`, or the key of some index, is about to stop being unique.
+pub(crate) fn admits_more_matches(held: &CollectionState, next: &Collection) -> bool {
+    let is_enforced = |index: &&Index| index.spec.is_unique() && matches!(index.state.build, Build::Ready(_));
+    let is_lost = |index: &Index| next.indexes.iter().all(|kept| kept.id != index.id);
+    held.shard_key.is_none() && next.shard_key.is_some() || held.indexes.iter().filter(is_enforced).any(is_lost)
+}
 
 impl Shard {
     /// Waits for the prepared transactions that hold a document of the collection without changing it.
@@ -48,7 +58,7 @@ impl Shard {
             self.release_provisional(attempt);
             self.lapse_read_locks_in(attempt, collection);
             if self.open.get(attempt).is_some_and(|open| documents_in(&open.locks, collection).next().is_some()) {
-                self.abort_open(attempt, "a collection that it wrote to was dropped or renamed");
+                self.abort_open(attempt, "a collection that it wrote to was dropped, renamed or redefined");
             }
         }
     }

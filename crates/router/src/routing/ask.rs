@@ -102,7 +102,8 @@ impl Operation {
             Request::Read(Read { resume: Some(_), time: ReadTime::At(time), .. }) => {
                 later.places_like(route) || is_same_collection && later.entry().placed_at <= *time
             }
-            _ => later.places_like(route),
+            // A transaction judges by the first route whether a lock can stand for the reply.
+            _ => later.places_like(route) && (self.transaction().is_none() || route.names_like(later)),
         }
     }
 

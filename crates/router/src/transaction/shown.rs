@@ -148,12 +148,10 @@ impl Shown {
 
 impl Reading {
     /// The group whose lock on one document, while it lasts, keeps this reading true. A lock does not keep a document first
-    /// among several matches, and one that shares its `_id` could arrive with another shard key.
+    /// among several matches.
     pub(super) fn locked_in(&self) -> Option<GroupId> {
-        let filter = trusted(&self.query.filter);
-        let is_kept = matches!(self.hold, Hold::LockedPin(_))
-            && self.route.names_one_document(filter)
-            && self.route.names_shard_key(filter);
+        let is_kept =
+            matches!(self.hold, Hold::LockedPin(_)) && self.route.names_one_document(trusted(&self.query.filter));
         is_kept.then(|| self.parts[0].0)
     }
 }

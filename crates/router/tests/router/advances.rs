@@ -3,7 +3,7 @@
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{Document, Image};
+use waybill_protocol::{Document, GroupId, Image};
 use waybill_router::*;
 
 use crate::client::*;
@@ -289,4 +289,97 @@ fn a_change_of_shard_key_follows_a_move_that_its_router_had_not_heard_of() {
     write(&mut cluster, 1, STOCK, set(rawdoc! { "_id": 0, "site": 0 }, rawdoc! { "site": 2 }));
     cluster.commit(0, id(1), None).unwrap();
     assert_eq!(numbers(&read(&mut cluster, 2, STOCK, find(rawdoc! { "site": 2 })), "_id"), [0, 2]);
+}
+
+#[test]
+fn an_id_without_its_shard_key_does_not_name_one_document() {
+    for is_overtaken in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        write(&mut cluster, 1, STOCK, set(rawdoc! { "_id": 2 }, rawdoc! { "seen": true }));
+        write_alone(&mut cluster, TARIFFS, vec![insert(rawdoc! { "_id": 1 })]);
+        if is_overtaken {
+            write_alone(&mut cluster, STOCK, vec![insert(rawdoc! { "_id": 2, "site": 0 })]);
+        }
+        assert_eq!(advances(&mut cluster, 1, 1), !is_overtaken);
+    }
+}
+
+#[test]
+fn nor_once_its_collection_has_been_sharded() {
+    let mut cluster = with_tariffs();
+    write(&mut cluster, 1, TARIFFS, set(rawdoc! { "_id": 1 }, rawdoc! { "cents": 100 }));
+    alone(&mut cluster, async |it| it.shard_collection(TARIFFS, bytes(rawdoc! { "cents": 1 }), false).await);
+    assert!(!advances(&mut cluster, 1, 0));
+}
+
+/// Router 0 has the route, with the index.
+fn with_unique(key: RawDocumentBuf, tariff: RawDocumentBuf) -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    write_alone(&mut cluster, TARIFFS, vec![insert(tariff)]);
+    let spec = bytes(rawdoc! { "key": key, "name": "only", "unique": true });
+    alone(&mut cluster, async |it| it.create_indexes(TARIFFS, vec![spec]).await);
+    cluster.pass(10);
+    read(&mut cluster, 9, TARIFFS, find(rawdoc! {}));
+    cluster
+}
+
+#[test]
+fn nor_does_a_key_whose_unique_index_has_been_dropped() {
+    for dropped_at in [None, Some(0), Some(1)] {
+        let mut cluster = with_unique(rawdoc! { "port": 1 }, rawdoc! { "_id": 100, "port": "riga" });
+        for step in 0..2 {
+            if dropped_at == Some(step) {
+                alone(&mut cluster, async |it| it.drop_indexes(TARIFFS, IndexChoice::All).await);
+            }
+            if step == 0 {
+                write(&mut cluster, 1, TARIFFS, set(rawdoc! { "port": "riga" }, rawdoc! { "seen": true }));
+            }
+        }
+        if dropped_at.is_some() {
+            write_alone(&mut cluster, TARIFFS, vec![insert(rawdoc! { "_id": 50, "port": "riga" })]);
+        }
+        assert_eq!(advances(&mut cluster, 1, 0), dropped_at.is_none(), "{dropped_at:?}");
+    }
+}
+
+#[test]
+fn nor_does_a_unique_key_whose_parts_match_different_elements() {
+    let crossed = rawdoc! { "_id": 100, "legs": [{ "from": 1, "to": 2 }, { "from": 3, "to": 4 }] };
+    let mut cluster = with_unique(rawdoc! { "legs.from": 1, "legs.to": 1 }, crossed);
+    write(&mut cluster, 1, TARIFFS, set(rawdoc! { "legs.from": 1, "legs.to": 4 }, rawdoc! { "seen": true }));
+    write_alone(
+        &mut cluster,
+        TARIFFS,
+        vec![insert(rawdoc! { "_id": 50, "legs": [{ "from": 1, "to": 0 }, { "from": 0, "to": 4 }] })],
+    );
+    assert!(!advances(&mut cluster, 1, 0));
+}
+
+#[test]
+fn no_change_to_a_collection_hides_that_a_reading_has_changed() {
+    let changes: [Change; 5] = [
+        |cluster| {
+            let spec = bytes(rawdoc! { "key": { "count": 1 }, "name": "count" });
+            alone(cluster, async |it| it.create_indexes(STOCK, vec![spec]).await);
+        },
+        |cluster| {
+            let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
+            alone(cluster, async |it| it.move_range(STOCK, range, "g1").await);
+        },
+        |cluster| cluster.elect(GroupId(2)),
+        |cluster| alone(cluster, async |it| it.split(STOCK, bytes(rawdoc! { "site": 3 })).await),
+        |_| (),
+    ];
+    for (change, is_read_first) in changes.into_iter().flat_map(|change| [(change, false), (change, true)]) {
+        let mut cluster = Cluster::with_stock();
+        let empty = |cluster: &mut Cluster| assert_eq!(read(cluster, 1, STOCK, find(rawdoc! { "count": 0 })).len(), 3);
+        read(&mut cluster, 1, STOCK, find(rawdoc! { "_id": 1, "site": 1 }));
+        is_read_first.then(|| empty(&mut cluster));
+        write_alone(&mut cluster, STOCK, vec![add(2, 1)]);
+        change(&mut cluster);
+        (!is_read_first).then(|| empty(&mut cluster));
+        write_alone(&mut cluster, TARIFFS, vec![insert(rawdoc! { "_id": 1 })]);
+        let newer = vec![insert(rawdoc! { "_id": 1 })];
+        assert!(statement(&mut cluster, 1, async |it| it.write(TARIFFS, newer, true).await).is_err());
+    }
 }
