@@ -76,6 +76,14 @@ impl Update {
         matches!(&self.0, Form::Operators(modifications) if modifications.stores_timestamp())
     }
 
+    /// Errs towards yes: any pipeline may use `$$NOW`.
+    pub fn may_read_clock(&self) -> bool {
+        match &self.0 {
+            Form::Operators(modifications) => modifications.reads_clock(),
+            form => matches!(form, Form::Pipeline(..)),
+        }
+    }
+
     /// An upsert's filter may have no `$expr`: it would insert whenever that is false of the document that was meant.
     pub fn check_upsert_filter(filter: &RawDocument) -> Result<()> {
         let refusal = || error!(QueryFeatureNotAllowed, "$expr is not allowed in the query predicate for an upsert");

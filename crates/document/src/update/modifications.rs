@@ -60,6 +60,10 @@ impl Modifications {
         self.list.iter().any(|(_, operation)| matches!(operation, Operation::CurrentTimestamp))
     }
 
+    pub(super) fn reads_clock(&self) -> bool {
+        self.list.iter().any(|(_, operation)| matches!(operation, Operation::CurrentDate | Operation::CurrentTimestamp))
+    }
+
     /// The document that an upsert starts from.
     pub(super) fn seed<'a>(
         equalities: impl Iterator<Item = (&'a str, &'a ValueBuf)>,

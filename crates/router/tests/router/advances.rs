@@ -280,6 +280,33 @@ fn an_increment_that_reads_the_clock_never_turns_a_date_back() {
 }
 
 #[test]
+fn nor_does_an_update_that_its_router_could_have_answered() {
+    let site = || rawdoc! { "_id": 0, "site": 0 };
+    let date = |cluster: &mut Cluster, session| {
+        let found = read(cluster, session, STOCK, find(site()));
+        waybill_document::trusted(&found[0]).get_datetime("changed").unwrap()
+    };
+    for change in [
+        rawdoc! { "u": { "$currentDate": { "changed": true } } },
+        rawdoc! { "u": [{ "$set": { "changed": "$$NOW" } }] },
+    ] {
+        let stamp =
+            WriteOp::Update { query: query(site()), update: bytes(change), upsert: false, multi: false, image: None };
+        let mut cluster = Cluster::with_stock();
+        cluster.set_clock_ahead(GroupId(0), std::time::Duration::from_millis(50));
+        // By the end, the router locks as it reads.
+        for session in 1..=20 {
+            write_alone(&mut cluster, STOCK, vec![stamp.clone()]);
+            cluster.run(0, async |client| client.find(find(rawdoc! {})).await).unwrap();
+            let before = date(&mut cluster, session);
+            write(&mut cluster, session, STOCK, stamp.clone());
+            assert!(date(&mut cluster, session) >= before);
+            cluster.commit(0, id(session), None).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_change_of_shard_key_follows_a_move_that_its_router_had_not_heard_of() {
     let mut cluster = Cluster::with_stock();
     let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
