@@ -12,7 +12,7 @@ size of the error, and whichever groups the transaction reads, in any order. A w
 
 **What remains.** This rests on that delay, so it is not a proof. A snapshot can still miss another driver's write if its router
 is cut off from the fast primary, has only just started, or hears from it more slowly than that write was replicated and answered.
-So can it if the clock that is ahead is another router's, as the guarantees say.
+A clock that is ahead in another router [has since been dealt with](bug-transaction_misses_a_write_through_a_fast_router.md) in the same way.
 
 Two ways to close that were worked through, and not built:
 

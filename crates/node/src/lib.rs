@@ -10,17 +10,17 @@
 //! Call `flush` once after `open`, too.
 
 mod departure;
+mod fastest_router;
 mod pace;
 mod primary;
 mod tunnels;
-mod wall_clock;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
     GroupId, Identity, Instant, Lead, LinkId, MemberId, NodeMessage, Now, Roster, RouterMessage, Term, Timestamp,
-    encode,
+    WallClock, encode,
 };
 pub use waybill_replica::{
     Counters, Event, Fatal, PeerMessage, Progress, ReplicaConfig, ReplicaStatus, ResyncProgress, State,
@@ -31,9 +31,9 @@ use waybill_shard::{Successor, count_prepared};
 use waybill_storage::{LogError, LogFiles, LogJob, MarkFile, ReplicaStore, StoreError};
 
 use crate::departure::Reason;
+use crate::fastest_router::FastestRouter;
 use crate::primary::Primary;
 use crate::tunnels::Tunnels;
-use crate::wall_clock::WallClock;
 
 const WORKING_SHARE: f64 = 1.0 / 3.0;
 
@@ -53,6 +53,7 @@ pub struct Node<S, F: LogFiles, M> {
     announced_roster: u32,
     to_tell: BTreeSet<LinkId>,
     wall_clock: WallClock,
+    fastest_router: FastestRouter,
     /// As of the last flush.
     date: Timestamp,
     /// What follows the `Leadership` that was polled last, and what is being relayed.
@@ -113,6 +114,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             announced: Default::default(),
             announced_roster: 0,
             wall_clock: WallClock::default(),
+            fastest_router: FastestRouter::default(),
             to_tell: BTreeSet::new(),
             date: now.wall,
             postscripts: VecDeque::new(),
@@ -130,6 +132,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             RouterMessage::Relay { .. } if Tunnels::owns(link) => return,
             RouterMessage::Relay { to, message } => return self.replica.relay_from_router(link, to, message),
             RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
+            RouterMessage::Ping { wall, .. } => self.fastest_router.hear(wall, now),
             _ => {}
         }
         self.drop_deposed_primary();
@@ -246,7 +249,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
         let leadership = (self.replica.term(), self.replica.primary().filter(|_| self.starting.is_none()));
         let roster = self.replica.roster().version();
         // Routers then hear of it before any write that it dates can have been acknowledged.
-        let has_jumped = self.wall_clock.has_jumped_ahead(now) && self.primary.is_some();
+        let has_jumped = self.wall_clock.has_jumped_ahead(self.fastest_router.overtake(now)) && self.primary.is_some();
         if has_jumped || (self.announced, self.announced_roster) != (leadership, roster) {
             (self.announced, self.announced_roster) = (leadership, roster);
             self.to_tell.clone_from(&self.links);

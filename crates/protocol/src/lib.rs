@@ -21,6 +21,7 @@ mod rule;
 mod session;
 mod transfer;
 mod undecodable;
+mod wall_clock;
 mod witnesses;
 mod write;
 
@@ -48,6 +49,7 @@ pub use roster::{Replacement, Roster};
 pub use rule::Rule;
 pub use session::{LiveSession, NameFilter, NameHash, Outcomes, SessionCursor, SessionPage};
 pub use transfer::{Backlog, Holding, Leg, Pace, Parcel, Sample, Sending, Step, Transfer, Transferred, Usage};
+pub use wall_clock::WallClock;
 pub use witnesses::{Testimony, Witnesses};
 pub use write::{
     Change, DeferredWrite, Image, Locked, LockedDocument, Participation, Statement, StatementResult, Target, Tenure,

@@ -20,6 +20,8 @@ pub enum RouterMessage {
         router: RouterId,
         /// The oldest time that this router's cursors and transactions still read at; versions are kept for it.
         oldest_snapshot: Option<Timestamp>,
+        /// The router's own wall clock. It also sends this message when that jumps ahead.
+        wall: Timestamp,
     },
     /// May be resent under the same `id`, and may then be answered more than once.
     Request { id: RequestId, request: Request },
@@ -132,7 +134,7 @@ pub enum NodeMessage {
         primary: Option<MemberId>,
         /// The cluster's time as a primary knows it, or else zero. It jumps in an election, and routers do best to hear of that at once.
         clock: Timestamp,
-        /// A primary's wall clock, or else zero. A primary also sends this message when that jumps ahead.
+        /// The fastest wall clock of a primary and its routers, or else zero. It also sends this message when that jumps ahead.
         wall: Timestamp,
         identity: Identity,
     },

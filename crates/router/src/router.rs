@@ -56,7 +56,7 @@ pub struct Config {
     /// A shape of read takes locks once about this many transactions in a row have gone on to write what it found.
     /// With 0, every read in a transaction does, if it can.
     pub lock_reads_after: u8,
-    /// Whether its clock keeps up with the fastest primary's. Only how fresh a snapshot is depends on that, so the
+    /// Whether its clock keeps up with the fastest primary's or router's. Only how fresh a snapshot is depends on that, so the
     /// simulator mostly does without, to keep clocks far apart.
     pub follows_fastest_clock: bool,
     /// The memory and the disk that sorts, pipelines and cursors share.

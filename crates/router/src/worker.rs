@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, GroupId, IndexId, Instant, MemberId, NodeMessage, Now, RouterMessage, Stall, Timestamp,
-    TransactionId, Witnesses,
+    TransactionId, WallClock, Witnesses,
 };
 
 use crate::error::Cause;
@@ -35,6 +35,7 @@ pub struct Worker(pub(crate) Rc<Core>, Option<Rc<Permit>>);
 pub(crate) struct Core {
     router: Router,
     now: Cell<Now>,
+    wall_clock: RefCell<WallClock>,
     witnesses: RefCell<Witnesses<GroupId>>,
     executor: Executor,
     pub(crate) timers: RefCell<Timers>,
@@ -79,6 +80,7 @@ impl Worker {
         let core = Core {
             router,
             now: Cell::new(now),
+            wall_clock: RefCell::default(),
             witnesses: RefCell::default(),
             executor: Executor::default(),
             timers: RefCell::default(),
@@ -172,7 +174,9 @@ impl Worker {
     /// Fires the timers that are due, and runs tasks until all of them wait.
     pub fn run(&self, now: Now) {
         self.0.now.set(now);
-        if now.instant >= self.0.ping_due.get() {
+        // Primaries then hear of it before any write that it dates.
+        let has_jumped = self.0.wall_clock.borrow_mut().has_jumped_ahead(now);
+        if has_jumped && self.process().config.follows_fastest_clock || now.instant >= self.0.ping_due.get() {
             self.0.ping_due.set(now.instant + PING_INTERVAL);
             self.keep_house();
             self.keep_accounts_current();
@@ -187,7 +191,8 @@ impl Worker {
 
     /// `apply` must not call this worker.
     pub fn drain_effects(&self, apply: impl FnMut(Effect<'_>)) {
-        self.0.links.borrow_mut().drain(apply);
+        let wall = if self.process().config.follows_fastest_clock { self.now().wall } else { Timestamp::ZERO };
+        self.0.links.borrow_mut().drain(wall, apply);
     }
 
     /// When `run` is next needed, if nothing arrives first.

@@ -242,7 +242,7 @@ impl Shard {
         self.now = now;
         self.routers.hear(link, now.instant);
         match message {
-            RouterMessage::Ping { router, oldest_snapshot } => {
+            RouterMessage::Ping { router, oldest_snapshot, .. } => {
                 self.routers.identify(link, router, now.instant);
                 self.routers.pin(link, oldest_snapshot);
             }

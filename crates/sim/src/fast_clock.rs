@@ -1,4 +1,4 @@
-//! One group's clocks are ahead, and three drivers that know nothing of each other write, write and read.
+//! One group's clocks are ahead, or one router's, and three drivers that know nothing of each other write, write and read.
 
 use bson::doc;
 
@@ -11,13 +11,23 @@ use crate::world::{Shape, World};
 
 #[test]
 fn a_transaction_that_begins_after_two_writes_sees_both() -> Result<(), Violation> {
-    let mut world = World::new(Shape::new(2, 2), Dice::new(0), false)?;
-    world.register_groups(2)?;
+    play(2, World::members(0).map(Process::Node).collect())
+}
+
+/// With so many groups that the one which has the earlier write often holds none of the seats that answer.
+#[test]
+fn so_it_does_if_the_earlier_came_through_a_fast_router() -> Result<(), Violation> {
+    play(5, vec![Process::Router(0)])
+}
+
+fn play(groups: u32, fast: Vec<Process>) -> Result<(), Violation> {
+    let mut world = World::new(Shape::new(groups, 2), Dice::new(0), false)?;
+    world.register_groups(groups)?;
     let installer = world.spawn(world.patient_habits(), set_up);
     world.finish(&[installer], seconds(10), "creating the collection")?;
     for (step, lead_ms) in (0..).step_by(10).zip([50, 50, 500, 30_000, 30_050, 0]) {
-        for node in World::members(0) {
-            world.machine(Process::Node(node)).clock.wall_error_ms = lead_ms;
+        for &process in &fast {
+            world.machine(process).clock.wall_error_ms = lead_ms;
         }
         // The first round comes straight after the jump.
         for round in step..step + 10 {

@@ -1,7 +1,7 @@
 //! The hybrid logical clock that a router's threads share. It is at or above every time that a client has been shown.
 //!
-//! It also keeps up with the fastest wall clock of any primary, which dates that group's writes. Otherwise a snapshot could
-//! miss a write there, and yet show one that was made afterwards elsewhere. Coasting is not enough, at half speed. Only
+//! It also keeps up with the fastest wall clock of any primary or router, which dates writes. Otherwise a snapshot could
+//! miss one of those, and yet show one that was made afterwards elsewhere. Coasting is not enough, at half speed. Only
 //! wall clocks are followed at full speed, so that nobody follows a follower, and a lead ends with the clock that had it.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};

@@ -518,8 +518,9 @@ impl Links {
         }
     }
 
-    pub(crate) fn drain(&mut self, mut apply: impl FnMut(Effect<'_>)) {
-        let ping = RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot };
+    /// `wall` is for the pings.
+    pub(crate) fn drain(&mut self, wall: Timestamp, mut apply: impl FnMut(Effect<'_>)) {
+        let ping = RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot, wall };
         for outgoing in self.outbox.drain(..) {
             let (id, member, message) = match &outgoing {
                 &Outgoing::Dial(group) => {

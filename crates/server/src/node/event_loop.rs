@@ -68,6 +68,8 @@ impl EventLoop {
             self.read_mail(now);
             self.read_links(instant, &mut scratch, &mut arrivals);
             self.read_ahead(&arrivals);
+            // Or, after a pause, a ping that has just been read would make its router's clock seem ahead.
+            let (instant, now) = self.clocks.read();
             self.deliver(now, &mut arrivals);
             // No wake-up is spent on this: heartbeats come more often.
             if measure_at <= instant {

@@ -157,7 +157,11 @@ impl Primary {
         for _ in 0..milliseconds {
             let step = Duration::from_millis(1);
             self.now = Now { instant: self.now.instant + step, wall: self.now.wall.after(step) };
-            self.tell(RouterMessage::Ping { router: ROUTER, oldest_snapshot: self.oldest_snapshot });
+            self.tell(RouterMessage::Ping {
+                router: ROUTER,
+                oldest_snapshot: self.oldest_snapshot,
+                wall: Default::default(),
+            });
             self.shard.handle_timeout(&self.store, self.now).unwrap();
             self.replicate();
         }
