@@ -51,7 +51,20 @@ A group that is short of disk or memory declines a claim, unless the router has 
 ## What it costs
 
 - **Speed.** Each transaction gains two replication rounds, one of them with its locks held, and ten small logged rows. Plain
-  reads and writes pay nothing. It has not been measured.
+  reads and writes send nothing more. The table compares the builds before and after with `waybill bench`: five groups on one
+  32-core machine, without the branch profile. Each figure is the median of three runs of 8 s, with their range.
+
+  | | Before | After |
+  |---|--:|--:|
+  | Main job at 10,000 writes a second: median move, ms | 7.6 (5.9 to 9.5) | 10.6 (10.6 to 13.8) |
+  | The same: writes per processor-second | 1,520 (1,493 to 1,556) | 1,388 (1,373 to 1,409) |
+  | Main job flat out: writes a second | 17,304 (14,181 to 19,756) | 16,038 (11,754 to 16,682) |
+  | The same: writes per processor-second | 1,943 (1,764 to 2,063) | 1,700 (1,484 to 1,705) |
+  | `hot`: moves a second | 11,282 (10,431 to 11,872) | 9,374 (5,446 to 9,385) |
+  | `contended`, 16 clients: moves a second | 321 (312 to 362) | 221 (162 to 233) |
+
+  So a move takes about 3 ms longer, the main job needs 10 to 15% more processor time, and a document that transactions read and
+  then write passes a third fewer. The figures in [performance](../docs/performance.md) and [scale](../docs/scale.md) predate this.
 - **Availability.** Two runs that hear from no common group cannot exclude each other, so no design outlasts any number of silent
   groups. This one outlasts any one, and from four data groups on any two. Before, a transaction needed only its own groups.
   A moving seat counts as down, so with up to three groups an election can delay a bucket until the copy ends.
