@@ -82,7 +82,7 @@ impl Shard {
     /// Returns once nothing that the search could find at `time` can change any more. For the earliest fresh time, it
     /// also gives a later one if no prepared write can change the search by then.
     fn admit(&mut self, read: &Read, search: &Search, time: Timestamp, progress: &mut Progress) -> Result<Timestamp> {
-        let sole = search.sole_document(&mut self.documents);
+        let sole = search.sole_document(&mut self.documents, &self.sealed, &self.locks);
         let overlapping = |shard: &mut Self, time| {
             search.overlapping(sole.as_ref(), (&shard.sealed, &shard.escrow), time, &mut shard.effort)
         };

@@ -24,7 +24,7 @@ use crate::edit::{SealedEdit, StoredEdit};
 use crate::halt::decode_row;
 use crate::increment::Increment;
 use crate::keys::{self, DocumentKey};
-use crate::locks::{LockKey, Mode};
+use crate::locks::{LockKey, Locks, Mode};
 use crate::overlay::{Overlay, View};
 use crate::shard::Shard;
 use crate::upkeep::Marks;
@@ -234,6 +234,12 @@ impl SealedTransactions {
 
     pub(crate) fn edit_of(&self, key: &DocumentKey) -> Option<Timestamp> {
         self.edits.get(key).map(|&(_, prepared_at)| prepared_at)
+    }
+
+    /// Whether the commit that holds this document has written it, and has turns still to come.
+    pub(crate) fn is_written_early(&self, key: &DocumentKey, locks: &Locks) -> bool {
+        let holder = locks.holders(&LockKey::Document(key.clone())).first();
+        holder.and_then(|&holder| self.get(holder)).is_some_and(|sealed| sealed.has_staged(key))
     }
 
     pub(crate) fn edits_in(&self, collection: CollectionId) -> impl Iterator<Item = (&SealedEdit, Timestamp)> {

@@ -23,7 +23,7 @@ use crate::halt::{Halt, Result, fail};
 use crate::holders::UniqueKey;
 use crate::increment::TestedFields;
 use crate::keys::{DocumentKey, collection_prefix, index_prefix};
-use crate::locks::LockKey;
+use crate::locks::{LockKey, Locks};
 use crate::open::Writes;
 use crate::overlay::View;
 use crate::passed::Passed;
@@ -295,11 +295,17 @@ impl Search {
     }
 
     /// A document that any write must touch if it is to change the answer: the one with the `_id` that is sought, or the
-    /// one that now has the unique key, since no other can gain that unless this one gives it up.
-    pub(crate) fn sole_document(&self, documents: &mut Documents) -> Option<DocumentKey> {
+    /// one that now has the unique key, since no other can gain that unless this one gives it up. A commit that has
+    /// turns still to come may have given it the key, and not yet taken that from the last to have it.
+    pub(crate) fn sole_document(
+        &self,
+        documents: &mut Documents,
+        sealed: &SealedTransactions,
+        locks: &Locks,
+    ) -> Option<DocumentKey> {
         self.point().cloned().or_else(|| {
             let unique = self.unique_key()?;
-            let holder = documents.holders.guess(unique)?;
+            let holder = documents.holders.guess(unique).filter(|holder| !sealed.is_written_early(holder, locks))?;
             let body = documents.peek(&holder)?;
             (unique.is_held_by(body) && self.collection.shows(body, Timestamp::MAX)).then_some(holder)
         })

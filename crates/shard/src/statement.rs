@@ -228,7 +228,7 @@ impl Shard {
     /// Plans the search, once no prepared write could change what it finds.
     pub(crate) fn ready_search(&mut self, context: Context<'_>, target: &Target) -> Result<Search> {
         let mut search = self.search_for(context, target)?;
-        let sole = search.sole_document(&mut self.documents);
+        let sole = search.sole_document(&mut self.documents, &self.sealed, &self.locks);
         let prepared = (&self.sealed, &self.escrow);
         if let Some(lock) = search.overlapping(sole.as_ref(), prepared, context.prepared_by, &mut self.effort) {
             // In the writers' queue, a transaction that shares the document would be waiting for itself.

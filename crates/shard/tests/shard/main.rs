@@ -4,6 +4,7 @@ mod bounds;
 mod drops;
 mod effort;
 mod escrow;
+mod half_written;
 mod kept_pages;
 mod moves;
 mod prefetch;

@@ -10,11 +10,11 @@ use waybill_storage::{Scan, Store, Table};
 
 use crate::primary::*;
 
-const TWO_GROUPS: [GroupId; 2] = [GROUP, GroupId(1)];
-const FRESH: ReadTime = ReadTime::Fresh { floor: Timestamp::ZERO };
+pub(crate) const TWO_GROUPS: [GroupId; 2] = [GROUP, GroupId(1)];
+pub(crate) const FRESH: ReadTime = ReadTime::Fresh { floor: Timestamp::ZERO };
 const TURN: usize = 100;
 
-fn with_stock(documents: i32) -> Primary {
+pub(crate) fn with_stock(documents: i32) -> Primary {
     let mut primary = Primary::new(ShardConfig { rows_per_turn: TURN as u32, ..ShardConfig::default() });
     for id in 0..documents {
         primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "count": 0, "text": "x".repeat(300) })));
@@ -22,17 +22,17 @@ fn with_stock(documents: i32) -> Primary {
     primary
 }
 
-fn add_one(id: i32) -> Change {
+pub(crate) fn add_one(id: i32) -> Change {
     update(rawdoc! { "_id": id }, rawdoc! { "$inc": { "count": 1 } })
 }
 
-fn prepare(primary: &mut Primary, transaction: &Transaction) -> Request {
+pub(crate) fn prepare(primary: &mut Primary, transaction: &Transaction) -> Request {
     let Vote::Prepared { ballot, time } = primary.seal(transaction, &TWO_GROUPS) else { panic!("refused") };
     Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }
 }
 
 /// Open transactions that each share the documents below `documents`, and add one to each.
-fn sharers(primary: &mut Primary, count: usize, documents: i32) -> Vec<Transaction> {
+pub(crate) fn sharers(primary: &mut Primary, count: usize, documents: i32) -> Vec<Transaction> {
     let mut sharers: Vec<_> = (0..count).map(|_| Transaction { may_share: true, ..primary.begin() }).collect();
     primary.pass(1);
     for id in 0..documents {
@@ -50,7 +50,7 @@ fn send_find(primary: &mut Primary, filter: RawDocumentBuf) -> RequestId {
     primary.send(Request::Read(Read { page_documents_max: u32::MAX, ..read }))
 }
 
-fn count_of(document: &Document) -> i32 {
+pub(crate) fn count_of(document: &Document) -> i32 {
     trusted(document).get_i32("count").unwrap()
 }
 
@@ -128,13 +128,13 @@ fn looking_through_prepared_writes_counts_towards_a_turn() {
     assert_eq!(primary.shard.status().counters.pages - pages_before, 1);
 }
 
-fn write_all(primary: &mut Primary, transaction: &mut Transaction, changes: impl Iterator<Item = Change>) {
+pub(crate) fn write_all(primary: &mut Primary, transaction: &mut Transaction, changes: impl Iterator<Item = Change>) {
     for change in changes {
         assert!(matches!(primary.write_in(transaction, change), StatementResult::Done { modified: true, .. }));
     }
 }
 
-fn inserting(primary: &mut Primary, ids: std::ops::Range<i32>) -> Transaction {
+pub(crate) fn inserting(primary: &mut Primary, ids: std::ops::Range<i32>) -> Transaction {
     let mut transaction = primary.begin();
     write_all(primary, &mut transaction, ids.map(|id| Change::Insert(bytes(rawdoc! { "_id": id, "count": 1 }))));
     transaction
@@ -150,7 +150,7 @@ fn versions(primary: &Primary) -> usize {
 }
 
 /// Stores all that has been staged, without giving the primary another turn.
-fn store_staged(primary: &mut Primary) {
+pub(crate) fn store_staged(primary: &mut Primary) {
     primary.send(Request::Poll { id: TransactionId { session: SessionId([0xFF; 16]), number: 1 }, attempt: None });
     primary.replicate();
 }
