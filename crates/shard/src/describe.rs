@@ -1,19 +1,24 @@
 //! What a group tells of its collections and its plans, as opposed to their documents.
 
+use std::time::Duration;
+
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use rustc_hash::FxHashMap;
 use waybill_document::IndexSpec;
 use waybill_protocol::{CollectionId, Document, Footprint, IndexId, Timestamp};
 use waybill_storage::{Scan, Store, StoreError, Table};
 
+use crate::effort::KEYS_PER_ROW;
 use crate::global::keeper;
 use crate::keys::{collection_prefix, index_prefix, prefix_end};
 use crate::search::{Leg, Search, Searched};
 use crate::shard::Shard;
+use crate::waiting::Wait;
 
 /// A store's estimate is poor for a small range, so one of up to this much is added up row by row.
 const WEIGHED_ROWS_MAX: usize = 100;
 const WEIGHED_BYTES_MAX: u64 = 256 << 10;
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
 /// How many requests each index has served under this primary.
 pub(crate) struct IndexUses {
@@ -39,6 +44,17 @@ impl IndexUses {
 }
 
 impl Shard {
+    /// Returns once the collection's tally has all of every transaction that may have been acknowledged by the time
+    /// `arrived`, and no mere part of any other.
+    pub(crate) fn await_whole_commits(&mut self, id: CollectionId, arrived: Timestamp) -> Result<(), Wait> {
+        self.effort += (self.sealed.prepared() + self.sealed.outcomes()) / KEYS_PER_ROW;
+        let mut writers = self.sealed.iter().filter(|sealed| sealed.collections.contains(&id));
+        if writers.any(|sealed| sealed.prepared_at <= arrived || sealed.staged.is_some()) {
+            return Err(Wait::Until(self.now.instant + LOOK_AGAIN));
+        }
+        Ok(())
+    }
+
     pub(crate) fn measure(&mut self, store: &dyn Store, id: CollectionId) -> Result<Footprint, StoreError> {
         let Some(collection) = self.collections.live(id).cloned() else { return Ok(Footprint::default()) };
         let ids = collection.indexes.iter().map(|index| index.id).chain([IndexId::PRIMARY]);

@@ -94,6 +94,37 @@ fn a_successor_keeps_the_unique_keys_of_writes_that_were_staged_and_of_those_tha
     assert_eq!(inserts.map(|insert| is_duplicate(result(primary.await_answer(insert)))), [false, true, true]);
 }
 
+#[test]
+fn a_tally_counts_the_whole_of_a_commit_that_its_client_may_have_been_told_of() {
+    for turns in [0, 1] {
+        let mut primary = with_stock(0);
+        let transaction = inserting(&mut primary, 0..2000);
+        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP]) else { panic!("not prepared") };
+        let decision = Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) };
+        assert!(turns == 0 || cut_short(&mut primary, &decision, turns));
+        let measure = primary.send(Request::Measure(primary.collection.id));
+        primary.pass(20);
+        primary.call(decision).unwrap();
+        let Ok(Reply::Footprint(footprint)) = primary.await_answer(measure) else { panic!("no footprint") };
+        assert_eq!(footprint.tally.documents, 2000, "after {turns} turns");
+    }
+}
+
+#[test]
+fn a_tally_counts_no_part_of_a_later_commit() {
+    let mut primary = with_stock(0);
+    let (first, second) = (inserting(&mut primary, 0..1), inserting(&mut primary, 1..1001));
+    let first = prepare(&mut primary, &first);
+    let measure = primary.send(Request::Measure(primary.collection.id));
+    let second = prepare(&mut primary, &second);
+    assert!(cut_short(&mut primary, &second, 1));
+    primary.call(first).unwrap();
+    primary.pass(20);
+    primary.call(second).unwrap();
+    let Ok(Reply::Footprint(footprint)) = primary.await_answer(measure) else { panic!("no footprint") };
+    assert!([1, 1001].contains(&footprint.tally.documents), "{footprint:?}");
+}
+
 /// Each successor is lost too, after one turn, and is then told to abort by a router that is confused.
 #[test]
 fn increments_that_share_its_documents_are_each_applied_once_across_many_failovers() {
