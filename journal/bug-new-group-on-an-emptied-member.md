@@ -12,3 +12,8 @@ hearing from both peers, so one that remembers is enough. The launcher's part is
 **Tests.** `test_a_member_of_a_group_that_exists_is_refused_as_a_new_one`.
 
 **The cost.** A node whose unit has the flag no longer mends an emptied disk until the flag is taken out.
+
+**An independent check** broke it. A member that was refused had already written a log, so when it was started again without the flag, as the
+message says, it passed for one that had only rebooted. Two such members and a laggard lost acknowledged writes. A log that has no founding now
+counts as an empty disk unless the flag is given, so a member that is stopped before it has first passed the gate needs the flag again, or counts as lost.
+The test is `members_that_were_refused_as_new_still_count_as_emptied`, in `replica/tests/group/forming.rs`.

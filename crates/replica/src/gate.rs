@@ -80,7 +80,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 self.counters.damaged_logs += u64::from(damaged_prefix);
                 let holds = |mark: Mark| mark.token == standing.token && mark.syncs <= self.log().durable_sync();
                 let old = mark.is_some_and(|mark| !holds(mark) && standing.proven_by != Some(mark));
-                old.then(|| "older than its last sync".to_owned())
+                // A run that was wrongly told that its group is new has written a log, which holds nothing.
+                let is_empty = standing.founding.is_none() && !self.config.bootstrap;
+                old.then_some("older than its last sync").or(is_empty.then_some("empty")).map(str::to_owned)
             }
         };
         if let Some(how) = lost.as_ref().filter(|_| found_something || self.config.replaces.is_none()) {

@@ -44,6 +44,8 @@ pub(crate) struct Member {
     pub(crate) paused: bool,
     /// It holds writes that an operator gave up, so its store is not yet compared with the history.
     pub(crate) has_other_history: bool,
+    /// It may stop by itself, because it was wrongly told that its group is new.
+    pub(crate) may_be_refused: bool,
     pub(crate) sync_ms: u64,
     /// Added to all that it sends or is sent.
     pub(crate) delay_ms: u64,
@@ -59,9 +61,18 @@ pub(crate) struct Member {
 impl Group {
     /// Formed, with a primary and two backups.
     pub(crate) fn new(seed: u64, tune: impl FnOnce(&mut ReplicaConfig)) -> Self {
+        let mut group = Self::unformed(seed, tune);
+        ALL.into_iter().for_each(|member| group.start(member));
+        group.config.bootstrap = false;
+        group.settle();
+        group
+    }
+
+    /// No member has been started, and each will be told that the group is new.
+    pub(crate) fn unformed(seed: u64, tune: impl FnOnce(&mut ReplicaConfig)) -> Self {
         let mut config = ReplicaConfig { bootstrap: true, ..ReplicaConfig::new(GroupId(0), MemberId(1), 0) };
         tune(&mut config);
-        let mut group = Self {
+        Self {
             random: SmallRng::seed_from_u64(seed),
             now_ms: 0,
             members: Default::default(),
@@ -75,11 +86,7 @@ impl Group {
             writes: 0,
             network: BTreeMap::new(),
             sent: 0,
-        };
-        ALL.into_iter().for_each(|member| group.start(member));
-        group.config.bootstrap = false;
-        group.settle();
-        group
+        }
     }
 
     pub(crate) fn now(&self) -> Instant {
@@ -269,7 +276,10 @@ impl Group {
         }
         let member = &mut self.members[index];
         let replica = member.replica.as_mut().unwrap();
-        replica.flush().unwrap();
+        if let Err(fatal) = replica.flush() {
+            assert!(member.may_be_refused && fatal.0.contains("is not new"), "{fatal}");
+            return self.crash(index);
+        }
         if let Some(job) = replica.poll_job() {
             let due = self.now_ms + member.sync_ms + self.random.random_range(1..4);
             assert!(member.job.replace((due, job)).is_none(), "one job at a time");

@@ -4,6 +4,7 @@ mod chaos;
 mod disk;
 mod disk_trouble;
 mod elections;
+mod forming;
 mod gate;
 mod given_up;
 mod harness;
