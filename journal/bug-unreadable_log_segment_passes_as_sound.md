@@ -14,3 +14,7 @@ has passed finds everything.
 
 **The cost.** A bad sector in the unused tail of the newest segment, or at the front of a spare file, now counts as a lost disk
 although it hides nothing.
+
+**An independent check** staged the two errors one after the other, and that lost the writes. The first member passed the gate as a learner, and so no longer counted
+as lost. The second then passed too, and wrote over the only log that held them. A learner now counts as lost for as long as no member's log
+holds what it waits for, so the second keeps its log until a restart or a vouching. The test is `a_damaged_log_is_kept_while_it_may_hold_what_a_learner_waits_for`.

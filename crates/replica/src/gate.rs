@@ -224,8 +224,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.peers.iter().filter(|peer| peer.report.is_none()).map(|peer| peer.member).collect()
     }
 
+    /// A learner still counts if no log holds what it waits for: the last copy may be in one that cannot be read now.
     fn lost_members(&self) -> Vec<MemberId> {
-        let peers = self.peers.iter().filter(|peer| peer.report.is_some_and(|report| report.lost));
+        let held = self.reports().chain([self.report()]).map(|report| report.end).max();
+        let peers = self.peers.iter().filter(|peer| peer.report.is_some_and(|it| it.lost || it.floor > held));
         self.gate.is_lost().then_some(self.config.member).into_iter().chain(peers.map(|peer| peer.member)).collect()
     }
 

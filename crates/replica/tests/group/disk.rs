@@ -28,6 +28,8 @@ pub(crate) struct Image {
     pub(crate) set_aside: Vec<Vec<u64>>,
     pub(crate) has_no_room_aside: bool,
     pub(crate) full: bool,
+    /// Every read of the log fails.
+    pub(crate) is_unreadable: bool,
     pub(crate) overstates_checkpoints: bool,
     /// The test has told the replica that this store is damaged, and nothing has replaced it since.
     pub(crate) is_said_damaged: bool,
@@ -76,6 +78,9 @@ impl LogFiles for Disk {
 
     fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let image = self.0.borrow();
+        if image.is_unreadable {
+            return Err(io::Error::other("a bad sector"));
+        }
         let bytes = image.log.get(&file).and_then(|bytes| bytes.get(offset as usize..offset as usize + length));
         bytes.map(<[u8]>::to_vec).ok_or(io::ErrorKind::UnexpectedEof.into())
     }

@@ -270,3 +270,33 @@ fn rebooted_members_do_not_wait_for_a_tail_that_its_holder_cannot_read() {
     group.write(10);
     group.settle();
 }
+
+/// As when each cannot read its log for a while. Passing the gate would cost the second the only copy.
+#[test]
+fn a_damaged_log_is_kept_while_it_may_hold_what_a_learner_waits_for() {
+    let mut group = Group::new(10, |_| {});
+    group.write(10);
+    let [holder, learner, laggard] = group.roles();
+    group.isolate(laggard);
+    group.write(10);
+    ALL.into_iter().for_each(|member| group.crash(member));
+    group.members[learner].disk.0.borrow_mut().is_unreadable = true;
+    group.heal();
+    (group.cut[holder][laggard], group.cut[laggard][holder]) = (true, true);
+    ALL.into_iter().for_each(|member| group.start(member));
+    group.members[learner].disk.0.borrow_mut().is_unreadable = false;
+    group.run_until("it passes the gate", |group| group.status(learner).counters.proven_by_peers == 1);
+
+    group.crash(holder);
+    group.heal();
+    group.members[holder].disk.0.borrow_mut().is_unreadable = true;
+    group.start(holder);
+    group.members[holder].disk.0.borrow_mut().is_unreadable = false;
+    group.run(10_000);
+    assert_eq!(group.primary(), None);
+
+    group.crash(holder);
+    group.start(holder);
+    group.write(10);
+    group.settle();
+}
