@@ -118,13 +118,16 @@ def test_emptied_members_of_a_group_whose_adding_was_interrupted_count_as_lost()
             eventually(lambda: all(process["pid"] for process in cluster.processes()), "all have been started")
 
 
-def test_a_group_comes_back_from_a_reboot_before_it_has_accepted_a_replacement():
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["of a sound disk", "of a lost disk"])
+def test_a_group_comes_back_from_a_reboot_before_it_has_accepted_a_replacement(is_emptied):
     with Cluster.running(groups=1) as cluster:
         with cluster.router(0) as client:
             client.db.pallets.insert_one({"_id": 1})
         with held_at(cluster, "g0-d"), launching(cluster, "replace", "g0-a"):
             eventually(lambda: "g0-d" in [process["name"] for process in cluster.processes()], "it is recorded")
         lose_power(cluster)
+        if is_emptied:
+            shutil.rmtree(cluster.directory / "g0-a")
         cluster.run("up", "--detach")
         assert cluster.run("replace", "g0-a").strip() == "g0-d"
         with cluster.router(0) as client:

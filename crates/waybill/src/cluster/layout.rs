@@ -234,10 +234,15 @@ impl Layout {
         nodes.filter(|one| one.kind == process.kind).take_while(|one| one.name != process.name).last()
     }
 
-    /// A node's `--members`. One that has been replaced still has its own address.
+    /// A node's `--members`. One that has been replaced still has its own address. The others are given that too until
+    /// the replacement has finished: they may not have accepted it, and their roster says so if they have.
     pub(crate) fn addresses_for(&self, node: &Process) -> Vec<String> {
         let members = node.group().into_iter().flat_map(|group| self.members(group));
-        members.map(|member| if member.kind == node.kind { node.address() } else { member.address() }).collect()
+        let leaving: Vec<_> = self.unfinished_replacements().into_iter().map(|(old, _)| old).collect();
+        let holder = |member: Process| {
+            [node].into_iter().chain(&leaving).find(|one| one.kind == member.kind).unwrap_or(&member).address()
+        };
+        members.map(holder).collect()
     }
 
     fn founders(&self, group: GroupId) -> [Process; 3] {
