@@ -16,3 +16,8 @@ A group that has lost all three disks used to be replaced just so, silently. Tha
 `test_a_group_that_lost_every_disk_is_not_read_as_empty_and_can_be_restored` in `tests/test_identity.py`.
 
 **Cost.** A field in the catalog's entry for a group, and up to 20 bytes in the answer to a ping. The stale read waits about three seconds. Speed was not measured.
+
+**An independent check** broke `acceptDataLoss` by losing a group in the middle of a move, under load. The move went on with the successor from where it had got to. If
+the recipient was lost, so were the documents that had been copied, though the donor was sound: 597 of 15,000. If the donor was, part of the range was served as all of it. Now `addShard` calls off the group's
+moves, and until then no leg of theirs starts. That costs each leg one more read of the catalog, and each `addShard` a walk through the collections. The test is
+`a_move_does_not_go_on_with_the_successor_of_a_group_that_held_part_of_its_copy`.

@@ -64,6 +64,12 @@ pub struct Turn {
     pub version: u64,
 }
 
+impl Move {
+    pub fn involves(&self, group: GroupId) -> bool {
+        self.donor == group || self.recipient == group
+    }
+}
+
 impl Moves {
     pub fn get(&self, id: MoveId) -> Option<&Move> {
         self.running.iter().find(|running| running.id == id)
@@ -191,7 +197,7 @@ impl CollectionEntry {
 
     /// Gives `heir` the place of a group that has closed. That group had no documents, or it would not have closed.
     pub fn without_group(&self, closed: GroupId, heir: GroupId, retries_after: Timestamp) -> Self {
-        let mut next = self.without_moves(|running| running.donor == closed || running.recipient == closed);
+        let mut next = self.without_moves(|running| running.involves(closed));
         next.retries_after = self.retries_after.max(retries_after);
         next.replace_keeper(closed, heir);
         let Layout { ranges, receipt_groups, .. } = &mut next.layout;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{GroupEntry, Standing, SystemCollection};
-use waybill_document::Code;
-use waybill_protocol::{Founding, GroupId, Identity, Request};
+use waybill_catalog::{CollectionEntry, GroupEntry, Standing, SystemCollection};
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Document, Founding, GroupId, Identity, Request};
 
 use crate::error::{Cause, unexpected_reply};
 use crate::operation::perform;
@@ -104,6 +104,7 @@ impl Worker {
         }
         // A successor could not be asked until it was listed.
         self.enrol(id).await?;
+        self.call_off_moves_of(id).await?;
         self.pass_on_fences(id).await?;
         self.seat_group(id).await?;
         // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
@@ -155,6 +156,15 @@ impl Worker {
 
     async fn enrol(&self, id: GroupId) -> Result<(), Cause> {
         self.call(id, Request::Enrol(self.cluster()?), None).await.reply().map(drop)
+    }
+
+    /// A group that is joining has only those of its predecessor, whose part of each copy is gone.
+    async fn call_off_moves_of(&self, id: GroupId) -> Result<(), Cause> {
+        let call_off = async |document: Document| {
+            let entry = CollectionEntry::from_document(trusted(&document))?;
+            self.call_off_moves(&entry, &|running| running.involves(id)).await
+        };
+        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, call_off).await
     }
 
     /// Lists the group that is now at the entry's addresses in its place, if that is another. Says whether it is.

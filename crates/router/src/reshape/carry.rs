@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
+use waybill_document::Code;
 use waybill_protocol::{Backlog, Instant, Leg, Placement, Reply, Request, Step, Timestamp, Transfer, Transferred};
 
 use super::called_off;
@@ -61,6 +62,10 @@ impl Worker {
             }
             self.sleep(RECIPIENT_PAUSE).await;
         };
+        // It was formed again, and lacks its part of the copy. It stays joining until its moves have been called off.
+        if self.load_groups().await?.iter().any(|group| group.joining && current.involves(group.id)) {
+            return Err(Cause::new(Code::ShardNotFound, "one of the move's groups has been formed again"));
+        }
         let carrier = Carrier {
             worker: self,
             namespace: &entry.namespace,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::GroupId;
-use waybill_router::{RemovalState, Result};
+use waybill_router::{HoldPoint, RangeChoice, RemovalState, Result};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -61,4 +61,30 @@ fn a_running_router_does_not_take_a_new_catalog_for_its_own() {
     cluster.form_again(GroupId::CATALOG);
     let cause = cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap_err().cause;
     assert!(cause.to_string().contains("restart this router"), "{cause}");
+}
+
+#[test]
+fn a_move_does_not_go_on_with_the_successor_of_a_group_that_held_part_of_its_copy() {
+    // If the donor is lost, its ranges are empty. If the recipient is, the donor still has everything.
+    for (lost, left) in [(G1, 1000), (G0, 0)] {
+        for wait_ms in (0..100).step_by(10) {
+            let mut cluster = Cluster::new(1);
+            let documents = (0..1000).map(|id| insert(rawdoc! { "_id": id })).collect();
+            cluster.run(0, async move |client| client.write_all(documents, false).await).unwrap();
+            cluster.add_group(1);
+            let mover = cluster.worker(0).router().clone();
+            mover.hold(HoldPoint::MoveCopying, None).unwrap();
+            let moving =
+                cluster.start(0, async |it| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await);
+            cluster.pass_until(|_| mover.parked(HoldPoint::MoveCopying) == 1);
+
+            cluster.form_again(lost);
+            mover.lift(HoldPoint::MoveCopying);
+            cluster.pass(wait_ms);
+            let name = format!("g{}", lost.0);
+            cluster.run(1, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
+            cluster.finish(moving).ok();
+            assert_eq!(found(&mut cluster, 2).unwrap(), left, "group {lost} lost, after {wait_ms} ms");
+        }
+    }
 }
