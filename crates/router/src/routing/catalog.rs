@@ -2,13 +2,15 @@
 //!
 //! These futures are boxed: they call the code that calls them, and the hot path should not carry their size.
 
+use std::time::Duration;
+
 use bson::{RawDocumentBuf, rawdoc};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{
-    Change, CollectionId, Document, GroupId, Image, Query, Statement, StatementResult, Target, Timestamp, Yield,
+    Change, CollectionId, Document, GroupId, Image, Query, Statement, StatementResult, Target, Term, Timestamp, Yield,
 };
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -178,10 +180,17 @@ impl Worker {
     }
 
     pub(crate) async fn new_collection_id(&self) -> Result<CollectionId, Cause> {
-        let change = update(rawdoc! { "_id": "collections" }, rawdoc! { "$inc": { "used": 1_i64 } }, true);
-        let counter =
-            self.write_catalog(SystemCollection::Counters, change).await?.image.ok_or_else(unexpected_reply)?;
-        id_in(&counter)
+        let (counters, filter) = (SystemCollection::Counters, rawdoc! { "_id": "collections" });
+        loop {
+            let change = update(filter.clone(), rawdoc! { "$inc": { "used": 1_i64 } }, true);
+            let id = id_in(&self.write_catalog(counters, change).await?.image.ok_or_else(unexpected_reply)?)?;
+            let skipped = ids_skipped_in(self.0.links.borrow().term(GroupId::CATALOG));
+            if id.0 > skipped {
+                return Ok(id);
+            }
+            self.upsert_in_catalog(counters, filter.clone(), rawdoc! { "$max": { "used": i64::from(skipped) } })
+                .await?;
+        }
     }
 
     pub(crate) async fn last_collection_id(&self) -> Result<CollectionId, Cause> {
@@ -206,6 +215,12 @@ impl Worker {
         }
         .boxed_local()
     }
+}
+
+/// A catalog that was vouched for may have forgotten ids under which groups still hold documents. Vouching takes its
+/// term to the wall clock in microseconds, so the ids go on from that in seconds, or from as near as leaves room.
+fn ids_skipped_in(term: Term) -> u32 {
+    Duration::from_micros(term.0).as_secs().min(3 << 30) as u32
 }
 
 fn id_in(counter: &Document) -> Result<CollectionId, Cause> {

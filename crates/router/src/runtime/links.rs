@@ -199,6 +199,11 @@ impl Links {
         self.groups.contains_key(&group) || self.removed.contains(&group)
     }
 
+    /// The latest in which a primary has been heard from.
+    pub(crate) fn term(&self, group: GroupId) -> Term {
+        self.groups.get(&group).map(|group| group.term).unwrap_or_default()
+    }
+
     /// The term of the group's primary, if one is answering.
     pub(crate) fn serving_term(&self, group: GroupId) -> Option<Term> {
         self.groups.get(&group).filter(|group| group.troubled_since.is_none()).map(|group| group.term)

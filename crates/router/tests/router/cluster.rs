@@ -127,6 +127,17 @@ impl Cluster {
         self.elect(id);
     }
 
+    pub(crate) fn store_of(&self, id: GroupId) -> MemoryStore {
+        self.groups[&id].store.clone()
+    }
+
+    /// Its terms leap to the wall clock, in microseconds.
+    pub(crate) fn vouch_for(&mut self, id: GroupId, old: MemoryStore) {
+        let group = self.groups.get_mut(&id).unwrap();
+        (group.store, group.term) = (old, Term(self.now.wall.to_unix().as_micros() as u64));
+        self.elect(id);
+    }
+
     /// The primary falls silent, and all that it held in memory is lost.
     pub(crate) fn lose_primary(&mut self, id: GroupId) {
         self.groups.get_mut(&id).unwrap().shard = None;

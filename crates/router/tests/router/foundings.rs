@@ -88,3 +88,16 @@ fn a_move_does_not_go_on_with_the_successor_of_a_group_that_held_part_of_its_cop
         }
     }
 }
+
+#[test]
+fn a_catalog_that_was_vouched_for_on_old_disks_gives_out_no_id_twice() {
+    const NOTES: &str = "public.notes";
+    let mut cluster = Cluster::new(1);
+    let old = cluster.store_of(GroupId::CATALOG);
+    fill(&mut cluster);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    let write = async |client: Client| client.begin().await?.write(NOTES, vec![insert(rawdoc! {})], true).await;
+    cluster.run(1, write).unwrap();
+    let count = async |client: Client| client.begin().await?.count(NOTES, query(rawdoc! {}), 0, None).await;
+    assert_eq!(cluster.run(2, count).unwrap(), 1);
+}
