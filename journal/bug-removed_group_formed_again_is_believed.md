@@ -21,3 +21,6 @@ A group that has lost all three disks used to be replaced just so, silently. Tha
 the recipient was lost, so were the documents that had been copied, though the donor was sound: 597 of 15,000. If the donor was, part of the range was served as all of it. Now `addShard` calls off the group's
 moves, and until then no leg of theirs starts. That costs each leg one more read of the catalog, and each `addShard` a walk through the collections. The test is
 `a_move_does_not_go_on_with_the_successor_of_a_group_that_held_part_of_its_copy`.
+
+It also found that a global index went on being used without the entries that the lost group had kept, so that queries missed 102 of 200 documents
+in a *sound* group. `addShard` now retires those generations, and the index is built again. The test is `a_keeper_that_was_formed_again_hides_no_document_of_another_group`.

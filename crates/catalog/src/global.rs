@@ -112,6 +112,13 @@ impl CollectionEntry {
         (next.generations != self.generations).then_some(next)
     }
 
+    /// For a keeper that has lost its entries. `None` if all its generations are retiring already.
+    pub fn retire_generations_kept_by(&self, lost: GroupId) -> Option<Self> {
+        let mut next = self.redefined();
+        next.retire(|generation| generation.definition.keepers.contains(&lost));
+        (next.generations != self.generations).then_some(next)
+    }
+
     /// Only once `retiring_keepers` have all installed this entry.
     pub fn without_retiring_generations(&self) -> Self {
         let mut next = self.redefined();

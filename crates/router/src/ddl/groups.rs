@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, GroupEntry, Standing, SystemCollection};
+use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Founding, GroupId, Identity, Request};
 
@@ -104,7 +104,7 @@ impl Worker {
         }
         // A successor could not be asked until it was listed.
         self.enrol(id).await?;
-        self.call_off_moves_of(id).await?;
+        self.write_off(id, true).await?;
         self.pass_on_fences(id).await?;
         self.seat_group(id).await?;
         // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
@@ -158,19 +158,37 @@ impl Worker {
         self.call(id, Request::Enrol(self.cluster()?), None).await.reply().map(drop)
     }
 
-    /// A group that is joining has only those of its predecessor, whose part of each copy is gone.
-    async fn call_off_moves_of(&self, id: GroupId) -> Result<(), Cause> {
-        let call_off = async |document: Document| {
+    /// Ends what rests on a group's predecessor: the moves that it was part of, and the global indexes that it kept
+    /// entries of. Before the successor is listed, nothing is touched that might take a word from it.
+    async fn write_off(&self, id: GroupId, is_listed: bool) -> Result<(), Cause> {
+        let write_off = async |document: Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
-            self.call_off_moves(&entry, &|running| running.involves(id)).await
+            if !is_listed && (entry.stage != Stage::Ready || entry.moves.turn.is_some()) {
+                return Ok(());
+            }
+            self.call_off_moves(&entry, &|running| running.involves(id)).await?;
+            while entry.keepers().contains(&id)
+                && let Some(route) = self.load_same(&entry).await?
+            {
+                if let Some(next) = route.entry().retire_generations_kept_by(id) {
+                    self.store_entry(&next).await?;
+                    continue;
+                }
+                // Any keeper that has heard turns away the routers with an older route.
+                let install = || Request::Install(route.entry().install());
+                self.call_each(&route.entry().keepers(), |_| install()).detach();
+                return if is_listed { self.call(id, install(), None).await.reply().map(drop) } else { Ok(()) };
+            }
+            Ok(())
         };
-        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, call_off).await
+        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, write_off).await
     }
 
     /// Lists the group that is now at the entry's addresses in its place, if that is another. Says whether it is.
     async fn adopt_successor(&self, entry: &GroupEntry) -> Result<bool, Cause> {
         let founding = self.identify(entry.id, &entry.addresses).await?;
         if founding != entry.founding {
+            self.write_off(entry.id, false).await?;
             let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
             let fields = rawdoc! { "founding": founding.0.cast_signed(), "roster_version": 0_i64, "joining": true };
             self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": fields }).await?;

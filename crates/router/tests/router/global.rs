@@ -220,3 +220,22 @@ fn an_index_that_began_in_two_groups_gains_its_third_keeper() {
     assert!(written.is_done());
     cluster.finish(written).unwrap();
 }
+
+#[test]
+fn a_keeper_that_was_formed_again_hides_no_document_of_another_group() {
+    let mut cluster = Cluster::with_sites();
+    let orders = (0..30).map(|id| insert(rawdoc! { "_id": id, "site": 0, "customer": id })).collect();
+    cluster.run(0, async |client| client.write_all(orders, false).await).unwrap();
+    create_index(&mut cluster, rawdoc! { "customer": 1 });
+    let find_each = |cluster: &mut Cluster| {
+        for (router, id) in (0..3).flat_map(|router| (0..30).map(move |id| (router, id))) {
+            let found = cluster.run(router, async move |client| client.find(find(rawdoc! { "customer": id })).await);
+            assert_eq!(numbers(&found.unwrap(), "_id"), [id], "through router {router}");
+        }
+    };
+    find_each(&mut cluster);
+    assert!(cluster.requests.iter().any(|(group, request)| *group == G1 && matches!(request, Request::LookUp(_))));
+    cluster.form_again(G1);
+    cluster.run(1, async |client| client.begin().await?.add_group_again("g1", vec!["g1".into()]).await).unwrap();
+    find_each(&mut cluster);
+}
