@@ -83,6 +83,8 @@ pub enum Yield {
     Distinct(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// `{_id}`, and in a sharded collection the encoded shard key as `key`.
     Ids,
+    /// As `Ids`, for those that the group has owned and left unchanged since this time.
+    IdsUnchangedSince(Timestamp),
     /// Nothing but `Page::matched`.
     Count,
     /// As `Count`, and the page has one document: `{plan: <stages>, keys: <examined>, bytes: <of the matches>}`.
@@ -93,6 +95,12 @@ pub enum Yield {
     /// For a backup: every document that the group then held under the collection's id, orphans included. The group
     /// answers whatever version it holds, and even if the collection has since been dropped.
     Stored,
+}
+
+impl Yield {
+    pub fn is_ids(&self) -> bool {
+        matches!(self, Self::Ids | Self::IdsUnchangedSince(_))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

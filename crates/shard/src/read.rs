@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 
 use bson::RawDocumentBuf;
 use waybill_document::{Code, Partial, PatternMeter, Projection, field, trusted};
-use waybill_protocol::{Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Timestamp, Yield, decode, encode};
+use waybill_protocol::{
+    Document, MESSAGE_BYTES_MAX, Page, Pin, Read, ReadTime, Tenure, Timestamp, Yield, decode, encode,
+};
 use waybill_storage::Store;
 
 use crate::collections::CollectionState;
@@ -57,6 +59,9 @@ impl Shard {
         }
         let meter = PatternMeter::start();
         let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
+        if let Yield::IdsUnchangedSince(time) = read.yields {
+            search.tenure = Some(Tenure::UnchangedSince(time));
+        }
         let compiled_bytes = meter.bytes();
         let clear_through = self.admit(read, &search, time, progress)?;
         let begins_query = bookmark.is_none() && !matches!(read.yields, Yield::Stored);
@@ -191,7 +196,7 @@ impl Shard {
         let shape = |body: Document| -> Result<Document> {
             Ok(match &projection {
                 Some(projection) => projection.apply(trusted(&body), &search.filter)?.into_bytes().into(),
-                None if matches!(read.yields, Yield::Ids) => id_and_key(&search.collection, &body),
+                None if read.yields.is_ids() => id_and_key(&search.collection, &body),
                 None => body,
             })
         };

@@ -51,7 +51,7 @@ pub(crate) struct Search {
     access: Access,
     /// Tells a document from its twins.
     shard_key: Option<Vec<u8>>,
-    tenure: Option<Tenure>,
+    pub(crate) tenure: Option<Tenure>,
     /// The plan's order takes an `_id` for unique, and in this group it is not.
     twins_spoil_order: bool,
     /// The indexes that the plan was chosen among, and whether each was multikey.

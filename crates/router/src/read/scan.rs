@@ -334,7 +334,7 @@ impl Scan {
         // A write would only have to search again, if it were given documents that have since changed.
         if let ReadTime::Fresh { floor } = time
             && (self.streams.len() > 1 || self.narrowed_by.is_some())
-            && !matches!(self.plan.yields, Yield::Ids)
+            && !self.plan.yields.is_ids()
         {
             time = ReadTime::EarliestFresh { floor };
         }
@@ -402,7 +402,7 @@ impl Scan {
     /// is dropped, and read again when there is room.
     async fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
         // A write keeps its IDs while it waits for locks, so a lock's holder must not come to wait for their memory.
-        let borrower = || operation.borrower().filter(|_| !matches!(self.plan.yields, Yield::Ids));
+        let borrower = || operation.borrower().filter(|_| !self.plan.yields.is_ids());
         let (mut loan, mut bytes) = (Loan::default(), self.streams[place].page_bytes);
         loop {
             if !loan.covers(bytes)

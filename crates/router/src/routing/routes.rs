@@ -54,7 +54,7 @@ impl Routes {
         self.cache.read().expect("another thread of this router has panicked").by_namespace.len() as u64
     }
 
-    fn get(&self, namespace: &str) -> Option<Arc<Route>> {
+    pub(crate) fn get(&self, namespace: &str) -> Option<Arc<Route>> {
         let cache = self.cache.read().expect("another thread of this router has panicked");
         let (route, is_used) = cache.by_namespace.get(namespace).filter(|(route, _)| is_served(route))?;
         if !is_used.load(Relaxed) {

@@ -8,8 +8,11 @@
 //! Another document may take the `_id` and shard key that it left. So at first a statement matches only a document that
 //! has not been written since the read. One that has is sought too. If nothing else has its `_id`, its second statement
 //! asks only that it has stayed in its group, since a busy document might never be found unchanged.
+//!
+//! A move's copy looks newly written. So its donor is asked whether the document was unchanged until the handover. If so, it
+//! is the same one for as long as its new owner has not written it either, whatever else has its `_id`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bson::{RawArrayBuf, cstr, rawdoc};
@@ -79,7 +82,10 @@ impl ManyWrite<'_> {
             }
             let missed = self.write_each(&ids).await?;
             if !missed.is_empty() && self.follows() {
-                self.follow(&missed).await?;
+                let missed = self.follow_moves(missed).await?;
+                if !missed.is_empty() {
+                    self.follow(&missed).await?;
+                }
             }
         }
     }
@@ -154,12 +160,35 @@ impl ManyWrite<'_> {
         Ok(missed)
     }
 
+    /// Queues the missed documents that a move took away unchanged, and returns the others.
+    async fn follow_moves(&mut self, missed: Vec<Document>) -> Result<Vec<Document>, Cause> {
+        // A range may have left and come back, without its statements being planned again.
+        let latest = self.operation.worker.process().routes.get(&self.route.entry().namespace);
+        let route = latest.filter(|latest| latest.entry().id == self.route.entry().id).unwrap_or(self.route.clone());
+        let (mut by_move, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for id in missed {
+            match next_move(&route, &id) {
+                Some(times) => by_move.entry(times).or_default().push(id),
+                None => others.push(id),
+            }
+        }
+        for ((since, moved_at), ids) in by_move {
+            let before_move = Some(Timestamp(moved_at.0 - 1));
+            let (unchanged, _) = self.find_by_id(&ids, before_move, Yield::IdsUnchangedSince(since)).await?;
+            let mut ids = BTreeSet::from_iter(ids);
+            let carried = unchanged.iter().filter(|id| ids.remove(&Tenure::UnchangedSince(since).add_to(id)));
+            self.found.extend(carried.map(|id| Tenure::UnchangedSince(moved_at).add_to(id)));
+            others.extend(ids);
+        }
+        Ok(others)
+    }
+
     /// Looks for the missed documents in every group at one time, and queues those that still match.
     async fn follow(&mut self, missed: &[Document]) -> Result<(), Cause> {
-        let (found, found_at) = self.find_by_id(missed, None).await?;
+        let (found, found_at) = self.find_by_id(missed, None, Yield::Ids).await?;
         // An `_id` is all that a document keeps when it travels. If two have it, one may have been updated already.
         if matches!(self.write, WriteOp::Update { .. }) && !found.is_empty() {
-            let (scanned, _) = self.find_by_id(&found, Some(self.scanned_at)).await?;
+            let (scanned, _) = self.find_by_id(&found, Some(self.scanned_at), Yield::Ids).await?;
             if let Some(shared) = repeated_id(&found).or_else(|| repeated_id(&scanned)) {
                 let id = bson::Document::try_from(trusted(&id_of(shared)?)).unwrap_or_default();
                 let message = format!(
@@ -178,11 +207,12 @@ impl ManyWrite<'_> {
         &mut self,
         ids: &[Document],
         at: Option<Timestamp>,
+        yields: Yield,
     ) -> Result<(Vec<Document>, Timestamp), Cause> {
         let ids: RawArrayBuf = ids.iter().filter_map(|id| field(trusted(id), "_id")).collect();
         let mut filter = trusted(&self.write.query().ok_or_else(unexpected_reply)?.filter).to_owned();
         filter.append(cstr!("_id"), rawdoc! { "$in": ids });
-        let plan = ScanPlan::whole(Query { filter: filter.into_bytes().into(), sort: None, hint: None }, Yield::Ids);
+        let plan = ScanPlan::whole(Query { filter: filter.into_bytes().into(), sort: None, hint: None }, yields);
         let mut reader = self.operation.worker.operation(at.map_or(Scope::Plain, |at| Scope::Snapshot(Some(at))));
         let mut scan = loop {
             match Fault::unless_moved(Scan::open(&mut reader, self.route.clone(), plan.clone()).await)? {
@@ -203,6 +233,14 @@ impl ManyWrite<'_> {
         self.route = later.ok_or_else(|| self.scan.interrupted(self.operation))?;
         Ok(())
     }
+}
+
+/// The time since which the named document must be unchanged, and when its range first moved after that.
+fn next_move(route: &Route, id: &Document) -> Option<(Timestamp, Timestamp)> {
+    let Tenure::UnchangedSince(since) = Tenure::of(id)? else { return None };
+    let key = trusted(id).get_binary("key").ok()?;
+    let moved = route.entry().moves.past.iter().find(|moved| moved.time > since && moved.keys.contains(key.bytes))?;
+    Some((since, moved.time))
 }
 
 fn repeated_id(documents: &[Document]) -> Option<&Document> {

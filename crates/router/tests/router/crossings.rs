@@ -129,3 +129,25 @@ fn a_removal_that_is_stuck_says_why_on_any_router() {
     cluster.pass(60_000);
     assert_eq!(ask(&mut cluster, 1).state, RemovalState::Completed);
 }
+
+#[test]
+fn an_update_of_many_tells_twins_apart_however_often_their_ranges_move_under_it() {
+    for moves in [&["g0"][..], &["g2"], &["g0", "g2", "g1"]] {
+        let mut cluster = Cluster::with_stock();
+        [1, 2].into_iter().for_each(|site| fill(&mut cluster, site, 10..20));
+        cluster.lose(
+            |group, it| if group == G1 && matches!(it, Request::Write(_)) { Lose::Request } else { Lose::Nothing },
+        );
+        let change = update(rawdoc! {}, rawdoc! { "$inc": { "n": 1 } }, false, true);
+        let updating = cluster.start(1, async |client| client.write(change).await);
+        cluster.pass(100);
+        for to in moves {
+            let moving = start_move(&mut cluster, 1, to);
+            cluster.finish(moving).unwrap();
+        }
+        cluster.heal();
+        assert_eq!(cluster.finish(updating).unwrap().modified, 23);
+        let found = cluster.run(2, async |client| client.find(find(rawdoc! {})).await);
+        assert_eq!(numbers(&found.unwrap(), "n"), [1; 23]);
+    }
+}
