@@ -110,6 +110,9 @@ pub enum Change {
     /// A statement that its router has found fault with. It fails with this error, which so gets a receipt, unless an
     /// earlier copy has left one. It is not sent in transactions.
     Fail(Error),
+    /// `{_id}`, which the transaction is about to insert in another group. It waits, conflicts or finds a duplicate as that
+    /// insert would here, and keeps the lock, but stores nothing.
+    Reserve(#[serde(deserialize_with = "crate::well_formed")] Document),
 }
 
 /// The first document that matches the query.

@@ -131,6 +131,7 @@ impl Shard {
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
             Change::Delete { target, .. } => (target, None),
             Change::Lock { .. } => return Err(fail(Code::BadValue, "only a transaction can lock a document")),
+            Change::Reserve(id) => return self.reserve(context, id),
             Change::Fail(error) => return Err(error.clone().into()),
         };
         meter.check()?;
@@ -283,6 +284,17 @@ impl Shard {
         if latest.time > context.snapshot { Err(conflict()) } else { Ok(latest) }
     }
 
+    fn reserve(&mut self, context: Context<'_>, id: &Document) -> Result<Executed> {
+        let first = key_of(context.collection, id)?;
+        let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
+        if self.claim_place(context, &first)?.1.is_some()
+            || collection.custody.twinned.may_contain(first.encoded_id()) && self.has_numbered_twin(context, &first)?
+        {
+            return Err(duplicate_id(&collection, id).into());
+        }
+        Ok(Executed { result: done(true, false, None), edit: None, unchanged: Some(first) })
+    }
+
     fn insert(&mut self, context: Context<'_>, document: Document, may_be_twin: bool) -> Result<Edit> {
         let first = key_of(context.collection, &document)?;
         context.validate(None, &document, self.date())?;
@@ -290,10 +302,7 @@ impl Shard {
         let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
         let is_duplicate =
             |other: &Document| !may_be_twin || collection.shard_key_of(other) == collection.shard_key_of(&document);
-        let duplicate = || {
-            let namespace = &collection.definition.namespace;
-            waybill_document::IndexSpec::primary().duplicate_key_error(namespace, trusted(&document))
-        };
+        let duplicate = || duplicate_id(&collection, &document);
         let (before, occupant) = self.claim_place(context, &first)?;
         if occupant.as_ref().is_some_and(is_duplicate) {
             return Err(duplicate().into());
@@ -478,4 +487,8 @@ fn is_routed_here(collection: &CollectionState, filter: &Filter, new: &[u8]) -> 
     let Some(pattern) = &collection.shard_key else { return Ok(true) };
     let key = pattern.shard_key(trusted(new))?;
     Ok(pattern.ranges(filter).iter().any(|range| range.contains(&key)))
+}
+
+fn duplicate_id(collection: &CollectionState, document: &Document) -> waybill_document::Error {
+    waybill_document::IndexSpec::primary().duplicate_key_error(&collection.definition.namespace, trusted(document))
 }

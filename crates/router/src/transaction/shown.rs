@@ -122,7 +122,9 @@ impl Shown {
         };
         let target = match change {
             Change::Update { target, .. } | Change::Delete { target, .. } => target,
-            Change::Insert(_) | Change::InsertTwin(_) | Change::Lock { .. } | Change::Fail(_) => return,
+            Change::Insert(_) | Change::InsertTwin(_) | Change::Lock { .. } | Change::Fail(_) | Change::Reserve(_) => {
+                return;
+            }
         };
         // The scan that named the document has been noted.
         if target.only.is_some() || matched && rests_on_its_lock(route, change) {
@@ -159,7 +161,7 @@ impl Reading {
 /// Whether the statement, if it matches, would have the same result at any later time for as long as it has its lock.
 pub(crate) fn rests_on_its_lock(route: &Route, change: &Change) -> bool {
     match change {
-        Change::Insert(_) | Change::InsertTwin(_) => true,
+        Change::Insert(_) | Change::InsertTwin(_) | Change::Reserve(_) => true,
         Change::Fail(_) => false,
         Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => {
             target.only.is_some() || route.names_one_document(trusted(&target.query.filter))

@@ -12,14 +12,14 @@ use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, cstr};
 use futures::channel::oneshot;
 use waybill_catalog::Route;
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, field, trusted};
 use waybill_protocol::{
     Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId,
     Yield,
 };
 
 use super::op::id_of;
-use super::send::LentId;
+use super::send::{LentId, Round};
 use crate::error::{Cause, Fault, is_outage, is_transient, unexpected_reply};
 use crate::operation::Scope;
 use crate::read::{Scan, ScanPlan};
@@ -250,10 +250,46 @@ impl Operation {
             return Ok(Some(StatementResult::NO_MATCH));
         };
         let group = route.owner(trusted(&document))?;
+        if let Some(query) = write.query().filter(|query| field(trusted(&query.filter), "_id").is_some()) {
+            let searched = route.targets(trusted(&query.filter))?;
+            if let Some(failed) = self.reserve(route, &id_of(&document)?, &searched, group).await? {
+                return Ok(Some(failed));
+            }
+        }
         match self.write_one(route, group, Statement { number: 0, change: Change::Insert(document) }).await? {
             StatementResult::Done { .. } => Ok(Some(upserted)),
             failed => Ok(Some(failed)),
         }
+    }
+
+    /// Before an upsert by `_id` inserts at `owner`, locks that `_id` in the other groups that it searched, so that a rival
+    /// which chose another shard key conflicts with it. Returns the result of a group that refused.
+    async fn reserve(
+        &mut self,
+        route: &Arc<Route>,
+        id: &Document,
+        searched: &[GroupId],
+        owner: GroupId,
+    ) -> Result<Option<StatementResult>, Fault> {
+        let Some((first, rest)) = searched.split_first().filter(|_| searched != [owner]) else { return Ok(None) };
+        // Rivals queue at the first group, and so do not deadlock in the others.
+        for groups in [vec![*first], rest.iter().copied().filter(|&group| group != owner).collect()] {
+            let mut round = Round::default();
+            for group in groups {
+                round.push(group, Statement { number: 0, change: Change::Reserve(id.clone()) }, id.len());
+            }
+            if round.is_empty() {
+                break;
+            }
+            let runs = self.send_round(route, round, None, true).await?;
+            let mut results = runs.iter().flat_map(|run| run.results.iter().flatten());
+            if let Some(failed) = results.find(|result| matches!(result, StatementResult::Failed(_))) {
+                return Ok(Some(failed.clone()));
+            } else if runs.iter().any(|run| run.results.is_none()) {
+                return Err(Fault::Moved);
+            }
+        }
+        Ok(None)
     }
 
     async fn recall(&self, Home { group, id, statement, route }: Home<'_>) -> Result<Option<StatementResult>, Fault> {

@@ -151,3 +151,38 @@ fn an_update_of_many_tells_twins_apart_however_often_their_ranges_move_under_it(
         assert_eq!(numbers(&found.unwrap(), "n"), [1; 23]);
     }
 }
+
+fn upsert_at(site: i32) -> WriteOp {
+    update(rawdoc! { "_id": 7 }, rawdoc! { "$set": { "site": site }, "$inc": { "count": 1 } }, true, false)
+}
+
+#[test]
+fn racing_upserts_by_id_insert_one_document() {
+    let mut cluster = Cluster::with_stock();
+    cluster.lose(|_, request| if matches!(request, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+    let start = |site| cluster.start(site as usize, async move |client| client.write(upsert_at(site)).await);
+    let upserts = [0, 1, 2].map(start);
+    cluster.pass(100);
+    cluster.heal();
+    let inserted = upserts.map(|upsert| cluster.finish(upsert).unwrap().upserted_id.is_some());
+    assert_eq!(inserted.into_iter().filter(|&it| it).count(), 1);
+    assert_eq!(cluster.counts(), [0, 0, 0, 3]);
+}
+
+#[test]
+fn an_upsert_by_id_makes_no_twin_of_a_document_that_its_search_did_not_find() {
+    for (theirs, ours) in [(0, 1), (1, 2), (2, 0)] {
+        let mut cluster = Cluster::with_stock();
+        let reader = async |client: Client| client.in_transaction(id(1)).find(find(rawdoc! { "_id": 7 })).await;
+        assert!(cluster.run(1, reader).unwrap().is_empty());
+        cluster.run(0, async move |client| client.write(upsert_at(theirs)).await).unwrap();
+        let mode = Mode::Transaction { number: 1, start: false, at: None };
+        let late = cluster.run(1, async move |client| client.in_mode(id(1).session, mode).write(upsert_at(ours)).await);
+        assert_eq!(late.unwrap_err().advice, Advice::RerunTransaction);
+
+        let unmatched = update(rawdoc! { "_id": 7, "count": 9 }, rawdoc! { "$set": { "site": ours } }, true, false);
+        let refused = cluster.run(1, async |client| client.write(unmatched).await).unwrap_err();
+        assert_eq!(refused.cause.code, waybill_document::Code::DuplicateKey);
+        assert_eq!(cluster.counts(), [0, 0, 0, 1]);
+    }
+}

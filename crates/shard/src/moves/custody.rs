@@ -103,6 +103,7 @@ impl CollectionState {
             }
             Change::Update { target, .. } | Change::Delete { target, .. } | Change::Lock { target, .. } => target,
             Change::Fail(_) => return false,
+            Change::Reserve(_) => return true,
         };
         let (Some(key), Ok(filter)) = (&self.shard_key, Filter::parse(trusted(&target.query.filter))) else {
             return true;
