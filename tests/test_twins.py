@@ -60,6 +60,12 @@ def test_every_read_finds_them_all(pallets):
         assert names(pallets.find({"_id": 2, "site": site})) == [(2, site)]
 
 
+def test_a_graph_lookup_finds_each_of_them_once(pallets):
+    walk = {"from": "pallets", "startWith": [0, 1], "connectFromField": "site", "connectToField": "serial", "as": "reached"}
+    [found] = pallets.aggregate([{"$limit": 1}, {"$graphLookup": walk}])
+    assert sorted(names(found["reached"])) == every(3)
+
+
 def test_each_is_written_by_itself(client, pallets):
     assert pallets.update_many({}, {"$inc": {"n": 1}}).modified_count == 15
     with client.start_session() as session, session.start_transaction():

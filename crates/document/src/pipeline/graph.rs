@@ -1,6 +1,7 @@
 //! `$graphLookup`: a breadth-first walk through another collection, with one search for each level.
 
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hasher};
 
 use bson::RawDocumentBuf;
 
@@ -103,7 +104,7 @@ impl GraphLookup {
                 let mut search = self.context.find(&self.from, filter.view())?;
                 while let Some(found) = search.pull(host).await? {
                     let (found, depth) = (Value::from(&found), ValueBuf::from(depth));
-                    if !visited.insert(key::of(found.get("_id"))) {
+                    if !visited.insert(identity(found)) {
                         continue;
                     }
                     path::each_value(found, Some(&self.connect_from), &mut |value| walk.reach(value));
@@ -117,6 +118,13 @@ impl GraphLookup {
         }
         Ok(results.finish())
     }
+}
+
+/// Documents with different shard keys may share an `_id`. A walk reads one snapshot, so their bytes tell them apart.
+fn identity(document: Value) -> (Vec<u8>, u64) {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(document.bytes);
+    (key::of(document.get("_id")), hasher.finish())
 }
 
 #[derive(Default)]
