@@ -63,7 +63,7 @@ def check(exercised: dict, record: Record) -> Iterator[Violation]:
 
 def count(history: History) -> dict:
     record, counts = history.record, Counter()
-    group_of = dict(record.placement)
+    placements = [(time, dict(it)) for time, it in [*record.earlier_placements, (record.load[1], record.placement)]]
     faults = [fault for fault in record.faults if fault.start < record.load[1]]
     for operation in history.operations:
         appends, answers = operation.appends(), {answer for _, _, answer in operation.answers}
@@ -73,7 +73,8 @@ def count(history: History) -> dict:
             counts["reads_of_written_lists"] += operation.kind != "audit" and any(dict(operation.reads()).values())
         if operation.outcome == OK and appends:
             counts["acknowledged_during_faults"] += any(fault.start < operation.end < fault.end for fault in faults)
-            counts["commits_across_groups"] += len({group_of.get(key) for key, _ in appends if key >= 0}) > 1
+            _, group_of = min(placements, key=lambda placement: abs(placement[0] - operation.end))
+            counts["commits_across_groups"] += len({group_of[key] for key, _ in appends if key in group_of}) > 1
             counts["writes_without_shard_key"] += operation.kind == "write" and operation.conditional
         if operation.outcome == UNKNOWN and operation.id and appends:
             counts["unknown_outcomes"] += 1
