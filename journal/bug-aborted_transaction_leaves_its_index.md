@@ -14,3 +14,6 @@ client's acknowledged insert, and refusing the insert would break ordinary appli
 **Test.** `test_an_aborted_transaction_leaves_no_rule_behind`, in `tests/test_snapshots.py`. It fails without the fix.
 
 **Cost.** A feature is missing: MongoDB allows both commands in a transaction, on a new collection.
+
+**An independent check** sent `create` for a view, `createIndexes`, `collMod`, `drop`, `dropIndexes`, `renameCollection`, `shardCollection` and `dropDatabase`
+in a transaction on real processes. Each was refused. The collection that stays is shown by `tests/bugs/aborted_transaction_leaves_its_collection.py`, and is open.

@@ -17,3 +17,7 @@ fixes switched off, from 4 to 152 of their first 200 seeds failed.
 
 **Cost.** Such a transaction now gets a write conflict where it might have gone on, as it would in MongoDB. If it had already shared
 a counter, it is aborted at its commit and its rerun shares none. Not measured.
+
+**An independent check** reran the script, and staged an index build, a range move, a split and an election between a reading's change and the snapshot's move
+(`no_change_to_a_collection_hides_that_a_reading_has_changed`). None hid the change. Cursors, joins and `updateMany` were only read. The holes that it did find
+are in [which filters name one document](bug-find_one_changes_inside_transaction.md).

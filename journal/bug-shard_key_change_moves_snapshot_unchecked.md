@@ -12,3 +12,5 @@ and before anything else is sent. No caller has to remember it.
 **Test.** `a_change_of_shard_key_checks_what_its_own_command_found`, in `crates/router/tests/router/advances.rs`. It fails without the fix.
 
 **Cost.** A sorted change of shard key whose insert meets a newer write now checks its query again, and may get a write conflict. Not measured.
+
+**An independent check** reran the script, and read every path through `send_round`. It found nothing, and staged nothing new.

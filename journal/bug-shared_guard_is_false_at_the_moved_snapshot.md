@@ -11,3 +11,5 @@ any other snapshot the group tests it again, whether it is asked by `Advance` or
 **Test.** `a_shared_increments_guard_must_hold_where_the_snapshot_moves_to`, in `crates/router/tests/router/advances.rs`. It fails without the fix.
 
 **Cost.** One more read of the document, when the snapshot moves to before the version that was shared. Not measured.
+
+**An independent check** reran the script, and read each way in which a snapshot moves past a share, leases and batches included. It found nothing, and staged nothing new.

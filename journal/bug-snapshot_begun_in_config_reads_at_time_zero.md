@@ -11,3 +11,6 @@ refused in a snapshot and in a transaction. Any other snapshot read starts with 
 **Test.** `test_a_snapshot_shows_nothing_as_it_is_now_and_takes_no_time_from_it`, in `tests/test_snapshots.py`. It fails without the fix.
 
 **Cost.** A feature is missing: MongoDB can read `config` in a snapshot session, though not in a transaction.
+
+**An independent check** began snapshots and transactions on real processes with 25 other commands, among them `count`, `distinct` and `aggregate` in `config`,
+`$indexStats`, `$documents`, `listCollections` and reads of missing collections. Each was refused, or was followed by a read that found its documents.

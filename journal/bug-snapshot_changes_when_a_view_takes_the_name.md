@@ -14,3 +14,7 @@ in `crates/router/tests/router/snapshots.rs`. Both fail without the fix.
 
 **Cost.** One more read of the catalog for a view in a transaction or a snapshot. Format: the entry of a dropped view has the option
 `wasView`. Speed was not measured.
+
+**An independent check** ran 647 random cases on real processes, through two routers. Between two reads of a name, by `find` or `$lookup`, in a snapshot and in a
+transaction, it made, changed and dropped views, nested ones too, and used inserts, renames, `$out`, sharding and `dropDatabase`. Every second read was the same, or
+was refused. No process was paused or killed.

@@ -12,3 +12,6 @@ is installed above that time, and the group now logs a ceiling over it, so that 
 each step. It fails without the fix.
 
 **Cost.** Two more reads of the catalog, for a session's first read if its collection is missing. Not measured.
+
+**An independent check** reran the script, and included missing collections in [its random cases](bug-snapshot_changes_when_a_view_takes_the_name.md). It found nothing.
+The ceiling that is logged at the first install was only read, and still has no test.

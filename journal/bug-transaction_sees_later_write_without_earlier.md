@@ -11,8 +11,7 @@ at full speed, for as long as it goes on hearing it (`router/src/runtime/clock.r
 size of the error, and whichever groups the transaction reads, in any order. A write takes longer than that to be acknowledged.
 
 **What remains.** This rests on that delay, so it is not a proof. A snapshot can still miss another driver's write if its router
-is cut off from the fast primary, has only just started, or hears from it more slowly than that write was replicated and answered.
-A clock that is ahead in another router [has since been dealt with](bug-transaction_misses_a_write_through_a_fast_router.md) in the same way.
+hears from the fast primary more slowly than that write was replicated and answered.
 
 Two ways to close that were worked through, and not built:
 
@@ -26,3 +25,6 @@ Two ways to close that were worked through, and not built:
 
 **Cost.** Protocol: `Leadership` has the wall clock. A primary's fast clock now pulls the cluster's time ahead even while it is idle, where
 before it took a read or a write. Speed was not measured.
+
+**An independent check** reran the script, which passed, and broke the fix in three ways on real processes. [A fast router](bug-transaction_misses_a_write_through_a_fast_router.md)
+and [a router that is cut off](bug-cut_off_router_sees_later_write_without_earlier.md) are mended. A jump behind a new cut is still open; the second page describes it.

@@ -13,3 +13,6 @@ as any other, and fails. Any other lock aborts its transaction.
 in `crates/router/tests/router/advances.rs`. Both fail without the fix.
 
 **Cost.** A drop, a rename or `$out` aborts a few more transactions. Not measured.
+
+**An independent check** reran the script, and read how such a lock meets a range move. It staged the sharding of the collection and the drop of a unique index, which the lock
+[did outlive](bug-find_one_changes_inside_transaction.md). Both are mended.

@@ -15,3 +15,5 @@ in `crates/router/tests/router/advances.rs`. Both fail without the fix.
 
 **Cost.** Protocol: `Seal::pins` has a hash of the name with each pin. Availability: a drop, a rename or the sharding of an empty
 collection waits while such a transaction is in doubt, which can be for an election. Speed was not measured.
+
+**An independent check** reran the script, and read how pins meet range moves, sharding and twins. It found nothing, and staged nothing new.

@@ -141,6 +141,7 @@ impl Scan {
                 let Some(candidates) = Box::pin(narrowing.look_up(operation, &route, time, entries)).await? else {
                     break;
                 };
+                catch_up(operation, &candidates.groups).await?;
                 let narrowed = Self::open_narrowed(operation, &route, &plan, &narrowing, candidates, time);
                 if let Some((scan, pages)) = Box::pin(narrowed).await? {
                     operation.worker.process().narrowed.increment();
@@ -212,6 +213,7 @@ impl Scan {
         plan: ScanPlan,
         targets: &[GroupId],
     ) -> Result<Self, Fault> {
+        catch_up(operation, targets).await?;
         let mut scan = Self::new(route, plan, targets)?;
         let time = first_time(operation);
         if targets.len() > 1 {
@@ -467,6 +469,16 @@ impl Scan {
         (self.sorted, self._pin) = (Some(Box::new(sorter)), None);
         Ok(())
     }
+}
+
+/// If that moves the snapshot, the scan must be planned again, since the ranges may be elsewhere by then.
+async fn catch_up(operation: &mut Operation, groups: &[GroupId]) -> Result<(), Fault> {
+    let unheard = operation.unheard_among(groups.iter().copied());
+    if unheard.is_empty() {
+        return Ok(());
+    }
+    Box::pin(operation.catch_up_with(&unheard)).await?;
+    Err(Fault::Moved)
 }
 
 fn first_time(operation: &Operation) -> ReadTime {

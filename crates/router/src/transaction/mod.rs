@@ -18,6 +18,7 @@ mod state;
 mod status;
 mod token;
 mod turnstile;
+mod unheard;
 
 pub(crate) use commit::Outcome;
 pub(crate) use habits::{Habits, ReadShape, Unwritten};

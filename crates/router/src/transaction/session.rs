@@ -188,6 +188,8 @@ impl Worker {
         transaction.may_share = self.now().instant >= session.shares_from;
         if at.is_some() {
             transaction.shown.fix_snapshot();
+        } else {
+            transaction.unheard = self.0.links.borrow().troubled().collect();
         }
         session.stage = Stage::Open(transaction);
         true

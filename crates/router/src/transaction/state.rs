@@ -29,6 +29,8 @@ pub(crate) struct Transaction {
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
     pub(crate) shown: Shown,
+    /// The snapshot must move before it reaches any of these; see `unheard`.
+    pub(super) unheard: Groups,
     /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
     pub(crate) witness: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
@@ -87,6 +89,7 @@ impl Transaction {
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
             participants: SmallVec::new(),
             shown: Shown::default(),
+            unheard: Groups::new(),
             witness: None,
             has_written: false,
             may_share: false,

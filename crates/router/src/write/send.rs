@@ -148,6 +148,10 @@ impl Operation {
     ) -> Result<SmallVec<[RunResult; 1]>, Cause> {
         let lent = (id.is_none() && self.transaction().is_none()).then(|| self.worker.lend_id());
         let id = id.or(lent.as_ref().map(|lent| lent.id));
+        let unheard = self.unheard_among(round.runs.iter().map(|(group, _)| *group));
+        if !unheard.is_empty() {
+            Box::pin(self.catch_up_with(&unheard)).await?;
+        }
         if let Scope::Transaction(transaction) = &mut self.scope {
             round.runs.iter().for_each(|(group, _)| transaction.enlist(&self.worker, route, *group));
         }

@@ -410,3 +410,30 @@ fn no_change_to_a_collection_hides_that_a_reading_has_changed() {
         assert!(statement(&mut cluster, 1, async |it| it.write(TARIFFS, newer, true).await).is_err());
     }
 }
+
+#[test]
+fn a_snapshot_catches_up_with_a_group_that_its_router_was_not_hearing_from() {
+    let site = |site: i32| find(rawdoc! { "_id": site, "site": site });
+    for (is_write, has_changed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::with_stock();
+        cluster.drop_link(0, GroupId(0));
+        cluster.set_clock_ahead(GroupId(0), std::time::Duration::from_secs(5));
+        write_alone(&mut cluster, STOCK, vec![add(0, 1)]);
+        read(&mut cluster, 1, STOCK, site(1));
+        if has_changed {
+            write_alone(&mut cluster, STOCK, vec![add(1, 1)]);
+        }
+        cluster.mend_link(0, GroupId(0));
+        let added = || rawdoc! { "site": 0, "count": 1 };
+        let matched = statement(&mut cluster, 1, async move |it| match is_write {
+            true => {
+                Ok(it.write(STOCK, vec![set(added(), rawdoc! { "seen": true })], true).await?.remove(0).result?.matched)
+            }
+            false => it.count(STOCK, query(added()), 0, None).await,
+        });
+        assert_eq!(
+            matched.map_err(|error| error.advice),
+            if has_changed { Err(Advice::RerunTransaction) } else { Ok(1) }
+        );
+    }
+}

@@ -147,6 +147,10 @@ impl Cluster {
         self.worker(router).handle_link_down(self.now, node(id));
     }
 
+    pub(crate) fn mend_link(&mut self, router: usize, id: GroupId) {
+        self.worker(router).handle_link_up(self.now, node(id));
+    }
+
     /// With small turns, so that a few dozen documents take several pages.
     pub(crate) fn elect(&mut self, id: GroupId) {
         self.elect_with_turns_of(id, 40);
