@@ -14,4 +14,4 @@ each step. It fails without the fix.
 **Cost.** Two more reads of the catalog, for a session's first read if its collection is missing. Not measured.
 
 **An independent check** reran the script, and included missing collections in [its random cases](bug-snapshot_changes_when_a_view_takes_the_name.md). It found nothing.
-The ceiling that is logged at the first install was only read, and still has no test.
+It added a test of the ceiling at the first install, `a_successor_writes_nothing_beneath_a_snapshot_that_found_no_such_collection`, which fails without that.

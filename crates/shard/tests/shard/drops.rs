@@ -102,3 +102,16 @@ fn clearing_up_deleted_documents_catches_up_though_the_clock_stands_still() {
     let all = Scan { table: Table::Documents, start: &[], end: &[0xff], reverse: false, one_document: false };
     assert!(!primary.store.scan(all).advance().unwrap());
 }
+
+#[test]
+fn a_successor_writes_nothing_beneath_a_snapshot_that_found_no_such_collection() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let floor = primary.now.wall.after(Duration::from_secs(60));
+    primary.collection.id.0 += 1;
+    let install = Install { collection: primary.collection.clone(), unless_empty: None, floor };
+    primary.call(Request::Install(install)).unwrap();
+    primary.fail_over();
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
+    let read = primary.read_request(query(rawdoc! {}), ReadTime::At(floor), None);
+    assert!(primary.read(read).0.is_empty());
+}
