@@ -125,6 +125,14 @@ def test_a_member_of_a_group_that_exists_is_refused_as_a_new_one(removed):
         assert done.returncode != 0 and "start this member without --new-group" in done.stdout + done.stderr
 
 
+def hold_commits(cluster, mode):
+    """While they are held, every group stays prepared."""
+    for port in cluster.ports:
+        with Connection(port) as router:
+            for point in ("holdAfterVotes", "holdBeforeSettle"):
+                assert router.command("admin", {"configureFailPoint": point, "mode": mode})["ok"]
+
+
 def fetch(member, path):
     with urllib.request.urlopen(member["http"] + path, timeout=30) as response:
         return response.read().decode()
@@ -144,7 +152,6 @@ def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_
         elsewhere, manifest, session = homes.index("g1"), "x" * 1000, new_session()
         pallets.insert_many({"_id": key, "n": 0, "manifest": manifest} for key in [kept, changed, deleted, prepared])
         pallets.insert_one({"_id": elsewhere})
-        others = [process["pid"] for process in own.processes() if process.get("group") == "g1"]
 
         def write_and_kill(holder):
             for _ in range(2):
@@ -160,16 +167,15 @@ def test_writes_given_up_by_vouching_can_be_read_as_documents(tmp_path, ballast_
             updates = [{"q": {"_id": key}, "u": {"$set": {"n": 7}}} for key in (prepared, elsewhere)]
             with Connection(own.ports[0]) as owner:
                 owner.command("db", {"update": "pallets", "updates": updates, "startTransaction": True, **fields})
-                for pid in others:
-                    os.kill(pid, signal.SIGSTOP)
+                hold_commits(own, "alwaysOn")
                 try:
                     owner.send(message({"commitTransaction": 1, **fields, "$db": "admin"}))
+                    eventually(lambda: client.admin.command("serverStatus")["parked"]["holdAfterVotes"], "g0 has voted")
                     eventually(lambda: json_util.loads(fetch(holder, "/status"))["prepared"], "g0 has prepared")
                     pallets.replace_one({"_id": added}, {"n": Int64(1)})
-                    os.kill(holder["pid"], signal.SIGKILL)
+                    kill(own, holder)
                 finally:
-                    for pid in others:
-                        os.kill(pid, signal.SIGCONT)
+                    hold_commits(own, "off")
 
         holder, old = put_an_old_disk_beside_a_laggard(own, pallets, tmp_path / "copy", "kept", write_and_kill)
         await_waiting_for(own, old, "vouch")
