@@ -18,3 +18,8 @@ disk does not yield its place to the other. A member that is left out in this wa
 
 **Cost.** After a vouching, terms have sixteen digits, and take eight bytes in a message; the vouching takes up to 16 more. A member that missed
 such a second vouching rejoins only while both others are up, and a copy of the vouched disk from between the two must be emptied by hand.
+
+**An independent check** vouched at random for disks that were all current, among reboots and cuts: `vouching_for_current_disks_loses_nothing_and_strands_nobody`. No write
+was lost, but one seed in 8,400 left all three members in dispute for good. A member had told its peers of a vouching that it then lost with the power, and the next was at
+odds with it. Nothing that names a vouching now leaves before that is synced; the test is `a_vouching_that_never_reached_the_disk_is_not_held_against_the_next`. Two vouchings
+with the clock set back, followed by a further lost disk, were not staged.

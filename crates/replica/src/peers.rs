@@ -11,6 +11,7 @@ use waybill_protocol::{Instant, LogIndex, MemberId, Rule, Term};
 use waybill_storage::{LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
+use crate::gate::Gate;
 use crate::message::{Body, Incarnation, PeerMessage, Report};
 
 pub(crate) struct Peer {
@@ -198,11 +199,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn send(&mut self, to: MemberId, body: Body) {
-        self.outbox.ready.push_back(self.envelope(to, body));
+        self.post(self.envelope(to, body));
     }
 
     pub(crate) fn send_to_run(&mut self, to: MemberId, run: Incarnation, body: Body) {
-        self.outbox.ready.push_back(PeerMessage { addressee: Some(run), ..self.envelope(to, body) });
+        self.post(PeerMessage { addressee: Some(run), ..self.envelope(to, body) });
+    }
+
+    /// No peer hears of a vouching that this disk could still forget, or the next would be at odds with it.
+    fn post(&mut self, message: PeerMessage) {
+        if message.admission.vouching.is_some() && matches!(self.gate, Gate::Opening { .. }) {
+            return self.hold(message);
+        }
+        self.outbox.ready.push_back(message);
     }
 
     pub(crate) fn send_to_all(&mut self, body: &Body) {

@@ -1,8 +1,11 @@
 //! What becomes of acknowledged writes after an operator has vouched for a disk that lacks them.
 
+use rand::Rng;
+use waybill_protocol::Instant;
 use waybill_storage::ReplicaStore;
 
-use crate::harness::Group;
+use crate::chaos::{busy_group, for_each_seed, repair};
+use crate::harness::{ALL, Group};
 
 /// The member that is returned is down, and holds the only copy of some of the writes that are returned with it.
 fn vouched_for_an_old_disk(seed: u64, retention_bytes: u64, is_in_store: bool) -> (Group, usize, Vec<u64>) {
@@ -87,4 +90,58 @@ fn an_ordinary_rollback_sets_nothing_aside_even_after_vouching() {
     group.settle();
     let after = group.status(primary).counters;
     assert_eq!((after.rollbacks, after.histories_set_aside), (before.rollbacks + 1, before.histories_set_aside));
+}
+
+/// No disk is ever old, so an operator who vouches for whichever member waits gives up nothing, and is needed no further.
+fn run(seed: u64) {
+    let mut group = busy_group(seed);
+    for _ in 0..60 {
+        let [member, other] = [(); 2].map(|()| group.random.random_range(0..3));
+        let is_running = group.members[member].replica.is_some();
+        match group.random.random_range(0..16) {
+            0 => group.crash(member),
+            1 | 2 => group.lose_power(member),
+            3 => ALL.into_iter().for_each(|member| group.lose_power(member)),
+            4 => group.cut[member][other] = true,
+            5 => group.isolate(member),
+            6 => group.members[member].sync_ms = group.random.random_range(0..300),
+            7..14 if is_running => _ = group.vouch(member),
+            7..14 => group.start(member),
+            _ => repair(&mut group),
+        }
+        let ms = [3, 30, 300, 3000][group.random.random_range(0..4)];
+        let ms = group.random.random_range(0..ms);
+        group.run(ms);
+    }
+    repair(&mut group);
+    group.noise = 0.0;
+    group.write(20);
+    group.write_every_ms = None;
+    group.settle();
+}
+
+#[test]
+fn vouching_for_current_disks_loses_nothing_and_strands_nobody() {
+    for_each_seed(run);
+}
+
+#[test]
+fn a_vouching_that_never_reached_the_disk_is_not_held_against_the_next() {
+    let mut group = Group::new(1, |_| {});
+    group.write(10);
+    group.run(5000);
+    ALL.into_iter().for_each(|member| group.lose_power(member));
+    group.start(0);
+    group.start(1);
+    group.run(1000);
+    group.members[0].disk.0.borrow_mut().full = true;
+    assert!(group.vouch(0));
+    group.run(1000);
+    group.lose_power(0);
+    group.members[0].disk.0.borrow_mut().full = false;
+    group.start(0);
+    assert!(group.vouch_with_clock_at(0, Instant::default()));
+    repair(&mut group);
+    group.write(10);
+    group.settle();
 }
