@@ -14,3 +14,5 @@ router is told of it. Its members get `--new-group` until then, and never afterw
 `test_emptied_members_of_a_group_whose_adding_was_interrupted_count_as_lost`.
 
 **The cost.** One more field in `cluster.toml`.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

@@ -11,3 +11,5 @@ address answers as the member of its place, and all as one founding (`identify` 
 **Test.** `test_add_shard_needs_every_member_in_its_place`, in `tests/test_identity.py`.
 
 **Cost.** A group cannot be added while one of its members is down. MongoDB's form with one seed is refused, with an error that says what to give.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

@@ -12,3 +12,5 @@ router also keeps to the first catalog that it met.
 **Tests.** `test_a_new_catalog_refuses_the_old_ones_group` in `tests/test_identity.py`, and `a_running_router_does_not_take_a_new_catalog_for_its_own`.
 
 **Cost.** A new request and a new row. Routers must be restarted after the catalog is formed again.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

@@ -12,3 +12,5 @@ its own stops with an error that says so, and replaces nothing. If the log is lo
 **Test.** `a_store_of_another_group_or_founding_is_refused`, in `replica/tests/group/identity.rs`.
 
 **Cost.** One more row in the store's format, and one read at each start.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

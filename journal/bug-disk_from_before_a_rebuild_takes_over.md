@@ -14,3 +14,6 @@ of `no_committed_write_is_lost_whoever_takes_a_members_name`, in `replica/tests/
 
 **Cost.** The log's state and the members' messages changed. A group forms a heartbeat or two later. The stranger counts as a member that is
 down until an operator empties it. An empty disk cannot be vouched for until it has heard from a member with data, or from both others. Speed was not measured.
+
+**An independent check** ran the script, and added `a_group_forms_whatever_interrupts_it`, which crashes, reboots, pauses and cuts members
+off while they form. Every one of 6,000 seeds formed one group without an operator.

@@ -11,3 +11,5 @@ have been answered. After that it stops what it started, keeps everything and sa
 **Test.** `test_a_first_start_that_fails_keeps_what_was_acknowledged`.
 
 **The cost.** A first start waits for its routers after its nodes, and not beside them. That was not measured.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

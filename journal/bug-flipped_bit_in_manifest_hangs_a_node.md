@@ -11,3 +11,5 @@ recycled type is damage, so the member resyncs, or asks another donor. Nothing e
 **Test.** `a_manifest_that_rocksdb_would_read_for_ever_is_damage_and_a_torn_one_is_not`.
 
 **The cost.** The MANIFEST is read once more at each start. That was not measured.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

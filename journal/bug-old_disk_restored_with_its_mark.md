@@ -19,6 +19,10 @@ mark would stop a group whenever one process was killed while another member was
 **The cost.** The mark's format is 3. An `fstat` after each sync takes the place of a `pwrite`, and a start without a mark takes 20 ms
 more. Changing the file's owner, mode or name costs what a reboot does, and truncating it kills a running node. Speed was not measured.
 
+**An independent check** moved a mark aside with its whole directory, and brought it back with an old disk. The seal survives that. But the member can only have run
+in between by passing the gate, so both peers knew of a later [admission](bug-old_machine_returns_after_its_name_was_taken.md), and turned the old disk away. The test is
+`test_nor_is_an_old_disk_heeded_if_its_mark_comes_back_with_its_whole_directory`. It read the argument below and found it sound.
+
 ## A machine restored with its memory: no fix exists
 
 Take members A, B and C, with C behind, and a snapshot of B's whole machine at some moment.

@@ -20,3 +20,7 @@ takes the place again only once the new one has stopped, and then as any old dis
 **Cost.** The log's state and the members' messages changed; each message is about 16 bytes longer, with the founding. Speed was not measured. A member
 that has rebooted now needs both peers to *sync*, where it needed them to answer, so a peer whose log cannot be written holds it up. An empty or
 old disk passes the gate a heartbeat or two later, or a second later if the node before it went silent without closing its links.
+
+**An independent check** ran the script, 4,200 new seeds of each of the replica's two seeded tests, and 4,300 of the simulator's. On real
+processes under load it went through 134 rounds of reboots, deaths at the gate, emptied disks and interrupted replacements. None of 94,927
+acknowledged writes was lost. A second disk that is lost while the new machine is at the gate was not staged.

@@ -11,3 +11,5 @@ the latest that it has heard from a backup (`protocol/src/witnesses.rs`). Two me
 **Tests.** `test_one_fast_machine_expires_nothing_early`, and `no_one_wrong_clock_stamps_early_or_expires_early_even_with_a_member_down`.
 
 **The cost.** Eight bytes in each message between members; speed was not measured. A slow clock on the catalog's primary still delays expiry.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

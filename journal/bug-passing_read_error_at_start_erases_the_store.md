@@ -18,3 +18,6 @@ synced and has opened, or when the member's own log is whole from its first entr
 
 **The cost.** A member whose store does not open needs room for a second copy, and starts 0.55 s later. A resync opens its copy
 twice. Neither was measured.
+
+**An independent check** ran the script, and kept a file of all three members' stores away for five seconds. All three waited and said why.
+They did not notice that the file had come back, but after a restart every document was there.

@@ -11,3 +11,5 @@ router asks for it before any other command, and is refused if it is not the dir
 **Test.** `test_the_launcher_leaves_another_cluster_on_its_port_alone`, in `tests/test_identity.py`.
 
 **Cost.** One more field in `serverStatus`, and one more command on each of the launcher's connections.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

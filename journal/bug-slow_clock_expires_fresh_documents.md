@@ -14,3 +14,5 @@ waits a second longer. Where all clocks are right, every date is as it was.
 **The cost.** Documents expire a second later. A primary adds a small message to each answer to a ping; speed was not measured. A primary that has heard from only one
 backup since it started cannot tell which of them is wrong, and stamps by the faster clock. A slow machine's stamps are as old as its messages, so
 if those take more than a second, a document can expire early by the difference.
+
+**An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

@@ -1,9 +1,11 @@
 """Old and failing disks under real processes."""
 
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import urllib.request
 from pathlib import Path
 
@@ -94,6 +96,47 @@ def test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write(own, p
     assert "an answer from member" in own.process(old["name"])["waiting_for"]
     start(own, holder)
     assert ids(pallets.find()) == [0, 1]
+
+
+def test_nor_is_an_old_disk_heeded_if_its_mark_comes_back_with_its_whole_directory(own, pallets, tmp_path):
+    holder, old, laggard = roles(own)
+    words = Path(f"/proc/{old['pid']}/cmdline").read_text().split("\0")[:-1]
+    command, log = [word for word in words if word != "--new-group"], tmp_path / "log"
+
+    @contextlib.contextmanager
+    def running():
+        with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output) as node:
+            try:
+                yield
+            finally:
+                node.kill()
+
+    def has_caught_up():
+        with contextlib.suppress(OSError):
+            return json_util.loads(fetch(old, "/status"))["state"] != "recovering"
+
+    kill(own, old)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        marks, aside = Path(memory, "marks"), Path(memory, "aside")
+        command[command.index("--mark-dir") + 1] = marks
+        with running():
+            eventually(has_caught_up, "it has a mark there")
+        shutil.copytree(old["data_dir"], tmp_path / "copy")
+        marks.rename(aside)
+        with running():
+            eventually(has_caught_up, "it has another")
+            kill(own, laggard)
+            pallets.insert_one({"_id": 1})
+            kill(own, holder)
+        for now, then in [(old["data_dir"], tmp_path / "copy"), (marks, aside)]:
+            shutil.rmtree(now)
+            shutil.move(then, now)
+        own.run("start", laggard["name"])
+        with running():
+            eventually(lambda: "another disk has claimed" in log.read_text(), "the laggard has turned it away")
+            start(own, holder)
+            assert ids(pallets.find()) == [0, 1]
+    start(own, old)
 
 
 def test_vouching_for_an_old_disk_gives_up_the_write_as_it_warns(own, pallets, tmp_path):
