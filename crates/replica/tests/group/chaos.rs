@@ -86,11 +86,7 @@ fn run(seed: u64) {
         let ms = group.random.random_range(0..ms);
         group.run(ms);
     }
-    repair(&mut group);
-    group.noise = 0.0;
-    group.write(20);
-    group.write_every_ms = None;
-    group.settle();
+    recover(&mut group);
     assert!(group.confirmed_reads > 0 || group.history.is_empty());
 }
 
@@ -120,6 +116,15 @@ fn lose_disk(group: &mut Group, member: usize, copy: &Image) {
         group.run(500);
         group.crash(member);
     }
+}
+
+/// With every fault ended, the group serves and all three catch up.
+pub(crate) fn recover(group: &mut Group) {
+    repair(group);
+    group.noise = 0.0;
+    group.write(20);
+    group.write_every_ms = None;
+    group.settle();
 }
 
 pub(crate) fn repair(group: &mut Group) {

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use crate::chaos::{for_each_seed, repair};
+use crate::chaos::{for_each_seed, recover, repair};
 use crate::gate::waits_for;
 use crate::harness::{ALL, Group};
 
@@ -53,11 +53,7 @@ fn run(seed: u64) {
         // As the launcher does, once it has seen a primary.
         group.config.bootstrap &= group.primary().is_none() || seed.is_multiple_of(2);
     }
-    repair(&mut group);
-    group.noise = 0.0;
-    group.write(20);
-    group.write_every_ms = None;
-    group.settle();
+    recover(&mut group);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use rand::Rng;
 use waybill_protocol::Instant;
 use waybill_storage::ReplicaStore;
 
-use crate::chaos::{busy_group, for_each_seed, repair};
+use crate::chaos::{busy_group, for_each_seed, recover, repair};
 use crate::harness::{ALL, Group};
 
 /// The member that is returned is down, and holds the only copy of some of the writes that are returned with it.
@@ -113,11 +113,7 @@ fn run(seed: u64) {
         let ms = group.random.random_range(0..ms);
         group.run(ms);
     }
-    repair(&mut group);
-    group.noise = 0.0;
-    group.write(20);
-    group.write_every_ms = None;
-    group.settle();
+    recover(&mut group);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use waybill_protocol::{GroupId, Instant, MemberId, Rule};
 use waybill_replica::{Replica, ReplicaConfig, State};
 use waybill_storage::ReplicaStore;
 
-use crate::chaos::{busy_group, for_each_seed, repair};
+use crate::chaos::{busy_group, for_each_seed, recover, repair};
 use crate::disk::{Disk, Image};
 use crate::gate::waits_for;
 use crate::harness::{ALL, Group};
@@ -287,11 +287,7 @@ fn run(seed: u64) {
         start_new_machine(&mut group, seat, Image::default());
     }
     group.twin = None;
-    repair(&mut group);
-    group.noise = 0.0;
-    group.write(20);
-    group.write_every_ms = None;
-    group.settle();
+    recover(&mut group);
 }
 
 #[test]
