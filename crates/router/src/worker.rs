@@ -61,6 +61,7 @@ pub(crate) enum Chore {
     LoadGroups,
     LoadSeating,
     MoveSeats,
+    RestateSeats(GroupId),
     ForgetDropped,
     RefreshAccounts,
     RecordRoster(GroupId),

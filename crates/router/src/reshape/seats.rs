@@ -11,7 +11,7 @@ use bson::rawdoc;
 use futures::future::join_all;
 use waybill_catalog::{GroupEntry, Seating, SystemCollection};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{GroupId, Instant, Request, Seat, Transfer, Transferred};
+use waybill_protocol::{GroupId, Instant, Seat, Transfer, Transferred};
 
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
@@ -49,7 +49,9 @@ impl KnownSeating {
 impl Worker {
     /// Gives a new group its share. Any that a silent group must give up follow once it is back.
     pub(crate) async fn seat_group(&self, group: GroupId) -> Result<(), Cause> {
-        self.reseat(|seating| seating.with_member(group), Seating::is_spread).await.map(drop)
+        self.reseat(|seating| seating.with_member(group), Seating::is_spread).await?;
+        // One that has been formed again is listed with seats that it has never heard of.
+        self.restate_seats(group, &self.process().seating.get()).await
     }
 
     /// Afterwards it holds no seat, and will never be given one.
@@ -63,7 +65,7 @@ impl Worker {
         Err(Cause::new(Code::HostUnreachable, message))
     }
 
-    /// For a claim that did not find a seat where it was meant to be.
+    /// For a claim that did not find a seat where it was meant to be, or found one where it was not.
     pub(crate) fn note_missed_seat(&self) {
         self.process().seating.has_missed_a_seat.store(true, Relaxed);
         self.start_chore(Chore::LoadSeating, async |worker| worker.load_seating().await.map(drop));
@@ -74,7 +76,12 @@ impl Worker {
         self.start_chore(Chore::LoadSeating, async |worker| {
             let (seating, known) = (worker.load_seating().await?, &worker.process().seating);
             if known.has_missed_a_seat.swap(false, Relaxed) {
-                worker.reopen_seats(&seating);
+                for group in seating.groups() {
+                    let seating = seating.clone();
+                    worker.start_chore(Chore::RestateSeats(group), async move |it| {
+                        it.restate_seats(group, &seating).await
+                    });
+                }
             }
             let is_abandoned = worker.now().instant >= lock(&known.latest).1 + ABANDONED_AFTER;
             if is_abandoned && (!seating.in_transit().is_empty() || worker.begin_seat_move(&seating).is_some()) {
@@ -144,14 +151,13 @@ impl Worker {
         join_all(seating.in_transit().into_iter().map(carry)).await.into_iter().collect()
     }
 
-    /// This changes nothing, except in a group whose operator has vouched for a disk from before its seats came.
-    fn reopen_seats(&self, seating: &Seating) {
-        for (group, open) in seating.at_rest() {
-            if self.0.links.borrow().serving_term(group).is_some() {
-                let reopen = Transfer::TakeSeats { version: seating.version, rows: Vec::new(), open };
-                self.call(group, Request::Transfer(Box::new(reopen)), None).detach();
-            }
-        }
+    /// Tells a group which seats it has, and which it has not. That is news only if it has been formed again, or its
+    /// operator has vouched for a disk from before a move. It does no harm late, since any later move has a higher version.
+    async fn restate_seats(&self, group: GroupId, seating: &Seating) -> Result<(), Cause> {
+        let (version, open) = (seating.version, seating.at_rest().remove(&group).unwrap_or_default());
+        let seats = Seat::all().filter(|&seat| seating.places_of(seat).all(|place| place != group)).collect();
+        self.transfer(group, Transfer::TakeSeats { version, rows: Vec::new(), open }).await?;
+        self.transfer(group, Transfer::YieldSeats { version, seats, resume: None }).await.map(drop)
     }
 
     async fn load_seating(&self) -> Result<Arc<Seating>, Cause> {

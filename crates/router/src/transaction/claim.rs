@@ -143,7 +143,11 @@ impl<'w> Canvass<'w> {
             let Ok(Reply::Rulings(rulings)) = answer.result else { continue };
             for ((seat, known), ruling) in self.bucket.into_iter().zip(&mut self.rulings).zip(rulings) {
                 *known = known.or(ruling);
-                if ruling.is_none() && seating.places_of(seat).eq([group]) {
+                let is_misplaced = match ruling {
+                    None => seating.places_of(seat).eq([group]),
+                    Some(_) => seating.places_of(seat).all(|place| place != group),
+                };
+                if is_misplaced {
                     self.worker.note_missed_seat();
                 }
             }

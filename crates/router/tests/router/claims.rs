@@ -216,3 +216,94 @@ fn a_group_that_has_forgotten_its_seats_is_given_them_again() {
     cluster.forget_everything(G0);
     commit_in_each_session(&mut cluster, 1);
 }
+
+#[test]
+fn a_group_that_was_formed_again_has_its_seats_before_they_are_needed() {
+    let mut cluster = Cluster::new(2);
+    cluster.form_again(G0);
+    cluster.run(0, async |client| client.begin().await?.add_group_again("g0", vec!["g0".into()]).await).unwrap();
+    cluster.pass(3000);
+    cluster.lose_primary(GroupId::CATALOG);
+    commit_in_each_session(&mut cluster, 1);
+}
+
+#[test]
+fn a_group_that_has_forgotten_giving_seats_away_stops_ruling_for_them() {
+    let mut cluster = Cluster::new(1);
+    let disk = cluster.store_of(G0);
+    cluster.add_group(1);
+    cluster.pass(1500);
+    cluster.vouch_for(G0, disk);
+    commit_in_each_session(&mut cluster, 1);
+    cluster.pass(1500);
+
+    let id = id(SESSIONS);
+    let lose_claims_unless = |is_g0| {
+        move |group, request: &Request| match request {
+            Request::Claim(_) if (group == G0) != is_g0 => Lose::Request,
+            _ => Lose::Nothing,
+        }
+    };
+    cluster.lose(lose_claims_unless(false));
+    statement(&mut cluster, 0, id, true).unwrap();
+    cluster.commit(0, id, None).unwrap();
+    cluster.lose(lose_claims_unless(true));
+    assert_eq!(failure(statement(&mut cluster, 1, id, true)).1, Advice::HangUp);
+}
+
+#[test]
+fn claims_pass_a_handover_and_seats_move_between_full_disks() {
+    let mut cluster = Cluster::new(1);
+    commit_in_each_session(&mut cluster, 1);
+    cluster.set_disk_full(G0, true);
+    cluster.add_group(1);
+    cluster.set_disk_full(G1, true);
+    cluster.add_group(2);
+    assert_all_are_spent(&mut cluster, 1);
+    [G0, G1, G2].into_iter().for_each(|group| cluster.begin_handover(group));
+    commit_in_each_session(&mut cluster, 2);
+}
+
+#[test]
+fn a_router_that_slept_through_every_move_refuses_what_was_spent() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_millis(200)));
+    commit_in_each_session(&mut cluster, 1);
+    cluster.paused = Some(1);
+    (1..4).for_each(|group| cluster.add_group(group));
+    remove_group(&mut cluster, 0);
+    cluster.paused = None;
+    assert_all_are_spent(&mut cluster, 1);
+}
+
+#[test]
+fn groups_that_are_added_and_removed_at_once_lose_no_claim() {
+    let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(200)));
+    commit_in_each_session(&mut cluster, 1);
+    for name in ["g0", "g1"] {
+        cluster.run(0, async move |client| client.begin().await?.remove_group(name).await).unwrap();
+    }
+    cluster.requests.clear();
+    cluster.pass_until(|cluster| {
+        let is_step = |it: &Request| matches!(it, Request::Transfer(it) if matches!(**it, Transfer::YieldSeats { .. }));
+        cluster.requests.iter().any(|(_, request)| is_step(request))
+    });
+    let added = [1, 2].map(|router| {
+        let name = format!("g{}", router + 2);
+        cluster.start_group(GroupId(router as u32 + 2));
+        cluster.start(router, async move |client| client.begin().await?.add_group(&name, vec![name.clone()]).await)
+    });
+    assert_all_are_spent(&mut cluster, 1);
+    commit_in_each_session(&mut cluster, 2);
+    added.into_iter().for_each(|it| cluster.finish(it).unwrap());
+    (0..2).for_each(|group| remove_group(&mut cluster, group));
+    cluster.lose_primary(G2);
+    assert_all_are_spent(&mut cluster, 2);
+}
+
+#[test]
+fn one_group_needs_no_catalog_for_its_claims() {
+    let mut cluster = Cluster::new(1);
+    cluster.lose_primary(GroupId::CATALOG);
+    commit_in_each_session(&mut cluster, 1);
+    assert_all_are_spent(&mut cluster, 1);
+}
