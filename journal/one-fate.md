@@ -77,6 +77,7 @@ A group that is short of disk or memory declines a claim, unless the router has 
 - Seats are not backed up, so a restored cluster does not refuse a run by them.
 - Vouching for an old disk, or adding a wiped group again, gives up claims along with other writes. If it gives up a seat, routers
   open that again as it is, and they close one that it has forgotten giving away. Each takes about a second from the first claim that shows it.
+  A catalog that has forgotten moves is given its document back by any router that has read the later one.
 
 ## How it is checked
 

@@ -161,9 +161,14 @@ impl Worker {
     }
 
     async fn load_seating(&self) -> Result<Arc<Seating>, Cause> {
+        let known = self.process().seating.get();
         let found = self.read_catalog(SystemCollection::Seating, rawdoc! { "_id": Seating::ID }).await?;
         let seating = found.first().map(|document| Seating::from_document(trusted(document))).transpose()?;
         let seating = seating.unwrap_or_default();
+        if seating.revision < known.revision {
+            // The catalog has gone on from an old disk, but the seats have moved all the same.
+            self.replace_seating(seating.revision, &known).await?;
+        }
         self.find_groups(&seating.data_groups()).await?;
         Ok(self.process().seating.learn(seating, self.now().instant))
     }
@@ -171,14 +176,16 @@ impl Worker {
     /// Returns the seating that stands, which is another router's if that came first.
     async fn store_seating(&self, mut next: Seating) -> Result<Arc<Seating>, Cause> {
         next.revision += 1;
-        let (collection, document) = (SystemCollection::Seating, next.to_document());
-        let is_stored = match next.revision - 1 {
-            0 => self.insert_in_catalog(collection, document).await?,
-            last => {
-                let filter = rawdoc! { "_id": Seating::ID, "revision": last as i64 };
-                self.replace_in_catalog(collection, filter, document).await?
-            }
-        };
+        let is_stored = self.replace_seating(next.revision - 1, &next).await?;
         if is_stored { Ok(self.process().seating.learn(next, self.now().instant)) } else { self.load_seating().await }
+    }
+
+    /// False unless the catalog had that revision.
+    async fn replace_seating(&self, revision: u64, next: &Seating) -> Result<bool, Cause> {
+        let (collection, document) = (SystemCollection::Seating, next.to_document());
+        if revision == 0 {
+            return self.insert_in_catalog(collection, document).await;
+        }
+        self.replace_in_catalog(collection, rawdoc! { "_id": Seating::ID, "revision": revision as i64 }, document).await
     }
 }

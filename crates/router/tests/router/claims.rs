@@ -307,3 +307,16 @@ fn one_group_needs_no_catalog_for_its_claims() {
     commit_in_each_session(&mut cluster, 1);
     assert_all_are_spent(&mut cluster, 1);
 }
+
+#[test]
+fn a_catalog_that_has_forgotten_moves_of_seats_is_reminded() {
+    let mut cluster = Cluster::new(1);
+    commit_in_each_session(&mut cluster, 1);
+    let disk = cluster.store_of(GroupId::CATALOG);
+    cluster.add_group(1);
+    cluster.vouch_for(GroupId::CATALOG, disk);
+    cluster.run(0, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await).unwrap();
+    cluster.add_group(2);
+    cluster.lose_primary(G0);
+    assert_all_are_spent(&mut cluster, 1);
+}
