@@ -12,7 +12,11 @@ user and brought no token, it asks every group who has written under that ID, wi
 which fences nothing). If that is somebody else, `hostManager` gets their status and anyone else a refusal. If it is nobody,
 `hostManager` is refused too, unless it is the only user.
 
-**What is left.** An ordinary user who asks about another's session before that has ever written is told `aborted`. No group
+**Before it has written.** At first, an ordinary user who asked about another's first transaction was still told `aborted` if that
+had only read. Groups now count the sessions in their [seats' rows](one-fate.md) too, and namesakes share a bucket, so that takes five
+more short scans (`test_another_users_first_transaction_is_not_called_aborted_before_it_writes`). This part has had no second check.
+
+**What is left.** An ordinary user who asks about another's session before the cluster has heard of it at all is told `aborted`. Nothing
 can tell that from the user's own transaction whose first statement was lost, and that question must have its answer.
 
 **Tests.** `test_another_users_commit_is_never_called_aborted` and `test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off`.

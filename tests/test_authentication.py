@@ -292,6 +292,17 @@ def test_another_users_commit_is_never_called_aborted(client, db, user):
     assert status(client, committed) == "committed"
 
 
+def test_another_users_first_transaction_is_not_called_aborted_before_it_writes(db, user):
+    alice, bob = user("readWrite"), user("readWrite")
+    with alice.start_session() as session, session.start_transaction():
+        alice[db.name].invoices.find_one(session=session)
+        identity = transaction_id(session)
+        with fails(UNAUTHORIZED, mentioning="another user's"):
+            status(bob, identity)
+        alice[db.name].invoices.insert_one({}, session=session)
+    assert status(alice, identity) == "committed"
+
+
 def test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off(db):
     def restart(auth):
         cluster.run("down")

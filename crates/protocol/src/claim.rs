@@ -71,8 +71,9 @@ impl Seat {
         (0..1 << BUCKET_BITS).map(Self::bucket)
     }
 
+    /// Namesakes share one, so that they can be found.
     pub fn bucket_of(session: SessionId) -> Bucket {
-        let id = u128::from_be_bytes(session.0);
+        let id = u128::from_be_bytes(session.namesakes()[0].0);
         Self::bucket(
             (((id >> 64) as u64 ^ id as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - BUCKET_BITS)) as usize,
         )

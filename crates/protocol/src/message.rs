@@ -64,7 +64,8 @@ pub enum Request {
     /// Asks for the group's vote, and logs a refusal if it has none. With an attempt, a vote for any other attempt is
     /// reported as a refusal. Answered with `Vote`.
     Poll { id: TransactionId, attempt: Option<Attempt> },
-    /// Which sessions of this one's stem have committed anything here, or have a transaction under way. Changes nothing.
+    /// Which sessions of this one's stem have committed anything here, have a transaction under way, or have claimed an ID.
+    /// Changes nothing.
     /// Answered with `Namesakes`.
     Namesakes(SessionId),
     /// Answered with `Done`, once the outcome is majority-committed. Locks are released at once.

@@ -24,6 +24,7 @@ use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
 use crate::sealed::{Ending, PreparedWrite, Sealed, Staged, collections_of};
+use crate::seats::claiming_namesakes;
 use crate::sessions::{Fate, committed_namesakes};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
@@ -142,6 +143,7 @@ impl Shard {
 
     pub(crate) fn namesakes(&mut self, store: &dyn Store, of: SessionId) -> Result<Vec<u64>> {
         let mut found = committed_namesakes(self.overlay.view(store), of)?;
+        found.extend(claiming_namesakes(self.overlay.view(store), of)?);
         let open = self.open.iter().map(|(_, open)| open.id.session);
         let under_way = open.chain(self.sealed.iter().map(|sealed| sealed.ballot.id.session));
         found.extend(under_way.filter(|session| session.is_namesake_of(of)));

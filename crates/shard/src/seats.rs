@@ -94,6 +94,25 @@ impl Seats {
     }
 }
 
+/// Those that have begun a transaction, though it may have written nothing. Seats that have moved away count too.
+pub(crate) fn claiming_namesakes(view: View<'_>, of: SessionId) -> Result<Vec<SessionId>, StoreError> {
+    let mut found = Vec::new();
+    for seat in Seat::bucket_of(of) {
+        let [start, mut end] = of.namesakes().map(|session| keys::claim(seat, session));
+        end.push(0);
+        let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
+        let mut scan = view.scan(scan);
+        while scan.advance()? {
+            found.push(claimant(scan.key())?);
+        }
+    }
+    Ok(found)
+}
+
+fn claimant(key: &[u8]) -> Result<SessionId, StoreError> {
+    key.last_chunk().copied().map(SessionId).ok_or_else(|| damaged("a claim's key"))
+}
+
 /// Goes through `seats` in the order given.
 pub(crate) fn list_claims(
     view: View<'_>,
@@ -108,7 +127,7 @@ pub(crate) fn list_claims(
         let scan = Scan { table: Table::Records, start: &start, end: &end, reverse: false, one_document: false };
         let mut scan = view.scan(scan);
         while scan.advance()? {
-            let session = SessionId(*scan.key().last_chunk().ok_or_else(|| damaged("a claim's key"))?);
+            let session = claimant(scan.key())?;
             if rows.len() == rows_max {
                 return Ok(Transferred::Claims { rows, resume: Some((seat, session)) });
             }

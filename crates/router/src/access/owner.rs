@@ -72,7 +72,7 @@ impl Worker {
         };
         let is_own = match used[..] {
             [only] if only != own && asker.may_ask_of_others => return self.transaction_status(id(only), None).await,
-            // It may be another user's first transaction, which has yet to write. An operator is likely to mean that.
+            // It may be another user's first transaction, which has yet to reach a router. An operator is likely to mean that.
             [] if asker.may_ask_of_others && asker.owner.is_some() => self.read_users(rawdoc! {}).await?.len() <= 1,
             [] => true,
             _ => used == [own],
@@ -85,7 +85,8 @@ impl Worker {
         Err(Cause::new(Code::Unauthorized, message).into())
     }
 
-    /// The sessions that clients have written in under this ID, as any user or as none.
+    /// The sessions that clients have written or begun a transaction in under this ID, as any user or as none.
+    /// The catalog's group need not be asked: of three seats that have answered a claim, two are in data groups.
     async fn used_as(&self, given: SessionId) -> Result<Vec<SessionId>, Cause> {
         let stem = SessionId(self.load_key().await?.stems.sign(&given.0));
         let groups = self.process().directory.groups();
