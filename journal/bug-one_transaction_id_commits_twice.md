@@ -13,3 +13,7 @@ refused before its first statement.
 `router/tests/router/claims.rs`; and the simulator's `STRAY_SEEDS`.
 
 **Cost.** That of [the seats](one-fate.md#what-it-costs).
+
+**An independent check** started some 600 IDs of [its run](bug-parallel_statements_through_two_routers_half_commit.md) again through both routers, after
+the seats had moved, and none ran. An ID could be won twice [after vouching for an old disk](bug-seats-after-lost-disks.md), which is mended. Two ways
+to use one twice are still open, and neither is taken by a stock driver: `restored_transaction_commits_again` and `retryable_write_takes_a_transactions_number`.

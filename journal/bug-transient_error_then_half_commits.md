@@ -15,3 +15,6 @@ in `tests/test_one_fate.py`; `a_router_that_hears_too_few_seats_promises_nothing
 
 **Cost.** Such an error takes one replication round. When too few seats answer, a first statement ends with a closed connection
 where it used to get `HostUnreachable`, and may outlast its `maxTimeMS` by a second.
+
+**An independent check** found no ID that both had the label and committed, in [its run with split transactions](bug-parallel_statements_through_two_routers_half_commit.md).
+It read the paths by which a statement can fail before it has claimed, and found none that skips the seats. It did not stage a closed connection with a real driver.
