@@ -13,3 +13,7 @@ and the group that applied the statement goes on answering for the status.
 **Test.** `a_write_whose_status_was_asked_for_is_still_answered_after_its_range_has_moved` in `router/receipts.rs`.
 
 **Cost.** None expected; not measured.
+
+**An independent check** found, with the simulator's seed 154, that this made `transactionStatus` call an acknowledged write `aborted`. Another group's refusal was passed on
+while the write was prepared, and its own group then kept that as its vote. A group now keeps a refusal only if a receipt had lifted it before. The test is
+`a_refusal_that_is_passed_on_while_a_write_is_prepared_does_not_hide_its_commit`.

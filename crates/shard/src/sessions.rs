@@ -218,9 +218,12 @@ impl Session {
     /// A status query makes every group that has no record refuse the number, even if another has applied the write. That
     /// group's receipts, when they come, lift the bar. The refusal stays as this group's vote.
     pub(crate) fn bars(&self, view: View<'_>, number: u64) -> Result<bool, StoreError> {
+        Ok(self.has_passed(number) || self.fate(view, number)? == Fate::Refused && !self.has_applied(number))
+    }
+
+    fn has_applied(&self, number: u64) -> bool {
         let mut receipts = results(&self.head.receipts).chain(self.earlier_receipts.values());
-        let mut is_applied_here = || number == self.head.highest && receipts.any(is_applied);
-        Ok(self.has_passed(number) || self.fate(view, number)? == Fate::Refused && !is_applied_here())
+        number == self.head.highest && receipts.any(is_applied)
     }
 
     /// Whether this number's receipts have been replaced by a later one's, or have expired.
@@ -266,10 +269,12 @@ impl Session {
         time: Timestamp,
     ) -> Result<(), StoreError> {
         let (is_transaction, is_applied) = (receipts.is_empty(), any_applied(&receipts));
+        // With no receipt to lift it, a refusal was adopted after this statement was prepared, and has been no vote here.
+        let is_lifted = self.has_applied(number);
         self.add_names(overlay, names, time);
         self.record(store, overlay, number, receipts, time)?;
         self.change_block(store, overlay, number, |block| {
-            if is_transaction || is_applied && !block.refused.contains(number) {
+            if is_transaction || is_applied && !(is_lifted && block.refused.contains(number)) {
                 block.committed.insert(number);
             }
         })

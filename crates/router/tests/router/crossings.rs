@@ -186,3 +186,29 @@ fn an_upsert_by_id_makes_no_twin_of_a_document_that_its_search_did_not_find() {
         assert_eq!(cluster.counts(), [0, 0, 0, 1]);
     }
 }
+
+#[test]
+fn a_refusal_that_is_passed_on_while_a_write_is_prepared_does_not_hide_its_commit() {
+    let mut cluster = Cluster::with_stock();
+    cluster.worker(0).router().hold(HoldPoint::AfterVotes, None).unwrap();
+    let write = cluster.start(0, async |client| client.retryable(id(1)).write(send_to_site(1, 1, 2)).await);
+    cluster.pass_until(|cluster| cluster.worker(0).router().parked(HoldPoint::AfterVotes) == 1);
+    // As from a group that a status query has reached.
+    let refusal = waybill_protocol::LiveSession {
+        id: id(1).session,
+        highest: 0,
+        used_at: cluster.worker(0).now().wall,
+        names: waybill_protocol::NameFilter::ALL,
+        receipts: Vec::new(),
+        is_spent: false,
+        has_expired: false,
+        refused: vec![1],
+    };
+    for group in [G0, G1, G2] {
+        cluster.deliver_again(group, Request::AdoptSessions(vec![refusal.clone()]));
+    }
+    cluster.worker(0).router().lift(HoldPoint::AfterVotes);
+    assert_eq!(cluster.finish(write).unwrap().modified, 1);
+    cluster.pass(100);
+    assert_eq!(cluster.status(1, id(1)), Status::Committed);
+}
