@@ -218,6 +218,7 @@ def cap(directory):
         (lambda directory: (directory / "b.jsonl").write_text("{}"), "", "both for shop.b"),
         (lambda directory: (directory / "b.bson").write_text("{}"), "", "can be read"),
         (cap, "", "not made again"),
+        (lambda directory: (directory / "b.bson").rename(directory / "monday.bson"), "", "no file of documents"),
         (lambda directory: None, "b.metadata.json", "is metadata"),
     ],
 )

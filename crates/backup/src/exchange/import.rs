@@ -122,8 +122,11 @@ impl ImportArgs {
         }
         let databases = BTreeSet::from_iter(sources.iter().map(|source| &source.definition.database));
         databases.into_iter().try_for_each(|database| client.begin_changes(database))?;
-        for Source { definition, path, .. } in sources {
+        for Source { definition, path, format, .. } in sources {
             let replaces = self.drop && definition.look_up(client)?.is_some();
+            // Even an empty collection is dumped with such a file, so it has been lost or renamed.
+            let lacks_documents = format.is_none() && !definition.is_view();
+            ensure!(!replaces || !lacks_documents, "{} has no file of documents beside it", path.display());
             if replaces && !definition.options.is_empty() {
                 let what = || format!("{} could be dropped, but not made again", definition.namespace());
                 try_options(client, definition).with_context(what)?;
