@@ -131,6 +131,7 @@ impl<'a> Restore<'a> {
         };
         let holdings = self.holdings()?;
         let found = self.check_parts(&marked.run, &holdings);
+        let found = found.and_then(|found| self.recount_published(&marked.run, &holdings).map(|()| found));
         match found.and_then(|found| (found == marked).then_some(found).context("a collection has been replaced")) {
             Ok(loaded) => Ok(Some(loaded)),
             Err(error) => {
@@ -138,6 +139,17 @@ impl<'a> Restore<'a> {
                 Ok(None)
             }
         }
+    }
+
+    /// Fails if a part that has its real name has lost documents, unless they may have expired.
+    fn recount_published(&mut self, run: &str, holdings: &Holdings) -> Result<()> {
+        for Part { real, collection, .. } in self.parts(run).filter(|part| holdings.get(&part.staged).is_none()) {
+            if let Some(found) = holdings.get(&real).filter(|found| !found.has_expiry()) {
+                let (count, wanted) = (found.count(&mut self.client)?, collection.documents());
+                ensure!(count >= wanted, "{} has {count} of its {wanted} documents", real.namespace());
+            }
+        }
+        Ok(())
     }
 
     fn check_room(&mut self) -> Result<()> {
