@@ -17,7 +17,7 @@ from commotion import state
 from harness import WAYBILL, Cluster, eventually, fails
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
-from tools import exchange, relay, waybill
+from tools import exchange, relay, started, waybill
 
 STAGING = "waybill_unfinished_restore"
 CHANGES = {"create", "drop", "dropDatabase", "createIndexes", "dropIndexes", "collMod", "shardCollection"}
@@ -77,6 +77,17 @@ def test_late_copies_of_an_imports_commands_do_nothing(own, client, tmp_path):
     empty(client)
     late.arrive(own)
     assert client.list_database_names() in ([], ["config"])
+
+
+def test_a_killed_imports_late_insert_adds_nothing_to_the_next_import(own, client, tmp_path):
+    (tmp_path / "notes.jsonl").write_text('{"text": "once"}')
+    load, late = ["import", "--from", tmp_path / "notes.jsonl", "--db", "shop", "--drop"], []
+    with relay(own, lambda name, _, frame: name == "insert" and not late.append(frame)) as uri, started(*load, "--uri", uri):
+        eventually(lambda: late, "the import sends its documents")
+    waybill(*load, "--uri", own.uri)
+    for frame in late:
+        exchange(own.ports[0], frame)
+    assert client.shop.notes.count_documents({}) == 1
 
 
 def test_late_copies_of_a_restores_commands_do_nothing(own, client, tmp_path):

@@ -5,6 +5,7 @@
 //!
 //! Invariant: the permit is checked after an entry has been read, and before that revision of it is replaced. So a copy
 //! that passed the check in time competes with the repeat for one revision, and does nothing once the repeat has won.
+//! A write of documents checks it once it has found its collection, so it never reaches one that was made afterwards.
 //! A change that is cut short is left as if its router had died. Any tool may revoke, and others just ask again.
 
 use bson::{RawDocumentBuf, rawdoc};
@@ -40,7 +41,7 @@ impl Operation {
 }
 
 impl Worker {
-    pub(super) async fn check_permit(&self) -> Result<(), Cause> {
+    pub(crate) async fn check_permit(&self) -> Result<(), Cause> {
         match self.permit() {
             Some(permit) if self.permit_number(&permit.database).await? != permit.number => {
                 Err(Cause::new(Code::PermitRevoked, "the command's permit has been revoked"))

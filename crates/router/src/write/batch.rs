@@ -91,6 +91,10 @@ impl Operation {
             let repeated = self.id_if_repeated(&batch, index, id);
             match self.route(namespace, create && repeated.is_none()).await? {
                 Some(route) => {
+                    let is_another = |earlier: &Arc<Route>| earlier.entry().id != route.entry().id;
+                    if self.worker.permit().is_some() && routed_by.as_ref().is_none_or(is_another) {
+                        Box::pin(self.worker.check_permit()).await?;
+                    }
                     self.check_receipts_reach(&route)?;
                     self.step(&mut batch, &route, id).await?;
                     routed_by = Some(route);

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use bson::rawdoc;
 use waybill_catalog::UserName;
 use waybill_protocol::{GroupId, Request};
 use waybill_router::*;
@@ -83,4 +84,30 @@ fn a_late_create_user_brings_no_user_back() {
         async move |it| it.drop_users(&[ada()]).await.map(drop),
         async move |it| Ok(it.list_users(None).await?.is_empty() && it.drop_users(&[ada()]).await? == 0),
     );
+}
+
+#[test]
+fn a_late_insert_adds_nothing_to_the_next_collection() {
+    for (router, steps) in [0, 1].into_iter().flat_map(|router| (0..8).map(move |steps| (router, steps))) {
+        let mut cluster = Cluster::new(1);
+        // Only the first router has the route.
+        cluster.run(0, async |client| create(&mut client.begin().await?).await).unwrap();
+        let late = cluster.start(router, async |client| {
+            let mut operation = client.retryable(id(1)).begin().await?;
+            operation.require_permit(Permit { database: "shop".into(), number: 0 });
+            operation.write(STOCK, vec![insert(rawdoc! { "_id": 1 })], true).await
+        });
+        cluster.pass(steps);
+        cluster.paused = Some(router);
+        let begin_again = async |client: Client| {
+            let mut operation = client.begin().await?;
+            operation.revoke_permit("shop").await?;
+            remove(&mut operation).await?;
+            create(&mut operation).await
+        };
+        cluster.run(2, begin_again).unwrap();
+        cluster.paused = None;
+        cluster.finish(late).ok();
+        assert!(cluster.run(2, async |client| client.find(find(rawdoc! {})).await).unwrap().is_empty(), "{steps}");
+    }
 }
