@@ -76,7 +76,11 @@ impl Worker {
         loop {
             let (route, created) = self.create_with(namespace, &|new| new.begin_indexes(&specs).map(|_| new)).await?;
             created_collection |= created;
-            if let Some(added) = self.add_indexes(route.entry(), &specs).await? {
+            if let Some(coming) = &route.entry().coming_shard_key
+                && specs.iter().any(IndexSpec::is_unique)
+            {
+                Box::pin(self.resume_sharding(route.entry(), coming)).await?;
+            } else if let Some(added) = self.add_indexes(route.entry(), &specs).await? {
                 let indexes_before = route.entry().indexes.len() + 1;
                 return Ok(IndexesCreated {
                     created_collection,

@@ -92,7 +92,8 @@ impl Worker {
         }
     }
 
-    /// For a key that has been announced for so long that its router may have died.
+    /// For a key that has been announced for so long that its router may have died. A change that would rule the key
+    /// out calls this too, since a sharding that was refused so late would leave its index behind.
     pub(crate) async fn resume_sharding(&self, entry: &CollectionEntry, coming: &ComingKey) -> Result<(), Cause> {
         match self.give_shard_key(entry, coming, &self.active_groups().await?, Sharder::Helper).await {
             Err(cause) if !is_outage(cause.code) => self.withdraw_key(entry, coming).await.map(drop),
@@ -132,17 +133,18 @@ impl Worker {
             if sharder == Sharder::Helper && entry.coming_shard_key.as_ref() != Some(wanted) {
                 return Ok(None);
             }
+            if let Some(rival) = entry.coming_shard_key.as_ref().filter(|coming| *coming != wanted) {
+                Box::pin(self.resume_sharding(entry, rival)).await?;
+                continue;
+            }
             match entry.begin_sharding(trusted(key), *unique, groups)? {
                 // That layout would bring to light whatever a move had left in the other groups.
                 Some(_) if in_use || entry.moves.last != MoveId(0) => match &entry.coming_shard_key {
-                    Some(coming) if coming.key == key && listed_version != Some(entry.version) => {
+                    Some(_) if listed_version != Some(entry.version) => {
                         listed_version = self.list_by_announced_key(entry).await?.then_some(entry.version);
                     }
-                    Some(coming) if coming.key == key => self.shard_in_place(entry, key, *unique, groups).await?,
-                    Some(_) if announced => {
-                        return Err(Cause::new(Code(117), format!("{namespace} is being sharded by another key")));
-                    }
-                    _ => announced = self.store_entry(&entry.announce_shard_key(Some(wanted))).await?,
+                    Some(_) => self.shard_in_place(entry, key, *unique, groups).await?,
+                    None => announced = self.store_entry(&entry.announce_shard_key(Some(wanted))).await?,
                 },
                 Some(next) => in_use = self.store_entry(&next).await?,
                 None => {

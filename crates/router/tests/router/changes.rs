@@ -530,6 +530,25 @@ fn sharding_follows_its_collection_to_a_new_name() {
 }
 
 #[test]
+fn sharding_that_a_rival_overtakes_leaves_no_index() {
+    let rivals: [fn(&mut Cluster) -> bool; 2] = [
+        |cluster| {
+            let unique_site = bytes(rawdoc! { "key": { "site": 1 }, "name": "site", "unique": true });
+            on(cluster, 1, async |it| it.create_indexes(A, vec![unique_site]).await).is_ok()
+        },
+        |cluster| on(cluster, 1, async |it| it.shard_collection(A, bytes(rawdoc! { "site": 1 }), false).await).is_ok(),
+    ];
+    for (rival, unique) in rivals.into_iter().flat_map(|rival| [(rival, true), (rival, false)]) {
+        let shard = async move |it: &mut Operation| it.shard_collection(A, bytes(rawdoc! { "port": 1 }), unique).await;
+        pause_at_every_step(with_a, shard, rival, |cluster, ours, theirs| {
+            let listed = listing(cluster).remove(0);
+            let names = index_names(&listed);
+            assert_eq!((names.len(), names[1] == "port_1", !theirs), (2, ours.is_ok(), ours.is_ok()), "{names:?}");
+        });
+    }
+}
+
+#[test]
 fn sharding_is_finished_or_withdrawn_wherever_its_router_dies() {
     for second in [rawdoc! { "port": 2 }, rawdoc! { "port": 1 }, rawdoc! { "port": [2] }] {
         let set_up = || {
