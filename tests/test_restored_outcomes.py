@@ -58,6 +58,8 @@ def test_outcomes_outlive_a_removed_group_and_two_restores(tmp_path):
         with running() as (new, client):
             waybill("restore", "--uri", new.uri, "--from", tmp_path / str(generation))
             assert send(new, committed[2], "admin", {"commitTransaction": 1})["ok"]
+            assert send(new, committed[1], "admin", {"abortTransaction": 1})["codeName"] == "TransactionCommitted"
+            assert send(new, aborted[2], "admin", {"abortTransaction": 1})["code"] == 251
             assert send(new, aborted[-1], "admin", {"commitTransaction": 1})["code"] == 251
             assert {status(client, identity) for identity in committed} == {"committed"}
             assert {status(client, identity) for identity in aborted} == {"aborted"}

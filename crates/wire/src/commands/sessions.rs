@@ -16,35 +16,38 @@ pub(super) async fn commit_transaction(call: &mut Call<'_>) -> Result<()> {
     let id = call.options.transaction(call.name)?;
     pace_inquiry(call, Some(id)).await?;
     let (worker, token) = (call.worker(), call.options.recovery_token());
-    match worker.commit_transaction(id, token, call.options.time_limit).await {
-        Err(error) if error.cause.code == Code::NoSuchTransaction => Box::pin(commit_restored(call, id, error)).await,
-        outcome => outcome,
-    }
-}
-
-/// A driver that is told that a transaction has aborted runs it again, so it must not be one whose writes were restored.
-async fn commit_restored(call: &Call<'_>, id: TransactionId, aborted: waybill_router::Error) -> Result<()> {
-    if call.worker().ran_here(id, call.options.recovery_token().as_ref()) {
-        return Err(aborted);
-    }
-    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
-    let user = call.connection.user_name();
-    let inquiry = Inquiry { given, may_ask_of_others: user.is_none(), user, ran_here: false };
-    match call.worker().restored_status(&inquiry).await? {
-        Status::Committed => Ok(()),
-        Status::Aborted => Err(aborted),
-        Status::Pending => {
-            let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");
-            Err(waybill_router::Error { cause, advice: Advice::RepeatCommit })
-        }
-    }
+    let outcome = worker.commit_transaction(id, token, call.options.time_limit).await;
+    let is_aborted = outcome.as_ref().is_err_and(|error| error.cause.code == Code::NoSuchTransaction);
+    if is_aborted && Box::pin(was_restored(call, id, Advice::RepeatCommit)).await? { Ok(()) } else { outcome }
 }
 
 pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
     call.finish_arguments()?;
     let id = call.options.transaction(call.name)?;
     pace_inquiry(call, Some(id)).await?;
-    call.worker().abort_transaction(id, call.options.recovery_token(), call.options.time_limit).await
+    let outcome = call.worker().abort_transaction(id, call.options.recovery_token(), call.options.time_limit).await;
+    let is_aborted = outcome.as_ref().err().is_none_or(|error| error.cause.code == Code::NoSuchTransaction);
+    if is_aborted && Box::pin(was_restored(call, id, Advice::None)).await? {
+        return Err(Error::new(Code::TransactionCommitted, format!("transaction {} has committed", id.number)).into());
+    }
+    outcome
+}
+
+/// A client that is told that a transaction has aborted runs it again, so it must not be one whose writes were restored.
+async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<bool> {
+    if call.worker().ran_here(id, call.options.recovery_token().as_ref()) {
+        return Ok(false);
+    }
+    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
+    let user = call.connection.user_name();
+    let inquiry = Inquiry { given, may_ask_of_others: user.is_none(), user, ran_here: false };
+    match call.worker().restored_status(&inquiry).await? {
+        Status::Pending => {
+            let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");
+            Err(waybill_router::Error { cause, advice: if_pending })
+        }
+        status => Ok(status == Status::Committed),
+    }
 }
 
 /// Of the session that `user` or `asStored` points to, or else of whoever has used its ID.
