@@ -27,6 +27,10 @@ impl Operation {
     /// Drops what it finds at first, each once, whatever that is called in the database by then.
     pub async fn drop_database(&mut self, database: &str) -> Result<()> {
         self.change(database, async |worker, database| {
+            // Or it could yet drop a collection that has been renamed out of the database, and comes back afterwards.
+            for earlier in worker.database_drops().await?.iter().filter(|earlier| earlier.database == database) {
+                worker.continue_drop(earlier).await.map_err(unfinished)?;
+            }
             let doomed: BTreeSet<_> = worker.read_in_use(database).await?.iter().map(identity).collect();
             if doomed.is_empty() {
                 return Ok(());

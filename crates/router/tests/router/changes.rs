@@ -470,6 +470,25 @@ fn a_collection_that_others_have_dropped_is_not_created_again() {
 }
 
 #[test]
+fn a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come() {
+    die_at_every_step(
+        with_database,
+        async |it| it.drop_database("freight").await,
+        |cluster| {
+            let shift = |cluster: &mut Cluster, from, to| {
+                on(cluster, 2, async move |it| it.rename_collection(from, to, false).await)
+            };
+            if shift(cluster, B, "other.b").is_ok() {
+                on(cluster, 2, async |it| it.drop_database("freight").await).unwrap();
+                shift(cluster, "other.b", B).unwrap();
+                cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
+                assert_eq!(contents(cluster), holding([(B, 1)]));
+            }
+        },
+    );
+}
+
+#[test]
 fn a_view_that_others_have_made_again_is_not_dropped_again() {
     let set_up = || {
         let mut cluster = Cluster::new(1);
