@@ -1,7 +1,8 @@
 //! Building and dropping indexes. Groups build by themselves; the router finds out whether all of them could.
 
+use bson::rawdoc;
 use futures::future::try_join_all;
-use waybill_catalog::{CollectionEntry, IndexChoice};
+use waybill_catalog::{CollectionEntry, IndexChoice, database_of};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, Request};
 
@@ -111,7 +112,23 @@ impl Worker {
             return Ok(None);
         }
         let build = next.builds().pop().unwrap_or_default();
-        self.finish_build(&next, &build).await.map_err(unfinished)?.map(|()| Some(build.len()))
+        let outcome = self.finish_build(&next, &build).await.map_err(unfinished)?;
+        let is_aborted = outcome.as_ref().is_err_and(|cause| cause.code == Code::IndexBuildAborted);
+        if is_aborted && self.may_have_heir(&next, &build).await.map_err(unfinished)? {
+            let message = "its collection has been replaced, perhaps by one that has inherited its indexes";
+            return Err(unfinished(Cause::new(Code::IndexBuildAborted, message)));
+        }
+        outcome.map(|()| Some(build.len()))
+    }
+
+    /// Whether a later collection of the database has the whole build. Another router may have finished it, and `$out`
+    /// then copied it.
+    async fn may_have_heir(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<bool, Cause> {
+        let later = rawdoc! { "id": { "$gt": i64::from(entry.id.0) } };
+        let has =
+            |heir: &CollectionEntry, id| heir.indexes.iter().any(|it| Some(&it.spec) == entry.spec_of(id).as_ref());
+        let entries = self.read_entries(Some(database_of(&entry.namespace)), later).await?;
+        Ok(entries.iter().any(|heir| build.iter().all(|&id| has(heir, id))))
     }
 
     /// Marks a build's indexes built, or removes them all, and says which was done, by whatever router. An outer error

@@ -78,8 +78,13 @@ impl Operation {
         let from = temporary.1.clone();
         let replace = async move |worker: &Worker, namespace: &str| {
             let check = |filled: &CollectionEntry, target: Option<&CollectionEntry>| {
+                // The sharding would fail, and yet its index would have been copied.
+                let is_being_sharded = target.is_some_and(|target| target.coming_shard_key.is_some());
                 // An insert makes a collection anew if it has been dropped, and that one would lack the earlier results.
-                if filled.id == made && Definition::of(target.map(CollectionInfo::of).transpose()?)? == definition {
+                if filled.id == made
+                    && !is_being_sharded
+                    && Definition::of(target.map(CollectionInfo::of).transpose()?)? == definition
+                {
                     return Ok(());
                 }
                 let message = format!("{namespace} or its database was changed during $out, and has not been replaced");

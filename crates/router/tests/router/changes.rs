@@ -384,6 +384,21 @@ fn out_keeps_or_yields_to_whatever_is_done_to_its_target_meanwhile() {
     }
 }
 
+#[test]
+fn no_index_that_out_has_passed_on_is_reported_as_refused() {
+    let replace = |cluster: &mut Cluster| {
+        look(cluster);
+        let pipeline = [bytes(rawdoc! { "$out": "a" })];
+        on(cluster, 1, async move |it| it.aggregate(A, &pipeline, None, Batching::default()).await).ok();
+    };
+    let check = |cluster: &mut Cluster, outcome: Result<(), Code>, ()| {
+        let has_index = listing(cluster)[0].indexes.len() > 1;
+        assert!(outcome == Err(Code::HostUnreachable) || outcome.is_ok() == has_index, "{outcome:?}");
+    };
+    pause_at_every_step(with_a, async |it| it.create_indexes(A, vec![lifetime()]).await.map(drop), replace, check);
+    pause_at_every_step(with_a, shard_a, replace, check);
+}
+
 // Creating and dropping.
 
 #[test]
@@ -457,19 +472,6 @@ fn a_drop_of_a_database_that_others_finished_spares_what_is_put_there_afterwards
 }
 
 #[test]
-fn a_collection_that_others_have_dropped_is_not_created_again() {
-    let drop_it = |cluster: &mut Cluster| on(cluster, 1, async |it| it.drop_collection(A).await).unwrap().is_some();
-    pause_at_every_step(
-        || Cluster::new(1),
-        async |it| it.create_collection(A).await,
-        drop_it,
-        |cluster, outcome, was_dropped| {
-            assert_eq!((outcome, listing(cluster).is_empty()), (Ok(true), was_dropped));
-        },
-    );
-}
-
-#[test]
 fn a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come() {
     die_at_every_step(
         with_database,
@@ -484,6 +486,19 @@ fn a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come() {
                 cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
                 assert_eq!(contents(cluster), holding([(B, 1)]));
             }
+        },
+    );
+}
+
+#[test]
+fn a_collection_that_others_have_dropped_is_not_created_again() {
+    let drop_it = |cluster: &mut Cluster| on(cluster, 1, async |it| it.drop_collection(A).await).unwrap().is_some();
+    pause_at_every_step(
+        || Cluster::new(1),
+        async |it| it.create_collection(A).await,
+        drop_it,
+        |cluster, outcome, was_dropped| {
+            assert_eq!((outcome, listing(cluster).is_empty()), (Ok(true), was_dropped));
         },
     );
 }
