@@ -12,7 +12,7 @@ use crate::dice::{Dice, millis};
 use crate::history::Outcome;
 use crate::model::Collection;
 use crate::violation::{Promise, Violation, ensure, violation};
-use crate::workload::{PASSING, YARD, YARD_REFUSALS};
+use crate::workload::{PASSING, YARD, yard_refusals};
 
 pub(crate) const DATABASE: &str = "larkspur";
 pub(crate) const ADMIN: &str = "admin";
@@ -320,8 +320,7 @@ impl Reply {
                 | Code::IngressRequestRateLimitExceeded
                 | Code::OutOfDiskSpace,
             ) => true,
-            // A move that is called off too often gives up.
-            Some(code) if is_in_yard => YARD_REFUSALS.contains(&code) || code == Code::Interrupted,
+            Some(code) if is_in_yard => yard_refusals(command).contains(&code),
             Some(Code::NoSuchTransaction | Code::TransactionTooOld) => sent("txnNumber"),
             Some(Code::DuplicateKey) => subject == Collection::Items.name(),
             Some(Code::CursorNotFound) => sent("getMore"),

@@ -27,7 +27,7 @@ pub(crate) use placement::PASSING;
 pub(crate) use schema::{Sharding, place_sites};
 pub(crate) use stocktake::{PALLETS, SITES, TWIN_ID};
 pub(crate) use strays::{Stories, TICKETS};
-pub(crate) use yards::{YARD, YARD_REFUSALS};
+pub(crate) use yards::{YARD, yard_refusals};
 
 use crate::client::ClusterTime;
 use crate::coverage::Coverage;

@@ -19,17 +19,6 @@ use crate::violation::{Promise, Violation, ensure};
 
 /// What the names of these databases start with.
 pub(crate) const YARD: &str = "yard";
-/// Any other error leaves the outcome unknown.
-pub(crate) const YARD_REFUSALS: [Code; 7] = [
-    Code::NamespaceNotFound,
-    Code::NamespaceExists,
-    Code::DuplicateKey,
-    Code::IndexBuildAborted,
-    Code::CannotCreateIndex,
-    Code::IllegalOperation,
-    Code::ShardNotFound,
-];
-
 const YARDS: usize = 6;
 const DOOMED_YARD: usize = 2;
 const BEAT: Duration = seconds(2);
@@ -95,8 +84,9 @@ impl Client {
             let serial = self.ledger.borrow().orders.len();
             let (change, database, command) = self.draw_order(yard, serial);
             self.ledger.borrow_mut().orders.push(Order { yard, change, told: None });
+            let refusals = yard_refusals(&command);
             let reply = self.driver.call(&database, command).await?;
-            let is_refused = reply.error().is_some_and(|code| YARD_REFUSALS.contains(&code));
+            let is_refused = reply.error().is_some_and(|code| refusals.contains(&code));
             let told = if reply.success().is_some() { Some(true) } else { is_refused.then_some(false) };
             self.ledger.borrow_mut().orders[serial].told = told;
             match (change, told) {
@@ -191,6 +181,19 @@ impl Client {
             held.insert(name.to_owned(), Held { documents, indexes, refused_serial });
         }
         Ok((self.list_yard(yard).await? == Some(listed)).then_some(held))
+    }
+}
+
+/// Those that other operators' work could explain. An error that faults could explain leaves the outcome unknown.
+pub(crate) fn yard_refusals(command: &Document) -> &'static [Code] {
+    match command.keys().next().map_or("", String::as_str) {
+        "renameCollection" => &[Code::NamespaceNotFound, Code::NamespaceExists, Code::IllegalOperation],
+        "createIndexes" => &[Code::DuplicateKey, Code::IndexBuildAborted, Code::CannotCreateIndex],
+        "shardCollection" => &[Code::CannotCreateIndex],
+        "collMod" | "listIndexes" => &[Code::NamespaceNotFound],
+        // A move that is called off too often gives up.
+        "moveCollection" => &[Code::NamespaceNotFound, Code::IllegalOperation, Code::ShardNotFound, Code::Interrupted],
+        _ => &[],
     }
 }
 
