@@ -109,16 +109,16 @@ impl Client {
 
     /// Makes void whatever an earlier run on this database has left on its way, and takes a permit.
     pub(crate) fn begin_changes(&mut self, database: &str) -> Result<()> {
-        self.take_permit(database, true)
+        self.take_permit(database, &rawdoc! {"getPermit": 1, "revoke": true, "fence": true})
     }
 
     /// For the other threads of a run that has begun.
     pub(crate) fn join_changes(&mut self, database: &str) -> Result<()> {
-        self.take_permit(database, false)
+        self.take_permit(database, &rawdoc! {"getPermit": 1})
     }
 
-    fn take_permit(&mut self, database: &str, revoke: bool) -> Result<()> {
-        self.permit = match self.run(database, &rawdoc! {"getPermit": 1, "revoke": revoke}) {
+    fn take_permit(&mut self, database: &str, request: &RawDocument) -> Result<()> {
+        self.permit = match self.run(database, request) {
             Err(error) if code_of(&error) == Some(Code::CommandNotFound.0) => None,
             reply => Some(reply?.get_document("permit")?.to_owned()),
         };
@@ -150,7 +150,10 @@ impl Client {
     fn renew_permit(&mut self) -> Result<()> {
         let Some(used) = self.permit.clone() else { return Ok(()) };
         self.join_changes(used.get_str("db")?)?;
-        if self.permit.as_ref() == Some(&used) { self.begin_changes(used.get_str("db")?) } else { Ok(()) }
+        if self.permit.as_ref() == Some(&used) {
+            self.take_permit(used.get_str("db")?, &rawdoc! {"getPermit": 1, "revoke": true})?;
+        }
+        Ok(())
     }
 
     fn run_once(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {

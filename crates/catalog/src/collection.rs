@@ -148,7 +148,7 @@ impl CollectionEntry {
         self.holders().contains(&group) || self.moves.running.iter().any(|running| running.recipient == group)
     }
 
-    pub(crate) fn revised(&self) -> Self {
+    pub fn revised(&self) -> Self {
         Self { revision: self.revision + 1, ..self.clone() }
     }
 

@@ -136,7 +136,7 @@ impl Worker {
     }
 
     /// Those of one database, or of all, that match.
-    pub(super) async fn read_entries(
+    pub(crate) async fn read_entries(
         &self,
         database: Option<&str>,
         mut filter: RawDocumentBuf,

@@ -9,12 +9,15 @@
 //! A change that is cut short is left as if its router had died. Any tool may revoke, and others just ask again.
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_catalog::SystemCollection;
+use futures::{StreamExt, TryStreamExt, stream};
+use waybill_catalog::{CollectionEntry, SystemCollection};
 use waybill_document::{Code, trusted};
 
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
+
+const REVISIONS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Permit {
@@ -32,6 +35,19 @@ impl Operation {
         self.read_only = false;
         let raise = rawdoc! { "$inc": { "used": 1_i64 } };
         perform!(self, self.worker.upsert_in_catalog(SystemCollection::Counters, counter_of(database), raise))
+    }
+
+    /// For a client that cannot repeat what an earlier one has left on its way. After a revocation, this revises each of
+    /// the database's entries, so that a write which has passed the check loses its race all the same.
+    pub async fn fence_changes(&mut self, database: &str) -> Result<()> {
+        self.change(database, async |worker, database| {
+            let settled = rawdoc! { "stage": { "$in": ["ready", "dropped"] }, "revision": { "$gt": 0 } };
+            let entries = worker.read_entries(Some(database), settled).await?;
+            // If it is not stored, someone else has revised it.
+            let revise = async |entry: &CollectionEntry| worker.store_entry(&entry.revised()).await.map(drop);
+            stream::iter(&entries).map(Ok).try_for_each_concurrent(REVISIONS_AT_ONCE, &revise).await
+        })
+        .await
     }
 
     /// From here on, this command changes the catalog only while the permit is current.

@@ -11,13 +11,11 @@ use waybill_router::*;
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
 
-/// Holds up each of the change's writes in turn. The client revokes its permit and repeats the change; someone undoes it;
-/// and then that write arrives.
-fn stays_undone(
+/// Holds up each of the change's writes in turn, and kills its router. `check` is given the write.
+fn hold_each_write(
     set_up: impl Fn() -> Cluster,
     change: impl AsyncFnOnce(&mut Operation, Worker) -> Result<()> + Clone + 'static,
-    undo: impl AsyncFnOnce(&mut Operation) -> Result<()> + Clone + 'static,
-    is_undone: impl AsyncFnOnce(&mut Operation) -> Result<bool> + Clone + 'static,
+    check: impl Fn(&mut Cluster, Request),
 ) {
     for place in 0.. {
         let (mut cluster, held, mut writes) = (set_up(), Rc::new(RefCell::new(None)), 0);
@@ -29,28 +27,43 @@ fn stays_undone(
             }
             if writes > place { Lose::Request } else { Lose::Nothing }
         });
-        let attempt = |number, worker: &Worker| {
-            let (change, worker) = (change.clone(), worker.clone());
-            async move |client: Client| {
-                let mut operation = client.begin().await?;
-                operation.require_permit(Permit { database: "shop".into(), number });
-                change(&mut operation, worker).await
-            }
-        };
-        let first = cluster.start(0, attempt(0, cluster.worker(0)));
+        let change = change.clone();
+        let first = cluster.start(0, async |client| attempt(client, 0, change).await);
         cluster.pass_until(|_| first.is_done() || held.borrow().is_some());
         let Some(late) = held.take() else { return assert!(place > 0, "the change wrote nothing") };
         cluster.kill_router(0);
         cluster.heal();
+        println!("write {place} is held up");
+        check(&mut cluster, late);
+    }
+}
 
+async fn attempt(
+    client: Client,
+    number: u64,
+    change: impl AsyncFnOnce(&mut Operation, Worker) -> Result<()>,
+) -> Result<()> {
+    let mut operation = client.begin().await?;
+    operation.require_permit(Permit { database: "shop".into(), number });
+    change(&mut operation, client.worker).await
+}
+
+/// The client revokes its permit and repeats the change; someone undoes it; and then the write that was held up arrives.
+fn stays_undone(
+    set_up: impl Fn() -> Cluster,
+    change: impl AsyncFnOnce(&mut Operation, Worker) -> Result<()> + Clone + 'static,
+    undo: impl AsyncFnOnce(&mut Operation) -> Result<()> + Clone + 'static,
+    is_undone: impl AsyncFnOnce(&mut Operation) -> Result<bool> + Clone + 'static,
+) {
+    hold_each_write(set_up, change.clone(), |cluster, late| {
+        let (change, undo, is_undone) = (change.clone(), undo.clone(), is_undone.clone());
         cluster.run(1, async |client| client.begin().await?.revoke_permit("shop").await).unwrap();
-        cluster.run(1, attempt(1, cluster.worker(1))).unwrap();
-        let (undo, is_undone) = (undo.clone(), is_undone.clone());
+        cluster.run(1, async |client| attempt(client, 1, change).await).unwrap();
         cluster.run(1, async |client| undo(&mut client.begin().await?).await).unwrap();
         cluster.deliver_again(GroupId::CATALOG, late);
         let stayed = cluster.run(2, async |client| is_undone(&mut client.begin().await?).await).unwrap();
-        assert!(stayed, "write {place} took effect late");
-    }
+        assert!(stayed, "it took effect late");
+    });
 }
 
 async fn create(operation: &mut Operation) -> Result<()> {
@@ -110,4 +123,17 @@ fn a_late_insert_adds_nothing_to_the_next_collection() {
         cluster.finish(late).ok();
         assert!(cluster.run(2, async |client| client.find(find(rawdoc! {})).await).unwrap().is_empty(), "{steps}");
     }
+}
+
+#[test]
+fn a_write_that_nobody_repeats_does_nothing_after_a_fence() {
+    let check = |cluster: &mut Cluster, late| {
+        cluster.run(1, async |client| client.begin().await?.fence_changes("freight").await).unwrap();
+        let look = |cluster: &mut Cluster| cluster.run(2, async |client| exists(&mut client.begin().await?).await);
+        let before = look(cluster).unwrap();
+        cluster.deliver_again(GroupId::CATALOG, late);
+        assert_eq!(look(cluster), Ok(before));
+    };
+    hold_each_write(|| Cluster::new(1), async |it, _| create(it).await, check);
+    hold_each_write(Cluster::with_stock, async |it, _| remove(it).await, check);
 }

@@ -98,13 +98,17 @@ fn reply_with_page(call: &mut Call, page: &SnapshotPage) {
 }
 
 /// `{getPermit: 1}` gives what later commands may carry as their `permit`. With `revoke`, all earlier ones are void.
+/// With `fence` too, so are the writes that have already been let through.
 pub(super) async fn get_permit(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
     check_database(call.database)?;
     call.subject.ignore();
-    let revokes = call.arguments.flag("revoke")?;
+    let (revokes, fences) = (call.arguments.flag("revoke")?, call.arguments.flag("fence")?);
     call.finish_arguments()?;
     if revokes {
         operation.revoke_permit(call.database).await?;
+    }
+    if fences {
+        operation.fence_changes(call.database).await?;
     }
     let permit = rawdoc! { "db": call.database, "number": operation.permit_number(call.database).await? as i64 };
     call.reply.document("permit", permit.as_bytes());
