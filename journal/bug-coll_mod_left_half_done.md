@@ -15,3 +15,7 @@ that is not listed. The removal of a failed build and the withdrawal of a shard 
 **Cost.** One more field in the entry, and one more write of the catalog for each such command; the time was not measured. While a
 group that has still to be told is down, `listIndexes` of that collection and `listCollections` of its database fail, as they do
 during a drop. Reads and writes are not held up.
+
+**An independent check** paused and killed `collMod` and `dropIndexes` in [the same
+search](bug-rename_misjudges_its_own_outcome.md), and then wrote through a router with an old route. What was listed was
+enforced.

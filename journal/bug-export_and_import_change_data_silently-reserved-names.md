@@ -14,3 +14,5 @@ in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** One more field in the metadata. An export by a user who may not read `system.` collections still skips them, and
 now names them.
+
+**An independent check** read how names are written and read back, and staged nothing new.

@@ -16,3 +16,7 @@ and `test_an_import_fails_if_its_collection_is_dropped_under_it` in `tests/test_
 
 **Cost.** A new collection is counted once. Options are tried on an empty collection, `tmp.import.<ObjectId>`, which an
 import that is killed at that moment leaves behind. Not measured.
+
+**An independent check** renamed the file of documents and not its metadata. `import --drop` of the directory took the metadata
+for an empty collection, emptied the live one, and exited 0. It now changes nothing: a case of
+`test_an_import_that_cannot_succeed_drops_nothing`.

@@ -18,3 +18,11 @@ of every command, and sends them all afterwards.
 **Cost.** One more read of the catalog for each write that a tool makes to it (not measured), and one small document in the
 catalog for each database that was ever imported into. The protocol gains the command `getPermit` and the field `permit`. An
 import into MongoDB no longer outlives a lost connection while it drops, creates or indexes a collection.
+
+**An independent check** killed an import, and let its commands arrive after the next had finished. That broke it twice. An
+insert was never checked against its permit, and added its documents to the new collection. It is now checked once the
+collection is found, for one more read of the catalog in each batch, so a tool's inserts need the catalog's group:
+`test_a_killed_imports_late_insert_adds_nothing_to_the_next_import` and `a_late_insert_adds_nothing_to_the_next_collection`. And
+a `drop` or a `create` that had passed the check still took effect if nobody repeated it. A tool now begins with a *fence*, a
+new field of `getPermit`, which writes each of the database's entries once:
+`a_write_that_nobody_repeats_does_nothing_after_a_fence`. Neither cost was measured.

@@ -17,3 +17,5 @@ that would be refused.
 **Cost.** With `checkNesting: false`, most mistakes in a view show only when it is read. A backup's last step costs what
 `restore --check` does: it computes each document's index keys, with up to about 512 MiB of memory, and reads a collection
 once for each 16 million unique keys. Not measured.
+
+**An independent check** read the rehearsal beside the restore's own steps, and found no difference. It staged nothing new.

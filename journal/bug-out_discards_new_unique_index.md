@@ -12,3 +12,7 @@ collection with no options and no indexes. If they differ, or the target has bee
 **Test.** `out_keeps_or_yields_to_whatever_is_done_to_its_target_meanwhile`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** None.
+
+**An independent check** found no index or validator discarded in [the same search](bug-rename_misjudges_its_own_outcome.md). It
+found the reverse: `$out` copied the index of a `shardCollection` that then failed. `$out` now fails for a target that is being
+sharded: `no_index_that_out_has_passed_on_is_reported_as_refused`.

@@ -11,3 +11,7 @@ did the same, and a late `updateUser` or `collMod` undid what an operator had ch
 **Test.** `test_late_copies_of_a_restores_commands_do_nothing` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** That of permits.
+
+**An independent check** held up each write of a `create` whose client then died, in the router's harness. The last still made
+its collection, which in a restore would stop every backup. The next run's
+[fence](bug-import_repeats_drop_and_loses_documents.md) now stops it.

@@ -18,3 +18,10 @@ recorded is reported as an unknown outcome (`HostUnreachable`), and a refused co
 
 **Cost.** One more field for each index in the catalog. A command whose router was paused while another removed its failed build
 is told `IndexBuildAborted`, without the duplicate key.
+
+**An independent check** broke it in [the same search](bug-rename_misjudges_its_own_outcome.md). While the command's router was
+paused, another finished the build and `$out` replaced the collection, copying the index. The command was told
+`IndexBuildAborted`, and its TTL index lived on. It now says that the outcome is unknown if a later collection of the database
+has its indexes, at the cost of one more read of the catalog for an aborted build:
+`no_index_that_out_has_passed_on_is_reported_as_refused`. The heir is not found if the collection was also renamed to another
+database meanwhile.

@@ -15,3 +15,7 @@ again: see [its outcome](bug-rename_misjudges_its_own_outcome.md).
 lets the move fail at each step of the rename.
 
 **Cost.** None.
+
+**An independent check** read every write of an entry that the balancer and the moves make, and found none that gives a leaving
+source a new version. It crossed renames with a move by hand in [the same search](bug-rename_misjudges_its_own_outcome.md), and
+found nothing. It staged no further drain.

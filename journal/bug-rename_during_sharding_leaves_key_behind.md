@@ -13,3 +13,9 @@ and makes no other.
 
 **Cost.** After a rename, finding the collection reads the catalog's entries once for each remaining step. A hashed collection
 that is renamed while it is being spread is left for the balancer to spread.
+
+**An independent check** found no key left behind in [the same search](bug-rename_misjudges_its_own_outcome.md), but did find
+its index. A rival's key, or a unique index that ruled the key out, made a `shardCollection` fail after it had built its index,
+which could be unique. Such a command now finishes the announced sharding first, and so waits for it:
+`sharding_that_a_rival_overtakes_leaves_no_index`. A sharding that ends in an outage, whose outcome is called unknown, can still
+leave its index.

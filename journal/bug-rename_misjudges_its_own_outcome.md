@@ -16,3 +16,11 @@ collections. A router that slept for so long that its ticket is gone says that t
 
 **Cost.** A rename or a `$out` waits for two more writes and one more read of the catalog; the time was not measured. The catalog
 has one more collection, and a rename's entries one more field.
+
+**An independent check** tried 22 commands against each other in the router's harness: renames with and without `dropTarget` and
+across databases, drops, `dropDatabase`, index builds, `collMod`, `shardCollection`, `$out`, a view, inserts and a move. Each
+was paused, and then killed, at each step while each other ran, and paused under over 9,000 of the 10,648 sequences of two. The
+result had to be that of some serial order of the commands that were not refused. No rename ran twice or misreported. It only
+read the sweep of tickets, and how `HostUnreachable` is labelled: it has no label that lets a driver repeat the command. The
+simulator's driver took any of eight errors for any command in a yard, even a `find`; it now takes only those that each command
+can earn.

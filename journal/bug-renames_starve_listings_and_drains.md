@@ -13,3 +13,5 @@ old.
 
 **Cost.** None. A rename still calls off its own collection's moves, so a collection that is renamed without a pause cannot itself
 be drained.
+
+**An independent check** read the listing, and staged nothing new.

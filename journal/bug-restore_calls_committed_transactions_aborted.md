@@ -19,3 +19,9 @@ message, and routers three more commands. A backup reads each ledger twice, and 
 made. The catalog keeps, for good, up to two small documents for each session in each group, and a bit or two for each
 transaction. A status that would be `aborted` takes two more reads of the catalog, and more after a restore. None of this was
 measured.
+
+**An independent check** sent a restored cluster the other commands of a committed ID. `abortTransaction` said that it had
+aborted; it now says `TransactionCommitted` (`test_outcomes_outlive_a_removed_group_and_two_restores`). So an abort of an ID
+that its router did not run, with no token, reads the catalog twice, and fails while that has no primary. A replay of the whole
+transaction under its old ID commits again, and that is [open](../tests/bugs/restored_transaction_commits_again.py). What concerns
+logins was only read.

@@ -11,3 +11,5 @@ one.
 **Test.** `test_a_late_drop_of_an_index_spares_the_restored_one` in `tests/test_tools_lose_nothing.py`.
 
 **Cost.** That of permits.
+
+**An independent check** read where permits are checked, and found no way round them for `dropIndexes`. It staged nothing new.

@@ -16,3 +16,8 @@ manifest before the first rename; all but the counts are again after the last, w
 
 **Cost.** Each restored collection is read once, to count it. The role `restore` may not read, so for it that is a
 `validate`, which reads the indexes too. Not measured.
+
+**An independent check** emptied a collection that was already in place, and ran the restore again. It printed `Restored`, with
+the collection empty. A run that would carry on now counts those too, unless their documents may have expired, and starts afresh
+if any are lacking: a case of `test_a_restore_is_carried_on_only_if_all_that_it_loaded_is_there`. Contents are still not
+compared.

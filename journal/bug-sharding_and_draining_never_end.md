@@ -13,3 +13,6 @@ a move reaches its handover.
 **Test.** `sharding_ends_though_each_move_that_it_calls_off_is_followed_by_another`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** None. Sharding still calls off up to two moves, which begin again afterwards.
+
+**An independent check** crossed sharding with a move by hand in [the same search](bug-rename_misjudges_its_own_outcome.md), and
+every run ended. It staged no further drain.
