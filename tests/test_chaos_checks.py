@@ -344,6 +344,19 @@ def test_a_run_that_was_to_reshape_and_did_not_fails():
     assert {"groups_removed", "changes_move"} < {violation.what.split()[0] for violation in violations}
 
 
+def test_a_commit_crossed_groups_only_if_its_lists_were_apart_before_and_after():
+    apart, together = [[X, "g0"], [Y, "g1"]], [[X, "g0"], [Y, "g0"]]
+
+    def counted(before, after, last):
+        commit = transaction(append(X, 1), append(Y, 1), start=1, end=2)
+        record = Record([commit], load=[0, 20], earlier_placements=[[0, before], [10, after]], placement=last)
+        return checks.judge(record)[1]["commits_across_groups"]
+
+    assert counted(apart, apart, last=together) == 1
+    assert counted(apart, together, last=apart) == 0
+    assert counted(together, apart, last=apart) == 0
+
+
 def test_a_crash():
     assert rules(Record(incidents=[[1, "g0-a exited unasked"]])) == {"recovers"}
 

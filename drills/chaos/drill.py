@@ -8,19 +8,15 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from pymongo.database import Database
-from pymongo.errors import PyMongoError
-
 from drills.cluster import Cluster, ClusterError, wait_for
 
 from . import audit, backups, delay, faults, global_indexes, load, pipelines, probes, schedule, schema
 from .connections import Connections
 from .disks import Disks
 from .record import Record
+from .reshaping import placements
 from .reshaping.course import Course
 from .scene import LIBFAKETIME
-
-KEYS_LOCATED = 4096
 
 
 @dataclass
@@ -80,6 +76,7 @@ class Drill:
         with (
             load.applied(self.record, self.seed, cluster.uri, ports, probe_keys),
             course.running() if course else contextlib.nullcontext(),
+            placements.noted(database, self.record) if course else contextlib.nullcontext(),
             backups.taken(cluster, self.record) if self.takes_backups else contextlib.nullcontext(),
         ):
             try:
@@ -89,8 +86,6 @@ class Drill:
                     if elapsed_s > self.seconds and (not course or course.has_shrunk()):
                         break
                     print(f"round {number}, at {elapsed_s:.0f} s", file=sys.stderr)
-                    if course:
-                        self._note_placement(database)
                     schedule.play(next(rounds), f"{self.seed}/{number}", cluster, disks, self.record)
                     if course:
                         course.after_round(is_last=time.monotonic() - self.record.load[0] > self.seconds)
@@ -102,13 +97,6 @@ class Drill:
         if ports:
             keys = range(1 + max(key for operation in self.record.operations for _, key, _ in operation.steps))
             self.record.placement = list(zip(keys, schema.locate(database, "lists", keys), strict=True))
-
-    def _note_placement(self, database: Database) -> None:
-        """Random moves may leave every list in one group at the end, which says nothing of the commits before."""
-        keys = range(KEYS_LOCATED)
-        with contextlib.suppress(PyMongoError):
-            placement = list(zip(keys, schema.locate(database, "lists", keys), strict=True))
-            self.record.earlier_placements.append([time.monotonic(), placement])
 
     def _wait_out_the_bound(self, cluster: Cluster) -> None:
         """Gives the last round's outage the time to show itself as too long."""

@@ -144,7 +144,7 @@ class Record:
     repairs: dict = field(default_factory=dict)
     # `[key, group]` for every key.
     placement: list = field(default_factory=list)
-    # `[time, placement]` of the first keys, before each round in which ranges move.
+    # `[time, placement]` of the first keys, about once a second, if ranges move.
     earlier_placements: list = field(default_factory=list)
     has_global_indexes: bool = False
     inserts: list[Insert] = field(default_factory=list)

@@ -4,7 +4,7 @@ import bisect
 from collections import Counter
 from collections.abc import Iterator
 
-from ..record import FAILED, OK, UNKNOWN, Record
+from ..record import FAILED, OK, UNKNOWN, Operation, Record
 from . import availability, global_indexes, reshaping
 from .history import History, Violation
 
@@ -73,8 +73,7 @@ def count(history: History) -> dict:
             counts["reads_of_written_lists"] += operation.kind != "audit" and any(dict(operation.reads()).values())
         if operation.outcome == OK and appends:
             counts["acknowledged_during_faults"] += any(fault.start < operation.end < fault.end for fault in faults)
-            _, group_of = min(placements, key=lambda placement: abs(placement[0] - operation.end))
-            counts["commits_across_groups"] += len({group_of[key] for key, _ in appends if key in group_of}) > 1
+            counts["commits_across_groups"] += _crossed_groups(operation, placements)
             counts["writes_without_shard_key"] += operation.kind == "write" and operation.conditional
         if operation.outcome == UNKNOWN and operation.id and appends:
             counts["unknown_outcomes"] += 1
@@ -101,6 +100,15 @@ def count(history: History) -> dict:
         "outages_with_bystanders": len(list(availability.outages_with_bystanders(record))),
         "longest_unexcused_gap_s": round(max(gaps_s, default=0), 2),
     }
+
+
+def _crossed_groups(operation: Operation, placements: list[tuple[float, dict]]) -> bool:
+    """Whether its lists were apart in the last placement before it, in the first after it, and in any between."""
+    first, last = (bisect.bisect(placements, time, key=lambda it: it[0]) for time in (operation.start, operation.end))
+    return all(
+        len({group_of[key] for key, _ in operation.appends() if key in group_of}) > 1
+        for _, group_of in placements[max(0, first - 1) : last + 1]
+    )
 
 
 def _count_reshaping(history: History) -> dict:
