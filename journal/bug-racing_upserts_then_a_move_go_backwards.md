@@ -17,3 +17,10 @@ in `router/crossings.rs`.
 
 **Cost.** A new kind of statement in the protocol. An upsert by `_id` without the shard key, when it inserts, takes up to two more
 round trips, and commits in every group that it searched, not just one or two. Not measured.
+
+**An independent check** raced 2,471 upserts of six clients, two of them in transactions, while ranges moved without a pause and each group's primary
+was killed. There was no error, twin or lost increment. Orphans, opposed batches, and deletes and upserts in one transaction held too. But an upsert that
+gave its `_id` under `$and`, or by a dotted path, reserved nothing and made a twin. The parsed filter now decides (`Filter::constrains_id`;
+`an_upsert_makes_no_twin_however_its_filter_gives_the_id`). From reading alone, two more costs: such an upsert cannot insert while any group that it
+searched has a full disk, and in a transaction it conflicts with any move of those groups' ranges since its snapshot. What is left is shown by
+`tests/bugs/move_changes_which_twin_is_read.py`.

@@ -67,6 +67,12 @@ impl Filter {
         self.equal_value(path)?.as_raw()
     }
 
+    /// Whether every match must pass a test of its `_id`, or of a part of that.
+    pub fn constrains_id(&self) -> bool {
+        let is_on_id = |it: &Condition| matches!(it, Condition::Path(path, _) if crate::path::is_within(path, "_id"));
+        self.root.conjuncts().iter().any(is_on_id)
+    }
+
     pub(crate) fn equal_value(&self, wanted: &str) -> Option<&ValueBuf> {
         self.equalities().find(|(path, _)| *path == wanted).map(|(_, value)| value)
     }

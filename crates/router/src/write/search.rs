@@ -12,7 +12,7 @@ use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, cstr};
 use futures::channel::oneshot;
 use waybill_catalog::Route;
-use waybill_document::{Code, field, trusted};
+use waybill_document::{Code, Filter, trusted};
 use waybill_protocol::{
     Change, Document, Failure, GroupId, Receipt, Reply, Request, Statement, StatementResult, Timestamp, TransactionId,
     Yield,
@@ -250,8 +250,11 @@ impl Operation {
             return Ok(Some(StatementResult::NO_MATCH));
         };
         let group = route.owner(trusted(&document))?;
-        if let Some(query) = write.query().filter(|query| field(trusted(&query.filter), "_id").is_some()) {
-            let searched = route.targets(trusted(&query.filter))?;
+        if let Some(query) = write.query()
+            && let filter = Filter::parse(trusted(&query.filter))?
+            && filter.constrains_id()
+        {
+            let searched = route.targets_of(&filter);
             if let Some(failed) = self.reserve(route, &id_of(&document)?, &searched, group).await? {
                 return Ok(Some(failed));
             }

@@ -170,6 +170,22 @@ fn racing_upserts_by_id_insert_one_document() {
 }
 
 #[test]
+fn an_upsert_makes_no_twin_however_its_filter_gives_the_id() {
+    let filters = [
+        rawdoc! { "$and": [{ "_id": { "order": 7 } }, { "count": 9 }] },
+        rawdoc! { "$or": [{ "_id": { "order": 7 }, "count": 9 }] },
+        rawdoc! { "_id.order": 7, "count": 9 },
+    ];
+    let mut cluster = Cluster::with_stock();
+    cluster.run(0, async |client| client.write(insert(rawdoc! { "_id": { "order": 7 }, "site": 0 })).await).unwrap();
+    for filter in filters {
+        let unmatched = update(filter, rawdoc! { "$set": { "site": 1 } }, true, false);
+        let refused = cluster.run(1, async |client| client.write(unmatched).await).unwrap_err();
+        assert_eq!(refused.cause.code, waybill_document::Code::DuplicateKey);
+    }
+}
+
+#[test]
 fn an_upsert_by_id_makes_no_twin_of_a_document_that_its_search_did_not_find() {
     for (theirs, ours) in [(0, 1), (1, 2), (2, 0)] {
         let mut cluster = Cluster::with_stock();
