@@ -12,3 +12,7 @@ documents had `_id`s, and so went straight to their owners. The retry looked for
 **Test.** `test_a_retry_adds_nothing_though_the_ids_were_made_before_their_router_knew_the_shard_key` in `tests/test_same_answers.py`.
 
 **Cost.** None.
+
+**Another independent check** found that a `Timestamp(0, 0)` was filled in early in the same way. If that field had become the shard key, 30 documents
+were stored, and the retry was told that 22 of them were refused. Nothing that a plan fills into a retryable insert is now kept for the next
+(`test_a_retry_gets_the_same_answer_though_its_timestamps_were_filled_before_their_router_knew_the_shard_key`).

@@ -112,6 +112,17 @@ def test_a_retry_adds_nothing_though_the_ids_were_made_before_their_router_knew_
     assert db.things.count_documents({}) == 30
 
 
+@pytest.mark.waybill_only
+def test_a_retry_gets_the_same_answer_though_its_timestamps_were_filled_before_their_router_knew_the_shard_key(cluster, db):
+    documents = [{"_id": number, "at": bson.Timestamp(0, 0)} for number in range(30)]
+    insert = {"insert": "things", "documents": documents, "ordered": False, "lsid": new_session(), "txnNumber": Int64(1)}
+    with Connection(cluster.ports[0]) as stale, Connection(cluster.ports[1]) as fresh:
+        fresh.command(db.name, {"create": "things"})
+        stale.command(db.name, {"find": "things"})
+        assert fresh.command("admin", {"shardCollection": db.things.full_name, "key": {"at": "hashed"}})["ok"]
+        assert [router.command(db.name, insert)["n"] for router in (stale, fresh)] == [db.things.count_documents({})] * 2
+
+
 @pytest.mark.parametrize("in_transaction", [False, True])
 def test_no_two_documents_get_the_same_timestamp(db, in_transaction):
     stamp = {"$currentDate": {"at": {"$type": "timestamp"}}}

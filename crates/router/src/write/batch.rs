@@ -187,6 +187,10 @@ impl Operation {
             if let (Some(transaction), Some(query)) = (self.transaction_mut(), write.query()) {
                 transaction.watched_reads.note_write(route.entry().id, query);
             }
+            // An `_id` or a timestamp that is made for this route is not kept for the next, whose shard key it may be.
+            let mut copy =
+                (self.retryable_id().is_some() && matches!(write, WriteOp::Insert(_))).then(|| write.clone());
+            let write = copy.as_mut().unwrap_or(write);
             let filled = if self.fills_timestamps { write.fill_timestamps(&self.worker, route) } else { Ok(()) };
             let checked = filled.and_then(|()| write.check_expressions());
             if checked.is_ok()
@@ -196,10 +200,7 @@ impl Operation {
                 batch.record(index, Ok(applied))?;
                 continue;
             }
-            // A retry would be given another `_id`, and so might not find its receipt in the document's group. For the same
-            // reason an `_id` that is made for this route is not kept for the next, whose shard key it may be.
-            let mut copy = (self.retryable_id().is_some() && write.needs_new_id()).then(|| write.clone());
-            let write = copy.as_mut().unwrap_or(write);
+            // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
             let path = checked.and_then(|()| {
                 if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.worker.object_id()) }

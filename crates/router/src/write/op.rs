@@ -115,13 +115,10 @@ impl WriteOp {
         }
     }
 
-    pub(super) fn needs_new_id(&self) -> bool {
-        matches!(self, WriteOp::Insert(document) if field(trusted(document), "_id").is_none())
-    }
-
     /// Whether it is an insert whose group depends on an `_id` that has yet to be made.
     pub(super) fn is_placed_by_new_id(&self, route: &Route) -> bool {
-        self.needs_new_id() && route.shard_key().is_some_and(|key| key.paths().any(|path| path == "_id"))
+        matches!(self, WriteOp::Insert(document) if field(trusted(document), "_id").is_none())
+            && route.shard_key().is_some_and(|key| key.paths().any(|path| path == "_id"))
     }
 
     /// For when no group will look at it: a malformed write is an error even if nothing matches.
