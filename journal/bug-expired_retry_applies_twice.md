@@ -18,3 +18,8 @@ retry within 30 minutes. Closing this would make every new collection wait for e
 **Cost.** Two new fields in the protocol, and up to 19 bytes more in such a row. Those rows are never deleted. The first move to a
 group in each half hour sends them all, 200 to a parcel, and a change to a name that passes on receipts reads them all, 2,000 to a
 request. So both take longer as a cluster sees more sessions, and the rows spread to more groups. Not measured.
+
+**An independent check** ran the script, and only read how expired and live receipts of one batch meet. It found no new way to apply a write twice.
+What is left is shown by `tests/bugs/retry_after_a_name_is_forgotten_applies_twice.py`. It measured the cost once, with a development build on a crowded
+machine: with 20,000 expired sessions, a move of a tiny range took 1.2 to 2.2 s in place of 0.1 s. No write waited over 0.04 s for it, and making or
+sharding a collection took about 0.1 s at most. Since those rows are never deleted, a move's time has no bound.

@@ -9,3 +9,6 @@
 **Test.** `test_a_graph_lookup_finds_each_of_them_once` in `test_twins.py`.
 
 **Cost.** Each document found is hashed. Not measured.
+
+**An independent check** walked a graph with cycles and arrays over twins, apart and in one group, in and outside a transaction that had written them.
+Each was found once.

@@ -15,3 +15,7 @@ stalls after asking must ask again if another has run meanwhile. The same goes f
 
 **Cost.** A new request, `ListReceipts`. The first retryable insert under a name that was lately dropped or renamed takes one more
 round trip, to groups that it needed already. A name that never had a collection costs nothing more. Not measured.
+
+**An independent check** repeated a `bulkWrite` over three names through another router, ordered and not, after some or all were dropped, renamed or
+sharded anew (24 cases). It also raced two copies of a batch of 600, of which a part had been applied before a rename. Every answer held, and nothing
+was applied twice or made again. It staged no failover here.

@@ -14,3 +14,6 @@ follow moves, drops and renames.
 
 **Cost.** A new kind of statement in the protocol. Such a refusal now costs a replicated write, shared by a round of them, and
 waits if that group has no primary. Not measured.
+
+**An independent check** ran the script, and repeated a `bulkWrite` with such a refusal in it after drops, renames and new shard keys. Those held. It
+found one more way for [an applied insert's retry to be refused](bug-retry-repeats-an-insert-whose-id-was-made-early.md), which is fixed.

@@ -17,3 +17,6 @@ and the group that applied the statement goes on answering for the status.
 **An independent check** found, with the simulator's seed 154, that this made `transactionStatus` call an acknowledged write `aborted`. Another group's refusal was passed on
 while the write was prepared, and its own group then kept that as its vote. A group now keeps a refusal only if a receipt had lifted it before. The test is
 `a_refusal_that_is_passed_on_while_a_write_is_prepared_does_not_hide_its_commit`.
+
+**Another independent check** ran the script, and read the change with partly applied batches, expired receipts and second moves in mind. It found nothing,
+and staged nothing more.
