@@ -1,0 +1,91 @@
+# The independent check of the round of fixes
+
+Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
+These are all of those runs, failures included. The machine had 32 cores and a load of 50 to 225 throughout, so no timing here means anything.
+A commit marked * was built with the optimised `dev` profile, and the others for release. **None of them is the round's final commit.**
+
+## What it found
+
+1. **A late copy of an insert made its dropped or renamed collection again.** The new `names` workload found it, at 59a52e3 too.
+   It [has been fixed](bug-late_retry_makes_a_dropped_collection_again.md): seed 10016 fails at 4d698fb, and holds at 9f17bf4.
+2. **A change of shard key can fail for good with a duplicate `_id` that is the document itself**: simulator seed 232010112, at 9f17bf4.
+   The router's transaction deletes the document in one group, and its insert waits for another's election. A range move wounds the transaction, and
+   takes the document to that same group. `deliver` in `router/src/write/rekey.rs` inserts by the new route, and the error is given to the client as final.
+   Nothing is lost. **It came with a fix of this round**, 0a24e63: staged with real processes, it shows every time at 480c09b and 9b68382, and never at
+   59a52e3, 434867d or 4d698fb. It had not been fixed when this was written.
+3. **The three drills gave no verdict.** See [below](#the-three-drills).
+
+The list itself has lost nothing: all 77 promises and 17 exceptions, and every row of the chaos drill's list, are there word for word. The brief's five
+promises are P1, P2, P9, P10, P19, P20, P25, P26, P43 and P44, and its three failures P32, P46 and P47.
+
+## Can the checks fail?
+
+The `promises` drill [gained](../drills/promises/README.md) the workloads names, cursors, expiry, restore and split, and the faults late-router, slow-clock,
+fast-clock, full-primary and full-group. Each new check fails on hand-made histories in `check_names_test.go`. On real processes:
+
+| Seed | Build | Workloads; faults | Result |
+|---|---|---|---|
+| 10010 | 434867d* with the fix of d141e6c undone | pages; none, 60 s | **fails**: 5 wrong counts in 65,995 operations |
+| 10010 | 434867d | the same | holds, in 76,773 |
+| 10007 | 59a52e3 | names, cursors, expiry; late-router, both clocks | **fails**: 234 lost updates, and 2 collections made again |
+| 10011 | 59a52e3 | names, expiry, restore; slow-clock, late-router, full-primary | **fails**: leases deleted early, 2 collections made again, and a restore refused for want of space |
+| 10013 | 59a52e3 | split; none, 5 s | **fails**: 95 statements left out of commits, and 138 refusals of IDs that committed |
+
+So random load meets the old bugs of limited cursors, expiry and IDs. It did not meet the staged bugs of renames, `$out` and restores, even at 59a52e3,
+so a pass says less of those. A restore may rightly be refused on full disks, so that workload is no longer run with them.
+
+## The `promises` drill
+
+Each has `cache_mib=128`, and three groups and two routers unless it says otherwise. NEW is pages, indexed, order, advance, unique, many and queue.
+"Clocks" jump by up to 40 days. 9201, 9206 and 9239 have the seeds and settings that failed at 59a52e3.
+
+| Seed | Commit | Workloads and flags | Kinds of fault | Faults | Acknowledged | Result |
+|---|---|---|---|--:|--:|---|
+| 10001 | 434867d | all, escrow, skew, lookup, NEW, move, build; clocks | nasty-old-mark, storm, swap-group-kills, rolling-restart, replace-dead, reboot-all | 6 | 289,024 | holds |
+| 10003 | 434867d | all, NEW, move; logins | all | 24 | 659,462 | holds |
+| 10008 | 434867d | names, cursors, expiry | late-router, slow-clock, fast-clock, storm | 4 | 32,476 | holds |
+| 10009 | 434867d | restore, names, append, bank, inc | late-router, full-primary, full-group, storm | 4 | 78,478 | **fails**: finding 1, twice |
+| 10012 | 4d698fb* | split, rerun, move; 4 groups, 3 routers | storm, swap-group-kills, late-router | 3 | 35,077 | holds |
+| 10014 | 4d698fb* | all, split, pages, backup, move; 2 groups | storm, swap-group, pause-primary, kill-primary, cut-peers, kill-group | 6 | 154,540 | holds |
+| 10015 | 4d698fb* | availability, bank, split, rerun | kill-group, pause-primary, two cuts, swap-group-kills, full-primary, full-group | 7 | 51,707 | holds |
+| 10016 | 4d698fb* | names, expiry, restore, cursors; 3 routers | late-router, slow-clock, fast-clock, both storms, swap-group | 6 | 39,033 | **fails**: finding 1, twice |
+| 10017 | 4d698fb* | split, rerun, status, append | nasty-old-mark, nasty-empty-no-mark, reboot-all, replace-dead, old-disk | 5 | 28,977 | holds |
+| 9201 | 480c09b | as before | none | 0 | 30,124 | holds |
+| 9206 | 480c09b | as before | as before | 11 | 54,780 | holds |
+| 9239 | 480c09b | as before | as before | 10 | 50,566 | holds |
+| 10018 | 480c09b | all, rerun, split, move; 3 routers; clocks | both swaps, both storms, nasty-old-mark | 5 | 219,309 | holds |
+| 10020 | 480c09b | all, escrow, skew, lookup, NEW, cursors, move; logins | all | 24 | 306,259 | holds |
+| 10016 | 9f17bf4* | as above, after the fix | as above | 6 | 32,752 | holds |
+| 10024 | 654d98c* | all, NEW, cursors, names, split, rerun, move, build; `--ranged`; clocks | late-router, storm, swap-group-kills, nasty-old-mark | 4 | 151,504 | inconclusive: no violation, but the search for an order of one episode of names timed out |
+| 10025 | 654d98c* | bank, escrow, pages, order, split, backup, move; 2 groups; `--weak` | storm, swap-group, pause-router, nasty-empty | 4 | 203,836 | holds |
+
+No process died unprompted. The longest that a group took no write after a single fault was 2.7 s.
+
+## Chaos, power cuts and the simulator
+
+| Run | Commit | Result |
+|---|---|---|
+| `chaos --reshape`, seed 10002 | 434867d | holds: 23 faults, 82,921 operations |
+| `chaos --pipelines --restores 3`, seed 10004 | 434867d | holds: 34 faults, 72,757 operations |
+| `chaos --reshape`, seed 10019 | 480c09b | holds: 39 faults, 61,035 operations |
+| `chaos --pipelines --restores 3`, seed 10021 | 480c09b | holds: 38 faults, 45,618 operations |
+| `power-cut` on ext4 and xfs, seeds 10005 and 10006 | 434867d | 13,893 and 18,094 acknowledged writes survived six rounds |
+| `power-cut` on ext4 and xfs, seeds 10023 and 10022 | 480c09b | 9,969 and 9,491 survived |
+| Simulator: 400 seeds from 31,010,001 into each of 16 families | 4d698fb | 6,400 pass |
+| Simulator: 200 seeds from 32,010,001 into each | 9f17bf4 | 3,199 pass. **232010112 fails**: finding 2 |
+| `bugs`: 14 scripts of lost data and of IDs. The others were not run in this check | 9b68382 | all 14 are gone |
+
+## The three drills
+
+All ran with their defaults, and all failed. Primaries that were starved of processor time handed over (`late_answers`) 9 to 30 times in each run of
+the first two, which aborted the transactions that were being staged, so neither reached its fault. 59a52e3 failed in the same way under the same load.
+
+| Drill | Commit | Load | Result |
+|---|---|--:|---|
+| `prepared-failover` | 434867d, 480c09b, 9b68382 | 144, 153, 50 to 76 | **fails** before its fault, each time |
+| `prepared-failover` | 59a52e3 | 146 | the same |
+| `coordinator-loss` | 434867d, 480c09b, 9b68382 | 138, 159, 62 to 77 | **fails** before its fault, each time |
+| `coordinator-loss` | 59a52e3 | 133 | the same |
+| `long-partition` | 480c09b | 160 to 195 | **fails**. One old primary rolled back 4,187 operations, and the other resynced. But there were 64 handovers, and the main job saw 4,515 errors and never started 3.4 million operations. It was not compared with 59a52e3 |
+
+That shows no regression, and does not show that there is none. They must be run again on a quiet machine.
