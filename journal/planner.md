@@ -19,7 +19,7 @@ that the older index holds for it.
 ran, and stop at the limit.
 
 **Sizes.** Reading a collection gives exact figures, but a monitor that calls `dbStats` every few seconds would then read
-the whole database for ever. The balancer's tallies are free, but count a moving range twice (and at first
-[drifted in an election](same-answers.md#sizes)). So collections of up to 100,000 documents and 128 MiB are read, or ten times that while a range moves, and larger
+the whole database for ever. The balancer's tallies are free, but at first [counted a moving range twice](bug-coll_stats_counts_a_moving_range_twice.md) and
+[drifted in an election](same-answers.md#sizes). So collections of up to 100,000 documents and 128 MiB are read, and larger
 ones are tallied: `collStats` on 150,000 documents took 2 ms. Storage sizes are RocksDB's estimates, but for a range of up
 to 100 rows, which is added up.

@@ -348,3 +348,16 @@ def test_a_collections_entry_always_has_room_for_a_move(client, db):
     keyed = shard(db.keyed, {"k": 1})
     with fails(2, mentioning="bound"):
         client.admin.command("split", keyed.full_name, middle={"k": "x" * 3_000_000})
+
+
+def test_a_large_collections_figures_count_a_moving_range_once(cluster, db):
+    """It is too large for `collStats` to read."""
+    stock = shard(db.stock, {"site": 1})
+    move(stock, "g0", min={"site": MinKey()})
+    stock.insert_many({"_id": key, "site": SITES * (key < 2000)} for key in range(100_100))
+    with cluster.router(1) as other:
+        for step, to in zip(STEPS[1:], ["g1", "g2", "g0", "g1"], strict=True):
+            with held_move(cluster, stock, step, to):
+                figures = other[db.name].command("collStats", "stock")
+            assert (figures["count"], figures["size"]) == (100_100, 100_100 * 24), step
+            assert other[db.name].command("dbStats")["objects"] == 100_100, step

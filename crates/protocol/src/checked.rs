@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn the_tallies_of_thousands_of_groups_can_be_added_up() {
-        let sent = Tally { documents: COUNT_MAX, bytes: COUNT_MAX, has_orphans: false };
+        let sent = Tally { documents: COUNT_MAX, bytes: COUNT_MAX };
         let tally = decode::<Tally>(&encode(&sent)).unwrap();
         assert!(tally.documents.max(tally.bytes).checked_mul(10_000).is_some());
     }

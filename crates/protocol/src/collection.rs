@@ -113,16 +113,15 @@ pub struct Footprint {
     /// About how many entries have been posted here to each generation of a global index.
     #[serde(deserialize_with = "crate::checked::amounts")]
     pub postings: Vec<(IndexId, u64)>,
+    /// Of the documents that the group owns.
     pub tally: Tally,
 }
 
-/// A group's running count of a collection's latest versions. It is exact, since it is logged with them.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// A group's running count of some documents' latest versions. It is exact, since it is logged with them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     #[serde(deserialize_with = "crate::checked::amount")]
     pub documents: u64,
     #[serde(deserialize_with = "crate::checked::amount")]
     pub bytes: u64,
-    /// It includes the copies of a range that is arriving, or has left.
-    pub has_orphans: bool,
 }

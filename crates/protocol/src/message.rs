@@ -102,6 +102,8 @@ pub enum Request {
     WallClock,
     /// Answered with `Footprint`.
     Measure(CollectionId),
+    /// As `Measure`, but the tallies of one route's groups count each acknowledged document once.
+    Tally(CollectionRef),
     /// Answered with `Done`, once the entries are majority-committed.
     Post(Post),
     /// Answered with `Entries`.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClaimRows, Collection, CollectionId, CollectionRef, Document, GroupId, KeySpan, LiveSession, MoveId, RouterId,
-    Seat, SessionId, Term, Timestamp,
+    Seat, SessionId, Tally, Term, Timestamp,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub enum Transfer {
     /// The donor starts to note changes to these keys, or goes back to the last parcel that it knows was stored.
     /// Answered with `Offered`.
     Offer { leg: Leg, keys: KeySpan, mover: RouterId, recipient: GroupId },
-    /// The recipient gets ready to hold these keys unseen, and shuts out earlier legs. Answered with `Ready`.
+    /// The recipient gets ready to hold these keys unseen, and shuts out earlier legs. Answered with `Receiving`.
     Receive { leg: Leg, keys: KeySpan },
     /// Answered with `Parcel`. A `gentle` one is small, for a recipient that has live traffic. Steps may be larger where
     /// everything is slow, so this and `Survey` say how long the last one took.
@@ -29,14 +29,8 @@ pub enum Transfer {
     /// With `evict`, open ones that linger are aborted. Answered with `Ready`.
     Pause { step: Step, lease: Duration, evict: bool },
     /// Installs `next` and gives its last move a time above `floor`, provided that every change is in the parcels
-    /// before this step. `bytes` is the range's size. Answered with `Reply::Placement`, or else with `Ready(false)`.
-    HandOver {
-        step: Step,
-        next: Box<Collection>,
-        floor: Timestamp,
-        #[serde(deserialize_with = "crate::checked::amount")]
-        bytes: u64,
-    },
+    /// before this step. `size` is that of the recipient's copy. Answered with `Reply::Placement`, or else with `Ready(false)`.
+    HandOver { step: Step, next: Box<Collection>, floor: Timestamp, size: Tally },
     /// One page of a sample of the documents that have these keys. Answered with `Samples`.
     Survey {
         collection: CollectionId,
@@ -94,11 +88,12 @@ pub enum Transferred {
         left: Backlog,
         rest: Option<Duration>,
     },
-    /// `bytes` is all that it holds of the range.
+    /// All that it holds of the range. If absent, ask again later.
+    Receiving(Option<Tally>),
+    /// `size` is all that it holds of the range.
     Imported {
         rest: Option<Duration>,
-        #[serde(deserialize_with = "crate::checked::amount")]
-        bytes: u64,
+        size: Tally,
     },
     /// `bytes` is about how much the page covered, judged by the collection's mean document.
     /// `busy` says that the group has live traffic.

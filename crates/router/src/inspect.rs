@@ -79,6 +79,20 @@ impl Operation {
         perform!(self, try_join_all(groups.map(|&group| self.measure_in(collection, group))))
     }
 
+    /// As `measure`, with tallies that are exact while ranges move and transactions commit.
+    pub async fn tally(&mut self, collection: &CollectionInfo) -> Result<Vec<GroupSize>> {
+        perform!(self, async {
+            while let Some(route) = self.route(&collection.namespace, false).await? {
+                let groups = route.groups();
+                let sizes = try_join_all(groups.iter().map(|&group| self.tally_in(collection, &route, group)));
+                if let Some(sizes) = Fault::unless_moved(sizes.await)? {
+                    return Ok(sizes);
+                }
+            }
+            Ok(Vec::new())
+        })
+    }
+
     /// Reads every document and every index at one snapshot, and checks them against each other. `None` if there is
     /// no such collection.
     pub async fn validate(&mut self, namespace: &str) -> Result<Option<Validation>> {
@@ -152,24 +166,17 @@ impl Operation {
 
     async fn measure_in(&self, collection: &CollectionInfo, group: GroupId) -> Result<GroupSize, Cause> {
         self.worker.find_groups(&[group]).await?;
-        let Reply::Footprint(footprint) =
-            self.worker.call(group, Request::Measure(collection.id), None).await.reply()?
-        else {
-            return Err(unexpected_reply());
-        };
-        let each_index = |figures: &[(IndexId, u64)]| {
-            let of = |id| figures.iter().find(|(index, _)| index == id).map_or(0, |(_, figure)| *figure);
-            collection.index_ids.iter().map(of).collect::<Vec<_>>()
-        };
-        let names = collection.indexes.iter().map(|spec| trusted(spec).get_str("name").unwrap_or_default().to_owned());
-        Ok(GroupSize {
-            group: GroupEntry::name_of(group),
-            documents: footprint.documents,
-            indexes: names.zip(each_index(&footprint.indexes)).collect(),
-            uses: each_index(&footprint.uses),
-            counted_since: footprint.counted_since,
-            tally: footprint.tally,
-        })
+        GroupSize::of(collection, group, self.worker.call(group, Request::Measure(collection.id), None).await.reply()?)
+    }
+
+    async fn tally_in(
+        &self,
+        collection: &CollectionInfo,
+        route: &Arc<Route>,
+        group: GroupId,
+    ) -> Result<GroupSize, Fault> {
+        let (_, reply) = self.ask(route, group, Request::Tally(route.reference(group))).await?;
+        Ok(GroupSize::of(collection, group, reply)?)
     }
 
     async fn check_all(&mut self, route: Arc<Route>) -> Result<Validation, Fault> {
@@ -218,6 +225,25 @@ impl Operation {
             }
         }
         Ok(found)
+    }
+}
+
+impl GroupSize {
+    fn of(collection: &CollectionInfo, group: GroupId, reply: Reply) -> Result<Self, Cause> {
+        let Reply::Footprint(footprint) = reply else { return Err(unexpected_reply()) };
+        let each_index = |figures: &[(IndexId, u64)]| {
+            let of = |id| figures.iter().find(|(index, _)| index == id).map_or(0, |(_, figure)| *figure);
+            collection.index_ids.iter().map(of).collect::<Vec<_>>()
+        };
+        let names = collection.indexes.iter().map(|spec| trusted(spec).get_str("name").unwrap_or_default().to_owned());
+        Ok(Self {
+            group: GroupEntry::name_of(group),
+            documents: footprint.documents,
+            indexes: names.zip(each_index(&footprint.indexes)).collect(),
+            uses: each_index(&footprint.uses),
+            counted_since: footprint.counted_since,
+            tally: footprint.tally,
+        })
     }
 }
 

@@ -67,7 +67,7 @@ impl Shard {
             let kept = keeper::kept(self.overlay.view(store), id, global.stored_as)?;
             footprint.postings.push((global.generation, kept.postings));
         }
-        footprint.tally = self.tally(&collection);
+        footprint.tally = self.tally(id);
         footprint.documents = self.weigh(store, Table::Documents, &collection_prefix(id))?;
         Ok(footprint)
     }

@@ -538,8 +538,12 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Measure(id) => {
-                self.await_whole_commits(*id, *progress.arrival_time.get_or_insert(self.timeline.clock()))?;
                 (Reply::Footprint(self.measure(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
+            }
+            Request::Tally(collection) => {
+                let id = self.collections.routed(&self.overlay, *collection)?.id();
+                self.await_whole_commits(id, *progress.arrival_time.get_or_insert(self.timeline.clock()))?;
+                (Reply::Footprint(self.measure(store, id)?), self.confirmed_if(true, self.gate_on_all()))
             }
             Request::Post(post) => {
                 let collection = self.collections.routed(&self.overlay, post.collection)?;

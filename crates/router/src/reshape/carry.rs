@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use waybill_catalog::{CollectionEntry, Move, Route, Turn};
 use waybill_document::Code;
-use waybill_protocol::{Backlog, Instant, Leg, Placement, Reply, Request, Step, Timestamp, Transfer, Transferred};
+use waybill_protocol::{
+    Backlog, Instant, Leg, Placement, Reply, Request, Step, Tally, Timestamp, Transfer, Transferred,
+};
 
 use super::called_off;
 use crate::error::{Cause, unexpected_reply};
@@ -32,8 +34,8 @@ struct Carrier<'a> {
     current: &'a Move,
     step: Step,
     imported: u64,
-    /// How much of the range the recipient holds, once it has said.
-    bytes: u64,
+    /// How much of the range the recipient holds.
+    size: Tally,
     recipient_is_busy: bool,
     /// Either group had live traffic during the last parcel.
     is_beside_traffic: bool,
@@ -54,13 +56,14 @@ impl Worker {
         let leg = Leg { collection: entry.id, of: current.id, number: current.leg };
         let Move { donor, recipient, ref keys, .. } = *current;
         self.call_each(&[donor, recipient], |_| Request::Install(entry.install())).all().await?;
-        let term = loop {
+        let (term, size) = loop {
             let offer = Transfer::Offer { leg, keys: keys.clone(), mover: self.process().id, recipient };
             let Transferred::Offered(term) = self.transfer(donor, offer).await? else { return Err(unexpected_reply()) };
-            if self.is_ready(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
-                break term;
+            match self.transfer(recipient, Transfer::Receive { leg, keys: keys.clone() }).await? {
+                Transferred::Receiving(Some(size)) => break (term, size),
+                Transferred::Receiving(None) => self.sleep(RECIPIENT_PAUSE).await,
+                _ => return Err(unexpected_reply()),
             }
-            self.sleep(RECIPIENT_PAUSE).await;
         };
         // It was formed again, and lacks its part of the copy. It stays joining until its moves have been called off.
         if self.load_groups().await?.iter().any(|group| group.joining && current.involves(group.id)) {
@@ -72,7 +75,7 @@ impl Worker {
             current,
             step: Step { leg, term, sequence: 0 },
             imported: 0,
-            bytes: current.bytes,
+            size,
             recipient_is_busy: true,
             is_beside_traffic: false,
             last_took: Duration::ZERO,
@@ -164,8 +167,8 @@ impl Carrier<'_> {
         self.park(HoldPoint::MovePaused).await;
         loop {
             if self.carry_parcel().await? == Backlog::Changes(0) {
-                let (step, next, floor, bytes) = (self.step, next.clone().into(), worker.floor(), self.bytes);
-                let handover = Transfer::HandOver { step, next, floor, bytes };
+                let (step, next, floor, size) = (self.step, next.clone().into(), worker.floor(), self.size);
+                let handover = Transfer::HandOver { step, next, floor, size };
                 if let Reply::Placement(placement) = worker.transfer_reply(donor, handover).await? {
                     return Ok(Some(placement));
                 }
@@ -184,11 +187,11 @@ impl Carrier<'_> {
         };
         if !(parcel.documents.is_empty() && parcel.departed.is_empty() && parcel.sessions.is_empty()) {
             let import = Transfer::Import { leg: self.step.leg, sequence: self.imported, parcel };
-            let Transferred::Imported { rest: wanted, bytes } = worker.transfer(self.current.recipient, import).await?
+            let Transferred::Imported { rest: wanted, size } = worker.transfer(self.current.recipient, import).await?
             else {
                 return Err(unexpected_reply());
             };
-            (self.imported, self.bytes, self.recipient_is_busy) = (self.imported + 1, bytes, wanted.is_some());
+            (self.imported, self.size, self.recipient_is_busy) = (self.imported + 1, size, wanted.is_some());
             rest = rest.max(wanted);
         }
         (self.step.sequence, self.last_took) = (self.step.sequence + 1, self.now() - began);

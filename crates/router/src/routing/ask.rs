@@ -97,6 +97,8 @@ impl Operation {
             Request::Post(_) => is_same_collection,
             // Its generation may be retiring.
             Request::LookUp(_) => false,
+            // The other groups' tallies are by the first route.
+            Request::Tally(_) => false,
             _ if self.needs_same_definition => false,
             // A scan's groups have all answered at its time, so any later move is later than that too.
             Request::Read(Read { resume: Some(_), time: ReadTime::At(time), .. }) => {

@@ -28,9 +28,12 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
         // It may have closed while a transaction that had only read was open there.
         Request::Read(_) | Request::Install(_) | Request::Release { .. } if still_running => return StandIn::Itself,
-        Request::Read(_) | Request::Write(_) | Request::Recall { .. } | Request::Post(_) | Request::LookUp(_) => {
-            Err(Failure::StaleRouting)
-        }
+        Request::Read(_)
+        | Request::Write(_)
+        | Request::Recall { .. }
+        | Request::Post(_)
+        | Request::LookUp(_)
+        | Request::Tally(_) => Err(Failure::StaleRouting),
         Request::Decide { .. } | Request::Release { .. } | Request::AwaitIndex { .. } | Request::AdoptSessions(_) => {
             Ok(Reply::Done)
         }

@@ -39,7 +39,6 @@ pub(super) struct Inbound {
     /// The latest leg, and how many of its parcels have been stored.
     pub(super) leg: u32,
     pub(super) parcels: u64,
-    pub(super) bytes: u64,
 }
 
 /// A range whose documents are orphans, which are still to be deleted.
@@ -47,12 +46,16 @@ pub(super) struct Inbound {
 pub(super) struct Sweep {
     pub(super) keys: KeySpan,
     pub(super) rest: Walk,
-    pub(super) bytes: u64,
 }
 
 impl Custody {
     pub(super) fn is_tidy(&self) -> bool {
         self.inbound.is_empty() && self.sweeps.is_empty()
+    }
+
+    /// Those whose documents are here without being owned.
+    pub(super) fn spare_ranges(&self) -> impl Iterator<Item = &KeySpan> {
+        self.inbound.iter().map(|inbound| &inbound.keys).chain(self.sweeps.iter().map(|sweep| &sweep.keys))
     }
 
     /// Whether it differs only in how far its moves have got. Each document's key is checked under both.
@@ -62,8 +65,8 @@ impl Custody {
 }
 
 impl Sweep {
-    pub(super) fn new(collection: &CollectionState, keys: KeySpan, bytes: u64) -> Self {
-        Self { rest: Walk::over(collection, &keys), keys, bytes }
+    pub(super) fn new(collection: &CollectionState, keys: KeySpan) -> Self {
+        Self { rest: Walk::over(collection, &keys), keys }
     }
 }
 
@@ -84,6 +87,12 @@ impl CollectionState {
     /// Empty if the collection is not sharded.
     pub(crate) fn shard_key_of(&self, body: &[u8]) -> Vec<u8> {
         self.shard_key.as_ref().and_then(|key| key.shard_key(trusted(body)).ok()).unwrap_or_default()
+    }
+
+    /// Absent if this group owns the document.
+    pub(super) fn spare_range_of(&self, body: &[u8]) -> Option<&KeySpan> {
+        let key = (!self.shows(body, Timestamp::MAX)).then(|| self.shard_key_of(body))?;
+        self.custody.spare_ranges().find(|keys| keys.contains(&key))
     }
 
     pub(super) fn is_arriving(&self, body: &[u8]) -> bool {
@@ -146,6 +155,7 @@ impl Shard {
         if !custody.sweeps.is_empty() {
             self.moves.sweeps.insert(id);
         }
+        self.moves.sizes.forget_ended_ranges(&mut self.overlay, id, &custody);
         self.collections.save_custody(&mut self.overlay, id, custody);
     }
 
@@ -174,9 +184,9 @@ impl Shard {
         } else if !held.custody.is_tidy() {
             let group = Some(self.group);
             self.change_custody(next.id, |custody| {
-                for Inbound { keys, bytes, .. } in custody.inbound.extract_if(.., |inbound| has_ended(inbound.id)) {
+                for Inbound { keys, .. } in custody.inbound.extract_if(.., |inbound| has_ended(inbound.id)) {
                     if next.ownership.owner(&keys.start, Timestamp::MAX) != group {
-                        custody.sweeps.push(Sweep::new(&held, keys, bytes));
+                        custody.sweeps.push(Sweep::new(&held, keys));
                     }
                 }
                 custody.tidy_since = custody.tidy_since.max(moved_at);

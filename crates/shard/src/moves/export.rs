@@ -63,8 +63,8 @@ impl Shard {
         after: Option<&Document>,
         time: Timestamp,
     ) {
-        self.moves.sizes.note(&mut self.overlay, key.collection(), before, after);
         let Some(collection) = self.collections.known(key.collection()) else { return };
+        self.moves.sizes.note(&mut self.overlay, collection, before, after);
         if let Some(shard_key) = collection.required_key() {
             relist(&mut self.overlay, shard_key, key, [before, after], time);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waybill_protocol::{
-    Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Rule, Seal, Step, Timestamp,
+    Attempt, Backlog, Collection, CollectionId, Instant, KeySpan, Placement, Rule, Seal, Step, Tally, Timestamp,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -94,7 +94,7 @@ impl Shard {
         step: Step,
         next: &Collection,
         floor: Timestamp,
-        bytes: u64,
+        size: Tally,
     ) -> Result<Option<Placement>> {
         let (collection, outbound) = (self.moving(step.leg)?, self.outbound(step)?);
         // Another router has ended this move's turn.
@@ -115,7 +115,8 @@ impl Shard {
         let (mut next, time) = (next.clone(), self.tick());
         next.ownership.moves.last_mut().into_iter().for_each(|moved| moved.time = time);
         self.redefine(next.clone())?;
-        self.change_custody(next.id, |custody| custody.sweeps.push(Sweep::new(&collection, keys, bytes)));
+        self.change_custody(next.id, |custody| custody.sweeps.push(Sweep::new(&collection, keys.clone())));
+        self.moves.sizes.disown(&mut self.overlay, next.id, &keys, size);
         if let Some((recipient, offered_at)) = all_sessions_sent {
             self.sessions.passed_on.note_sent(recipient, offered_at);
         }

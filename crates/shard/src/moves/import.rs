@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use waybill_document::{Code, WorkMeter};
-use waybill_protocol::{Document, KeySpan, Leg, Parcel, Transferred};
+use waybill_protocol::{Document, KeySpan, Leg, Parcel, Tally, Transferred};
 use waybill_storage::Store;
 
 use super::custody::Inbound;
@@ -29,8 +29,8 @@ use crate::waiting::Wait;
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 impl Shard {
-    /// False until any orphans among these keys are gone, and every index is built.
-    pub(super) fn receive(&mut self, leg: Leg, keys: &KeySpan) -> Result<bool> {
+    /// How much of the range is here. `None` until any orphans among these keys are gone, and every index is built.
+    pub(super) fn receive(&mut self, leg: Leg, keys: &KeySpan) -> Result<Option<Tally>> {
         self.check_not_closed()?;
         let held = self.moving(leg)?;
         match held.custody.inbound.iter().find(|inbound| inbound.id == leg.of) {
@@ -40,13 +40,13 @@ impl Shard {
             None => {
                 let building = held.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }));
                 if building || held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
-                    return Ok(false);
+                    return Ok(None);
                 }
-                let inbound = Inbound { id: leg.of, keys: keys.clone(), leg: leg.number, parcels: 0, bytes: 0 };
+                let inbound = Inbound { id: leg.of, keys: keys.clone(), leg: leg.number, parcels: 0 };
                 self.change_custody(leg.collection, |custody| custody.inbound.push(inbound));
             }
         }
-        Ok(true)
+        Ok(Some(self.moves.sizes.of_spare(leg.collection, keys)))
     }
 
     pub(super) fn import(
@@ -59,22 +59,20 @@ impl Shard {
         let held = self.moving(leg)?;
         let is_due = |it: &&Inbound| it.id == leg.of && it.leg == leg.number && sequence <= it.parcels;
         let inbound = held.custody.inbound.iter().find(is_due).ok_or_else(cut_short)?;
-        let mut bytes = inbound.bytes;
+        let size = |shard: &Self| shard.moves.sizes.of_spare(leg.collection, &inbound.keys);
         if sequence == inbound.parcels {
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
             } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4 {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
-            let size_before = self.moves.sizes.of(leg.collection).bytes;
+            let bytes_before = size(self).bytes;
             let stored = self.store_parcel(store, &held, &inbound.keys, parcel);
-            bytes = bytes.saturating_add(self.moves.sizes.of(leg.collection).bytes).saturating_sub(size_before);
-            let parcels = sequence + u64::from(stored.is_ok());
-            self.change_inbound(leg, |inbound| (inbound.parcels, inbound.bytes) = (parcels, bytes));
-            self.moves.received.note(self.now.instant, bytes.saturating_sub(inbound.bytes) as usize);
+            self.change_inbound(leg, |inbound| inbound.parcels = sequence + u64::from(stored.is_ok()));
+            self.moves.received.note(self.now.instant, size(self).bytes.saturating_sub(bytes_before) as usize);
             stored?;
         }
-        Ok(Transferred::Imported { rest: self.rest_after(parcel), bytes })
+        Ok(Transferred::Imported { rest: self.rest_after(parcel), size: size(self) })
     }
 
     fn change_inbound(&mut self, leg: Leg, change: impl FnOnce(&mut Inbound)) {

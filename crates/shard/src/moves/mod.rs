@@ -19,7 +19,9 @@ mod walk;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waybill_protocol::{CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Transfer, Transferred, Usage};
+use waybill_protocol::{
+    CollectionId, Holding, Instant, Leg, MoveId, Parcel, Reply, Tally, Transfer, Transferred, Usage,
+};
 use waybill_storage::{Store, StoreError, Table};
 
 pub(crate) use self::custody::Custody;
@@ -102,7 +104,7 @@ impl Shard {
     ) -> Result<(Reply, Gate)> {
         let answer = match transfer {
             Transfer::Offer { leg, keys, mover, recipient } => self.offer_range(*leg, keys, *mover, *recipient)?,
-            Transfer::Receive { leg, keys } => Transferred::Ready(self.receive(*leg, keys)?),
+            Transfer::Receive { leg, keys } => Transferred::Receiving(self.receive(*leg, keys)?),
             Transfer::Export { step, gentle, last_took } => {
                 self.export(store, *step, self.rows_per_step(*gentle, *last_took))?
             }
@@ -111,8 +113,8 @@ impl Shard {
                 let drained = self.pause(store, *step, *lease, *evict)?;
                 return Ok((Reply::Transferred(Transferred::Ready(drained)), Gate::default()));
             }
-            Transfer::HandOver { step, next, floor, bytes } => {
-                match self.hand_over(store, *step, next, *floor, *bytes)? {
+            Transfer::HandOver { step, next, floor, size } => {
+                match self.hand_over(store, *step, next, *floor, *size)? {
                     Some(placement) => return Ok((Reply::Placement(placement), self.gate_on_all())),
                     None => Transferred::Ready(false),
                 }
@@ -162,15 +164,21 @@ impl Shard {
         let (now, alive) = (self.now.instant, self.routers.alive());
         let holdings = self.collections.all_live().map(|held| {
             let size = self.moves.sizes.of(held.id());
+            let spare_bytes = |keys| self.moves.sizes.of_spare(held.id(), keys).bytes;
             Holding {
                 collection: held.definition.reference(),
                 bytes: size.bytes,
                 documents: size.documents,
                 requests_per_second: self.load.requests_per_second(held.id()),
                 owns_keys: held.definition.ownership.includes(self.group),
-                orphan_bytes: held.custody.sweeps.iter().map(|sweep| sweep.bytes).sum(),
+                orphan_bytes: held.custody.sweeps.iter().map(|sweep| spare_bytes(&sweep.keys)).sum(),
                 sweeping: !held.custody.sweeps.is_empty(),
-                receiving: held.custody.inbound.iter().map(|inbound| (inbound.id, inbound.bytes)).collect(),
+                receiving: held
+                    .custody
+                    .inbound
+                    .iter()
+                    .map(|inbound| (inbound.id, spare_bytes(&inbound.keys)))
+                    .collect(),
                 sending: self
                     .moves
                     .outbound
@@ -183,10 +191,8 @@ impl Shard {
         Usage { first_router: alive.first().copied(), collections: holdings.collect(), sent, received }
     }
 
-    pub(crate) fn tally(&self, held: &crate::collections::CollectionState) -> waybill_protocol::Tally {
-        let size = self.moves.sizes.of(held.id());
-        let has_orphans = !held.custody.is_tidy();
-        waybill_protocol::Tally { documents: size.documents, bytes: size.bytes, has_orphans }
+    pub(crate) fn tally(&self, collection: CollectionId) -> Tally {
+        self.moves.sizes.of_owned(collection)
     }
 
     fn is_busy(&self) -> bool {

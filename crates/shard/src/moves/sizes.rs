@@ -4,24 +4,42 @@
 //! election or a restart, the stored size is that of the stored documents. It costs one row for each entry, however
 //! many writes the entry holds, and none for an update that keeps a document's length.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{CollectionId, Document, encode};
+use waybill_protocol::{CollectionId, Document, KeySpan, Tally, encode};
 use waybill_storage::{Batch, Mutation, Store, StoreError, Table};
 
-use crate::collections::Collections;
+use super::Custody;
+use crate::collections::{CollectionState, Collections};
 use crate::halt::decode_row;
 use crate::keys;
 use crate::overlay::Overlay;
 
 pub(super) struct Sizes(FxHashMap<CollectionId, Size>);
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Size {
-    pub(super) bytes: u64,
-    pub(super) documents: u64,
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Size {
+    all: Tally,
+    /// How much of that is in each range that is arriving or has left, by its first key.
+    spare: BTreeMap<Bytes, Tally>,
+}
+
+impl Size {
+    fn count(&mut self, spare_range: Option<&KeySpan>, change: impl Fn(Tally) -> Tally) {
+        let spare = spare_range.map(|keys| self.spare.entry(keys.start.clone()).or_default());
+        spare.into_iter().chain([&mut self.all]).for_each(|tally| *tally = change(*tally));
+    }
+}
+
+fn plus(whole: Tally, part: Tally) -> Tally {
+    Tally { documents: whole.documents + part.documents, bytes: whole.bytes + part.bytes }
+}
+
+fn minus(whole: Tally, part: Tally) -> Tally {
+    Tally { documents: whole.documents.saturating_sub(part.documents), bytes: whole.bytes.saturating_sub(part.bytes) }
 }
 
 /// The sizes that one log entry leaves, of the collections that it changes. A dropped one has none.
@@ -39,25 +57,55 @@ impl Sizes {
         Ok(Self(sizes))
     }
 
-    pub(super) fn of(&self, collection: CollectionId) -> Size {
-        self.0.get(&collection).copied().unwrap_or_default()
+    /// Spare copies included.
+    pub(super) fn of(&self, collection: CollectionId) -> Tally {
+        self.0.get(&collection).map(|size| size.all).unwrap_or_default()
+    }
+
+    pub(super) fn of_spare(&self, collection: CollectionId, keys: &KeySpan) -> Tally {
+        self.0.get(&collection).and_then(|size| size.spare.get(&keys.start)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn of_owned(&self, collection: CollectionId) -> Tally {
+        let spare = self.0.get(&collection).into_iter().flat_map(|size| size.spare.values());
+        spare.copied().fold(self.of(collection), minus)
     }
 
     pub(super) fn note(
         &mut self,
         overlay: &mut Overlay,
-        collection: CollectionId,
+        collection: &CollectionState,
         before: Option<&Document>,
         after: Option<&Document>,
     ) {
-        let [before, after] = [before, after].map(|body| body.map(|body| body.len() as u64));
-        if before == after {
-            return;
+        let weigh =
+            |body: &Document| (Tally { documents: 1, bytes: body.len() as u64 }, collection.spare_range_of(body));
+        let (before, after) = (before.map(weigh), after.map(weigh));
+        if before != after {
+            self.change(overlay, collection.id(), |size| {
+                after.into_iter().for_each(|(one, range)| size.count(range, |tally| plus(tally, one)));
+                before.into_iter().for_each(|(one, range)| size.count(range, |tally| minus(tally, one)));
+            });
         }
+    }
+
+    /// For a range that has just been handed over, and so has as much in it as its new owner's copy.
+    pub(super) fn disown(&mut self, overlay: &mut Overlay, collection: CollectionId, keys: &KeySpan, copy: Tally) {
+        self.change(overlay, collection, |size| _ = size.spare.insert(keys.start.clone(), copy));
+    }
+
+    /// The documents of a range that is no longer spare have been deleted, or are owned now.
+    pub(super) fn forget_ended_ranges(&mut self, overlay: &mut Overlay, collection: CollectionId, custody: &Custody) {
+        let starts: BTreeSet<_> = custody.spare_ranges().map(|keys| &keys.start).collect();
+        if self.0.get(&collection).is_some_and(|size| size.spare.keys().any(|start| !starts.contains(start))) {
+            self.change(overlay, collection, |size| size.spare.retain(|start, _| starts.contains(start)));
+        }
+    }
+
+    fn change(&mut self, overlay: &mut Overlay, collection: CollectionId, change: impl FnOnce(&mut Size)) {
         let size = self.0.entry(collection).or_default();
-        size.bytes = (size.bytes + after.unwrap_or(0)).saturating_sub(before.unwrap_or(0));
-        size.documents = (size.documents + u64::from(after.is_some())).saturating_sub(before.is_some().into());
-        overlay.size_changes().0.insert(collection, Some(*size));
+        change(size);
+        overlay.size_changes().0.insert(collection, Some(size.clone()));
     }
 
     pub(super) fn forget(&mut self, overlay: &mut Overlay, collection: CollectionId) {

@@ -43,7 +43,6 @@ impl Shard {
             self.moves.sweeps.take(id);
             let Some(collection) = self.collections.live(id).cloned() else { continue };
             let Some(sweep) = collection.custody.sweeps.first() else { continue };
-            let size_before = self.moves.sizes.of(id).bytes;
             self.config.activity.begin("deleting orphans", Some(collection.clone()), None);
             let next = self.sweep_step(store, &collection, sweep);
             self.config.activity.end();
@@ -58,8 +57,7 @@ impl Shard {
                 }
                 Err(Halt::Wait(_) | Halt::Fail(_)) => Some(sweep.rest.clone()),
             };
-            let (time, freed) = (self.tick(), size_before.saturating_sub(self.moves.sizes.of(id).bytes));
-            let next = next.map(|rest| Sweep { rest, bytes: sweep.bytes.saturating_sub(freed), ..sweep.clone() });
+            let (time, next) = (self.tick(), next.map(|rest| Sweep { rest, ..sweep.clone() }));
             // They take turns, so that a small range need not wait for a large one before it can come back.
             self.change_custody(id, |custody| {
                 custody.sweeps.remove(0);

@@ -102,7 +102,7 @@ fn a_tally_counts_the_whole_of_a_commit_that_its_client_may_have_been_told_of() 
         let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP]) else { panic!("not prepared") };
         let decision = Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) };
         assert!(turns == 0 || cut_short(&mut primary, &decision, turns));
-        let measure = primary.send(Request::Measure(primary.collection.id));
+        let measure = primary.send(Request::Tally(primary.collection.reference()));
         primary.pass(20);
         primary.call(decision).unwrap();
         let Ok(Reply::Footprint(footprint)) = primary.await_answer(measure) else { panic!("no footprint") };
@@ -115,7 +115,7 @@ fn a_tally_counts_no_part_of_a_later_commit() {
     let mut primary = with_stock(0);
     let (first, second) = (inserting(&mut primary, 0..1), inserting(&mut primary, 1..1001));
     let first = prepare(&mut primary, &first);
-    let measure = primary.send(Request::Measure(primary.collection.id));
+    let measure = primary.send(Request::Tally(primary.collection.reference()));
     let second = prepare(&mut primary, &second);
     assert!(cut_short(&mut primary, &second, 1));
     primary.call(first).unwrap();
@@ -210,7 +210,7 @@ fn a_range_is_handed_over_only_with_all_of_the_commit() {
         sessions.extend(parcel.sessions.iter().map(|it| it.id));
         if left == Backlog::Changes(0) {
             let next = Collection { version: 2, ..primary.collection.clone() }.into();
-            let handover = Transfer::HandOver { step, next, floor: Timestamp::ZERO, bytes: 0 };
+            let handover = Transfer::HandOver { step, next, floor: Timestamp::ZERO, size: Tally::default() };
             break matches!(primary.call(Request::Transfer(handover.into())), Ok(Reply::Placement(_)));
         }
     };

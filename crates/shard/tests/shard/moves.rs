@@ -5,7 +5,7 @@ use waybill_document::{KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
-use crate::primary::{GROUP, Primary, bytes};
+use crate::primary::{GROUP, Primary, ROUTER, bytes};
 
 #[test]
 fn a_recipients_clock_is_above_the_donors_even_after_an_election() {
@@ -64,5 +64,70 @@ fn a_parcel_that_deletes_large_documents_takes_several_turns() {
     primary.replicate();
     let early = primary.answer(deleting);
     assert!(early.is_none(), "{early:?}");
-    assert!(matches!(primary.await_answer(deleting), Ok(Reply::Transferred(Transferred::Imported { bytes: 0, .. }))));
+    assert!(matches!(
+        primary.await_answer(deleting),
+        Ok(Reply::Transferred(Transferred::Imported { size: Tally { bytes: 0, .. }, .. }))
+    ));
+}
+
+fn tally(primary: &mut Primary) -> u64 {
+    let Ok(Reply::Footprint(footprint)) = primary.call(Request::Measure(primary.collection.id)) else { panic!() };
+    footprint.tally.documents
+}
+
+#[test]
+fn a_tally_counts_an_arriving_range_only_once_it_is_owned() {
+    let mut primary = sharded(GroupId(9));
+    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    primary.call(Request::Transfer(Transfer::Receive { leg, keys: KeySpan::default() }.into())).unwrap();
+    let documents = (0..20).map(|id| bytes(rawdoc! { "_id": id, "site": 0 })).collect();
+    let import = Transfer::Import { leg, sequence: 0, parcel: Parcel { documents, ..Parcel::default() } };
+    primary.call(Request::Transfer(import.into())).unwrap();
+    primary.fail_over();
+    assert_eq!(tally(&mut primary), 0);
+
+    let begun = MovesBegun { last: leg.of, running: Vec::new() };
+    primary.collection.ownership = Ownership { starts: vec![(Default::default(), GROUP)], begun, ..Default::default() };
+    primary.collection.version += 1;
+    primary.install();
+    primary.fail_over();
+    assert_eq!(tally(&mut primary), 20);
+}
+
+#[test]
+fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
+    let mut primary = sharded(GROUP);
+    let pallet = |id: i32, site: i32| bytes(rawdoc! { "_id": id, "site": site });
+    (0..400).for_each(|id| drop(primary.write(Change::Insert(pallet(id, id.min(1))))));
+    let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
+    let keys = KeySpan { start: start.into(), end: None };
+    let leg = Leg { collection: primary.collection.id, of: MoveId(1), number: 0 };
+    let transfer =
+        |primary: &mut Primary, transfer: Transfer| primary.call(Request::Transfer(transfer.into())).unwrap();
+    let offer = Transfer::Offer { leg, keys: keys.clone(), mover: ROUTER, recipient: GroupId(1) };
+    let Reply::Transferred(Transferred::Offered(term)) = transfer(&mut primary, offer) else { panic!("no offer") };
+    let mut step = Step { leg, term, sequence: 0 };
+    loop {
+        let parcel = transfer(&mut primary, Transfer::Export { step, gentle: false, last_took: Default::default() });
+        step.sequence += 1;
+        if matches!(parcel, Reply::Transferred(Transferred::Parcel { left: Backlog::Changes(0), .. })) {
+            break;
+        }
+    }
+    primary.collection.version += 1;
+    primary.collection.ownership.starts.push((keys.start.clone(), GroupId(1)));
+    let size = Tally { documents: 399, bytes: 399 * pallet(0, 0).len() as u64 };
+    let next = primary.collection.clone().into();
+    let handed = transfer(&mut primary, Transfer::HandOver { step, next, floor: Timestamp::ZERO, size });
+    assert!(matches!(handed, Reply::Placement(_)), "{handed:?}");
+
+    assert!(matches!(primary.write(Change::Insert(pallet(399, 0))), StatementResult::Done { .. }));
+    assert!(primary.shard.status().counters.orphans_deleted < 300);
+    for _ in 0..400 {
+        assert_eq!(tally(&mut primary), 2);
+        primary.pass(20);
+        primary.fail_over();
+    }
+    let Reply::Transferred(Transferred::Usage(usage)) = transfer(&mut primary, Transfer::Usage) else { panic!() };
+    assert!(usage.collections.iter().all(|holding| !holding.sweeping && holding.documents <= 2), "{usage:?}");
 }

@@ -14,8 +14,6 @@ use crate::call::{Call, check_database};
 
 const READ_DOCUMENTS_MAX: u64 = 100_000;
 const READ_BYTES_MAX: u64 = 128 << 20;
-/// While a range moves, tallies count its documents twice, and more reading is worth it.
-const MOVING_FACTOR: u64 = 10;
 
 /// Of a collection or a database, in one group or in several.
 #[derive(Clone, Default)]
@@ -191,11 +189,10 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
 
 /// For each of the collection's groups.
 async fn figures(operation: &mut Operation, collection: &CollectionInfo) -> Result<Vec<(String, Figures)>> {
-    let mut sizes = operation.measure(collection).await?;
+    let mut sizes = operation.tally(collection).await?;
     let tallies = || sizes.iter().map(|size| size.tally);
-    let factor = if tallies().any(|tally| tally.has_orphans) { MOVING_FACTOR } else { 1 };
-    if tallies().map(|tally| tally.documents).sum::<u64>() > READ_DOCUMENTS_MAX * factor
-        || tallies().map(|tally| tally.bytes).sum::<u64>() > READ_BYTES_MAX * factor
+    if tallies().map(|tally| tally.documents).sum::<u64>() > READ_DOCUMENTS_MAX
+        || tallies().map(|tally| tally.bytes).sum::<u64>() > READ_BYTES_MAX
     {
         let figures = sizes.into_iter().map(|GroupSize { group, documents: storage, indexes, tally, .. }| {
             (group, Figures { count: tally.documents, data: tally.bytes, storage, indexes })
