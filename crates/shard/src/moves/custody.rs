@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Filter, trusted};
-use waybill_protocol::{Change, CollectionId, GroupId, KeySpan, MoveId, Rule, Timestamp};
+use waybill_protocol::{Change, CollectionId, Document, GroupId, KeySpan, MoveId, Rule, Timestamp};
 use waybill_storage::{Mutation, Table};
 
 use super::moves_of;
@@ -125,9 +125,15 @@ impl CollectionState {
 impl Shard {
     /// Whether an insert finds its `_id` taken by `latest`. It may write over an orphan, but not over an arriving copy,
     /// which the donor will not send again. That may be of a document since deleted, so it is no duplicate yet either.
+    /// Nor is one that has arrived since a transaction's snapshot: it may be what that deleted in the donor.
     pub(crate) fn is_taken(&self, context: Context<'_>, latest: &Version) -> Result<bool> {
+        let has_arrived = |body: &Document| {
+            context.attempt.is_some()
+                && context.collection.shows(body, Timestamp::MAX)
+                && context.collection.has_moved_under(&Change::Insert(body.clone()), context.snapshot)
+        };
         match &latest.body {
-            Some(body) if context.collection.is_arriving(body) => Err(self.await_move(context)),
+            Some(body) if context.collection.is_arriving(body) || has_arrived(body) => Err(self.await_move(context)),
             body => Ok(body.as_ref().is_some_and(|body| context.collection.shows(body, Timestamp::MAX))),
         }
     }

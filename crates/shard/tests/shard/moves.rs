@@ -1,7 +1,7 @@
 //! What a group does by itself in a move. The simulator cannot show this: routers' own clocks cover for it.
 
 use bson::rawdoc;
-use waybill_document::{KeyPattern, encode_id};
+use waybill_document::{Code, KeyPattern, encode_id};
 use waybill_protocol::*;
 use waybill_shard::ShardConfig;
 
@@ -130,4 +130,26 @@ fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
     }
     let Reply::Transferred(Transferred::Usage(usage)) = transfer(&mut primary, Transfer::Usage) else { panic!() };
     assert!(usage.collections.iter().all(|holding| !holding.sweeping && holding.documents <= 2), "{usage:?}");
+}
+
+/// It may be the very document that the transaction has deleted in the donor, under a lock that it has since lost.
+#[test]
+fn a_document_that_arrived_after_the_snapshot_is_a_conflict_and_not_a_duplicate() {
+    let mut primary = sharded(GROUP);
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 0, "site": 1 })));
+    let mut transaction = primary.begin();
+    let start = KeyPattern::parse(&rawdoc! { "site": 1 }).unwrap().shard_key(&rawdoc! { "site": 1 }).unwrap();
+    let (keys, time) = (KeySpan { start: start.into(), end: None }, Timestamp(transaction.snapshot.0 + 1));
+    primary.collection.ownership.moves.push(PastMove { keys, from: GroupId(9), time });
+    primary.collection.version += 1;
+    primary.install();
+    let code = |primary: &mut Primary, transaction: &mut _| match primary
+        .write_in(transaction, Change::Insert(bytes(rawdoc! { "_id": 0, "site": 0 })))
+    {
+        StatementResult::Failed(error) => error.code,
+        done => panic!("{done:?}"),
+    };
+    assert_eq!(code(&mut primary, &mut transaction), Code::WriteConflict);
+    let mut later = primary.begin();
+    assert_eq!(code(&mut primary, &mut later), Code::DuplicateKey);
 }

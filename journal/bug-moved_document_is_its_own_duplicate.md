@@ -1,0 +1,12 @@
+# A change of shard key was refused as a duplicate of its own document
+
+**How it showed.** In the simulator, an update of one document's shard key got `E11000` on that document's `_id`. Nothing was lost.
+
+**Cause.** The transaction deleted the document in one group, and lost that lock while its insert waited for another. The document's range
+was then moved to that other group. The insert met the copy, and the client was told of a duplicate, though the transaction could no longer commit.
+
+**Fix.** A transaction's insert that meets a document whose range has moved since its snapshot gets a write conflict, as any other statement on that range does.
+
+**Test.** `a_document_that_arrived_after_the_snapshot_is_a_conflict_and_not_a_duplicate`, in `crates/shard/tests/shard/moves.rs`.
+
+**Cost.** A true duplicate in such a range is reported only when the transaction is run again.
