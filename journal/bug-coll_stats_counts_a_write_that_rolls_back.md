@@ -12,3 +12,6 @@ rests on: `Pause`, which the handover checks again, `Release`, `Whereabouts`, `T
 `usage_and_samples_wait_for_the_writes_that_they_show`, in `crates/shard/tests/shard/uncommitted.rs`.
 
 **Cost.** Each takes up to one replication round longer, and gets no answer from a primary without a majority. Not measured.
+
+**An independent check** tried `collStats` on a million documents, on real processes. It [left out most of an acknowledged commit](bug-coll_stats_counts_part_of_a_commit.md),
+and [counted a moving range twice](bug-coll_stats_counts_a_moving_range_twice.md). Both are mended.

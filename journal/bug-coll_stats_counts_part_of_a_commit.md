@@ -2,7 +2,7 @@
 
 **How it showed.** An independent check of [commits in turns](bug-one_decision_deposes_every_primary.md) staged it in one primary. A
 transaction's 2,000 inserts had been voted for, so its client could have been told that they were committed. The group's tally, which is what
-`collStats` and `dbStats` give for a large collection, was 0.
+`collStats` and `dbStats` give for a large collection, was 0. On real processes, `collStats` just after a commit of 50,000 inserts had counted hardly any.
 
 **Cause.** A tally counts what has been staged, and did not wait for prepared transactions as a read does. With several groups that was an old
 race. It became likely when large commits came to be staged in turns, after their acknowledgement, in one group too.

@@ -10,3 +10,5 @@ became a scan, with a bookmark. A successor without the note looked for one docu
 **Test.** `a_page_that_is_planned_for_twins_waits_for_the_note_of_them`, in `crates/shard/tests/shard/uncommitted.rs`.
 
 **Cost.** A collection's reads wait for one replication round when a twin is noted, and when a move begins or is cleared up. Not measured.
+
+**An independent check** read the fix, found nothing, and staged nothing new.

@@ -15,3 +15,6 @@ time, or the cursor fails with `QueryPlanKilled`.
 `crates/shard/tests/shard/uncommitted.rs`.
 
 **Cost.** A collection's reads wait for one replication round when an index is finished or first becomes multikey. Not measured.
+
+**An independent check** read the fix, and defined an index between the turns of a commit, across a failover. It found nothing. Its script could no
+longer start a transaction while its only group lacked a majority, so it now has two groups; it still shows the bug in the earlier code.

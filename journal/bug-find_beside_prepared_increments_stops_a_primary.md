@@ -14,3 +14,5 @@ values, or because its filter is long.
 `looking_through_prepared_writes_counts_towards_a_turn`, in `crates/shard/tests/shard/prepared.rs`.
 
 **Cost.** None is expected. Not measured.
+
+**An independent check** read how a search now waits for a pool, and staged nothing new.

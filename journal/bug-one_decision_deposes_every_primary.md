@@ -21,3 +21,9 @@ The vote itself is still one stretch. It only encodes what the statements worked
 with short turns pause their commits too, and it checks that some did (`CommitPaused`).
 
 **Cost.** A new kind of row. A large transaction in one group, from about 10,000 small inserts or 6 MiB, is logged twice. Not measured.
+
+**An independent check** tried what can come between a commit's turns, in one primary (`crates/shard/tests/shard/half_written.rs`): queries and
+inserts by a unique key, tallies, an index build, a drop, a handover, salvage, and a failover after every turn beside other transactions' increments.
+It found [a unique key in two documents](bug-unique_key_seen_twice_between_turns.md) and [a tally of part of a commit](bug-coll_stats_counts_part_of_a_commit.md),
+and mended both. With turns of two rows, 1,700 seeds of moves, renames, global indexes and counters passed. Kept pages, receipts, status queries and
+backups were only read, or left to the seeds.

@@ -22,3 +22,5 @@ machine, it was 5.1 s. Letting readers sleep until the last increment that they 
 cause is that each decision still goes through all of the pool's shares, and that new writes are shed while decisions are a second behind.
 
 **Cost.** A primary with many waiters reaches its breaks sooner. Not measured.
+
+**An independent check** read the fix, and ran 2,400 seeds of shared counters, which passed. It did not try 10,000 increments again.

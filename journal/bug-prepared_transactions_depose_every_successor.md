@@ -25,3 +25,6 @@ With a store in memory, on a busy machine, either class at its limit took 0.3 to
 
 **Cost.** The prepare record's format changed. A commit can wait, or be refused, while its group is at the limit: of the 3,000 above, about 400 are
 prepared at once. The effect on throughput was not measured.
+
+**An independent check** tried 900 seeds with room for only 30 or 40 rows, which passed, and saw the test of waiting for room fail once the wait
+was taken out. It lost each successor after one turn of an inherited commit. Cycles of waiting between groups were read, and not staged on purpose. It found nothing.
