@@ -1,7 +1,7 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. The machine had 32 cores and a load of 50 to 225 throughout, so no timing here means anything.
+These are all of those runs, failures included. The machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
 A commit marked * was built with the optimised `dev` profile, and the others for release. **None of them is the round's final commit.**
 
 ## What it found
@@ -12,8 +12,8 @@ A commit marked * was built with the optimised `dev` profile, and the others for
    The router's transaction deletes the document in one group, and its insert waits for another's election. A range move wounds the transaction, and
    takes the document to that same group. `deliver` in `router/src/write/rekey.rs` inserts by the new route, and the error is given to the client as final.
    Nothing is lost. **It came with a fix of this round**, 0a24e63: staged with real processes, it shows every time at 480c09b and 9b68382, and never at
-   59a52e3, 434867d or 4d698fb. It had not been fixed when this was written.
-3. **The three drills gave no verdict.** See [below](#the-three-drills).
+   59a52e3, 434867d or 4d698fb. It [has been fixed](bug-moved_document_is_its_own_duplicate.md) in the group: at a560a0e* the staged story passes three times of three, and so does the seed.
+3. **The three drills failed on the loaded machine.** Two passed once it was quiet; `long-partition` was not run again. See [below](#the-three-drills).
 
 The list itself has lost nothing: all 77 promises and 17 exceptions, and every row of the chaos drill's list, are there word for word. The brief's five
 promises are P1, P2, P9, P10, P19, P20, P25, P26, P43 and P44, and its three failures P32, P46 and P47.
@@ -77,15 +77,17 @@ No process died unprompted. The longest that a group took no write after a singl
 
 ## The three drills
 
-All ran with their defaults, and all failed. Primaries that were starved of processor time handed over (`late_answers`) 9 to 30 times in each run of
+All ran with their defaults, and under load all failed. Primaries that were starved of processor time handed over (`late_answers`) 9 to 30 times in each run of
 the first two, which aborted the transactions that were being staged, so neither reached its fault. 59a52e3 failed in the same way under the same load.
 
 | Drill | Commit | Load | Result |
 |---|---|--:|---|
 | `prepared-failover` | 434867d, 480c09b, 9b68382 | 144, 153, 50 to 76 | **fails** before its fault, each time |
-| `prepared-failover` | 59a52e3 | 146 | the same |
+| `prepared-failover` | 59a52e3 | 146, 48 to 72 | the same, both times |
 | `coordinator-loss` | 434867d, 480c09b, 9b68382 | 138, 159, 62 to 77 | **fails** before its fault, each time |
-| `coordinator-loss` | 59a52e3 | 133 | the same |
+| `coordinator-loss` | 59a52e3 | 133, 58 to 77 | the same, both times |
 | `long-partition` | 480c09b | 160 to 195 | **fails**. One old primary rolled back 4,187 operations, and the other resynced. But there were 64 handovers, and the main job saw 4,515 errors and never started 3.4 million operations. It was not compared with 59a52e3 |
+| `prepared-failover` | 9b68382 | alone | passes: with 3,000 prepared, a write after 431 ms; 2.8 s with a hot document |
+| `coordinator-loss` | 9b68382 | alone | passes: 10,000 settled in 1.4 s |
 
-That shows no regression, and does not show that there is none. They must be run again on a quiet machine.
+`long-partition` has still to pass, on a quiet machine.
