@@ -12,7 +12,7 @@ A commit marked * was built with the optimised `dev` profile, and the others for
    The router's transaction deletes the document in one group, and its insert waits for another's election. A range move wounds the transaction, and
    takes the document to that same group. `deliver` in `router/src/write/rekey.rs` inserts by the new route, and the error is given to the client as final.
    Nothing is lost. **It came with a fix of this round**, 0a24e63: staged with real processes, it shows every time at 480c09b and 9b68382, and never at
-   59a52e3, 434867d or 4d698fb. It [has been fixed](bug-moved_document_is_its_own_duplicate.md) in the group: at a560a0e* the staged story passes three times of three, and so does the seed.
+   59a52e3, 434867d or 4d698fb. It [has been fixed](bug-overtaken_change_of_shard_key_reports_a_duplicate.md) in the group: at a560a0e* the staged story passes three times of three, and so does the seed.
 3. **The three drills failed on the loaded machine.** Two passed once it was quiet; `long-partition` was not run again. See [below](#the-three-drills).
 
 The list itself has lost nothing: all 77 promises and 17 exceptions, and every row of the chaos drill's list, are there word for word. The brief's five
