@@ -18,4 +18,4 @@ could have passed. The old count would rightly have failed it.
 made three times on a crowded machine. All passed, with 256, 190 and 162 such commits.
 
 **What is left.** Ranges that meet and part again between two notes go unseen. Each note makes one router read that collection's catalog entry
-again. This second replacement has been checked only by its author.
+again. This second replacement has been [checked too](changed-tests.md).

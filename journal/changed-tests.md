@@ -1,0 +1,33 @@
+# Existing tests that the round of fixes changed
+
+A changed test has to be checked by someone who did not change it. These verdicts come from reading, unless one says that it was run.
+New cases, renamed helpers and new fields in messages are left out.
+
+## Checked here
+
+| Change | Justified, and as strict? |
+|---|---|
+| `7d5761c`: `test_writes_given_up_by_vouching…` holds its commit at hold points, and no longer pauses g1 | Yes. The pause was only a way to keep g0 prepared, and a router rightly prepares nobody while a group is silent. It still waits until g0 has prepared before the kill, and every assertion stays. |
+| `34e8535`: the seeded replica tests share `recover` | Yes. The same five steps, in the same order. |
+| `11904b2`: chaos [counts a commit across groups](a-coverage-count-that-was-wrong.md) only if its lists were apart before and after | Yes. The limit, the seed and the faults stay, and without `--reshape` so does the count. A commit is now judged by the placement around it, which the original never knew. It does add to the load: one `locate` a second for 81 s, each of which refreshes a router's route. |
+| `b0ee266`: the simulator accepts in a `yard*` database only the refusals that each command can earn | Stricter than the blanket list before it. No older workload uses such a name, so none gains an exemption. |
+| `ac5d053`: `hold_each_write` is split from `stays_undone`, in `router/permits.rs` | Yes. The same writes are held, and the same steps and assertions follow. |
+| `891cd74`: `cursor_resumes_on_half_built_index.py` has two groups | Yes: with one, no transaction can begin while the backups are paused, so the script would pass without trying. **Run** at 59a52e3, it still shows the bug: 3,263 of 4,000 documents. |
+| `ff53695`: `size: Tally { bytes: 0, .. }`, in `shard/moves.rs` | Yes. It is the old condition, in the reply's new shape. The new count of documents is not asserted there. |
+| `35f3ab7`: `sim/src/fast_clock.rs` plays one story twice; `restart_ahead` moves to `_fast_clocks.py` | Yes. The first play has its old shape, seed, leads and assertion. The helper's default is still 50 ms, and for a node it waits as before. |
+| `d666066`: the script `dead_coordinator` waits 200 ms before it counts prepares | Yes, though it changes timing. It counts the *backups'* prepares, and nothing promises when they hear of a commit. Every expected line stays, and the commits are still held when the router dies. |
+| `fe14602`: the counters' final state is read again, at rest | Yes. A write that its client gave up on may land after the first read. That read stays, and must still show every write acknowledged before it. |
+| `4cba01d`: a script, and not a seed, catches the loss of `FreshAboveDecided` | The rule is still caught, and now for certain. But nothing shows any longer that random seeds would catch it. |
+| `734a9c9`, `8633646`: the main batch gains 80 seeds that tie commit times, and leaves new paths to other batches | Every old seed and path stays. `TiedIncrements` may now be reached by the new seeds alone. |
+| `9fc72d8`: three tests of a damaged store, in `rocks/tests/store.rs` | Yes. They demanded or allowed the wipe that was [the bug](bug-passing_read_error_at_start_erases_the_store.md), and now demand the data. |
+| The examples must also print `aborted`; one test leaves `pymongo_suite_failures.txt`; `prepared-failover` kills twice more | Stricter. |
+
+## Checked elsewhere
+
+| Change | Where |
+|---|---|
+| `a_commit_is_answered_after_its_claim_and_one_round…` and `a_group_wrongly_taken_for_silent_costs_a_commit_nothing` | [Parallel statements](bug-parallel_statements_through_two_routers_half_commit.md). The first allows a commit one more round than it did, which is [that fix's cost](one-fate.md) |
+| `test_a_transaction_belongs_to_its_user` | [Another user's status](bug-status_says_aborted_to_another_user.md) |
+| `hints_are_obeyed_or_refused` | [Natural order](bug-wrong_answers_admitted-natural-order.md) |
+| The first replacement of chaos's count, which was not as strict | [A coverage count that was wrong](a-coverage-count-that-was-wrong.md) |
+| `drills/chaos/PROMISES.md`, now part of [the promises](../docs/promises.md) | [The round's check](checks-of-the-last-round.md) |
