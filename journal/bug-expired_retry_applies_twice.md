@@ -22,4 +22,5 @@ request. So both take longer as a cluster sees more sessions, and the rows sprea
 **An independent check** ran the script, and only read how expired and live receipts of one batch meet. It found no new way to apply a write twice.
 What is left is shown by `tests/bugs/retry_after_a_name_is_forgotten_applies_twice.py`. It measured the cost once, with a development build on a crowded
 machine: with 20,000 expired sessions, a move of a tiny range took 1.2 to 2.2 s in place of 0.1 s. No write waited over 0.04 s for it, and making or
-sharding a collection took about 0.1 s at most. Since those rows are never deleted, a move's time has no bound.
+sharding a collection took about 0.1 s at most. Since those rows are never deleted, a move's time has no bound
+(`tests/bugs/expired_sessions_slow_every_move.py`).

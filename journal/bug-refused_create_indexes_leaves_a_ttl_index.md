@@ -24,4 +24,4 @@ paused, another finished the build and `$out` replaced the collection, copying t
 `IndexBuildAborted`, and its TTL index lived on. It now says that the outcome is unknown if a later collection of the database
 has its indexes, at the cost of one more read of the catalog for an aborted build:
 `no_index_that_out_has_passed_on_is_reported_as_refused`. The heir is not found if the collection was also renamed to another
-database meanwhile.
+database meanwhile (`tests/bugs/create_indexes_misses_an_heir_in_another_database.py`).

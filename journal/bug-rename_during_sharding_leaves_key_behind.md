@@ -18,4 +18,4 @@ that is renamed while it is being spread is left for the balancer to spread.
 its index. A rival's key, or a unique index that ruled the key out, made a `shardCollection` fail after it had built its index,
 which could be unique. Such a command now finishes the announced sharding first, and so waits for it:
 `sharding_that_a_rival_overtakes_leaves_no_index`. A sharding that ends in an outage, whose outcome is called unknown, can still
-leave its index.
+leave its index (`tests/bugs/sharding_in_an_outage_leaves_its_index.py`).
