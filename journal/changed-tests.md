@@ -31,3 +31,6 @@ New cases, renamed helpers and new fields in messages are left out.
 | `hints_are_obeyed_or_refused` | [Natural order](bug-wrong_answers_admitted-natural-order.md) |
 | The first replacement of chaos's count, which was not as strict | [A coverage count that was wrong](a-coverage-count-that-was-wrong.md) |
 | `drills/chaos/PROMISES.md`, now part of [the promises](../docs/promises.md) | [The round's check](checks-of-the-last-round.md) |
+
+One recorded case in `tests/differential/cases/found.jsonl`, an upsert by an `_id` that another group holds, was marked as differing from MongoDB.
+[Reserving the `_id`](bug-racing_upserts_then_a_move_go_backwards.md) made it agree, which failed the test. It must now give MongoDB's answer in every layout.
