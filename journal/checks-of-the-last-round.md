@@ -1,8 +1,8 @@
 # The independent check of the round of fixes
 
 Someone who wrote none of the server ran [the promises](../docs/promises.md) against the fixes as they arrived, with every node as its own process.
-These are all of those runs, failures included. The machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
-A commit marked * was built with the optimised `dev` profile, and the others for release. **None of them is the round's final commit.**
+These are all of those runs, failures included. [The last section](#repeated-after-the-last-fix) repeats the check on the final server. Until then the machine had 32 cores and a load of 50 to 225 for all but the last two drills, so other timings here mean little.
+A commit marked * was built with the optimised `dev` profile, and the others for release. **None before the last section is the round's final server.**
 
 ## What it found
 
@@ -13,7 +13,7 @@ A commit marked * was built with the optimised `dev` profile, and the others for
    takes the document to that same group. `deliver` in `router/src/write/rekey.rs` inserts by the new route, and the error is given to the client as final.
    Nothing is lost. **It came with a fix of this round**, 0a24e63: staged with real processes, it shows every time at 480c09b and 9b68382, and never at
    59a52e3, 434867d or 4d698fb. It [has been fixed](bug-overtaken_change_of_shard_key_reports_a_duplicate.md) in the group: at a560a0e* the staged story passes three times of three, and so does the seed.
-3. **The three drills failed on the loaded machine.** Two passed once it was quiet; `long-partition` was not run again. See [below](#the-three-drills).
+3. **The three drills failed on the loaded machine.** Two passed once it was quiet, and all three [pass on the final server](#repeated-after-the-last-fix). See [below](#the-three-drills).
 
 The list itself has lost nothing: all 77 promises and 17 exceptions, and every row of the chaos drill's list, are there word for word. The brief's five
 promises are P1, P2, P9, P10, P19, P20, P25, P26, P43 and P44, and its three failures P32, P46 and P47.
@@ -90,4 +90,32 @@ the first two, which aborted the transactions that were being staged, so neither
 | `prepared-failover` | 9b68382 | alone | passes: with 3,000 prepared, a write after 431 ms; 2.8 s with a hot document |
 | `coordinator-loss` | 9b68382 | alone | passes: 10,000 settled in 1.4 s |
 
-`long-partition` has still to pass, on a quiet machine.
+## Repeated after the last fix
+
+Someone else who wrote none of the server repeated the check on the release build of **9afcd05**, with new seeds. The full CI ran on the same machine for most of the time.
+These are all of the runs. **None broke a promise.** No check, limit or workload was changed, and only the one script named below was run twice.
+
+The `promises` drill, with the same defaults as above. The longest that a group took no write after a single fault was 1.1 s.
+
+| Seed | Workloads and flags | Kinds of fault | Load | Faults | Acknowledged | Result |
+|---|---|---|--:|--:|--:|---|
+| 20001 | all, escrow, skew, lookup, NEW, cursors, move; logins | all | 26 to 56 | 24 | 1,115,694 | holds |
+| 20002 | all, NEW, cursors, move, build; `--ranged`; clocks | nasty-old-mark, storm, swap-group-kills, rolling-restart, replace-dead | 27 to 43 | 5 | 992,334 | holds |
+| 20003 | rerun, split, status, move; 4 groups, 3 routers | both storms, both swaps, late-router, kill-all, full-primary, full-group | 26 to 56 | 8 | 224,254 | holds |
+| 20004 | names, expiry, restore, cursors | late-router, slow-clock, fast-clock, storm | 42 | 4 | 35,808 | holds |
+| 20005 | bank, escrow, pages, order, split, backup, move; 2 groups; `--weak` | storm, swap-group, pause-router, nasty-empty | 32 to 43 | 4 | 258,791 | holds |
+
+| Run | Load | Result |
+|---|--:|---|
+| `chaos --reshape`, seed 20008 | 26 to 56 | holds: 39 faults, 132,044 operations |
+| `chaos --pipelines --restores 3`, seed 20009 | 39 to 49 | holds: 37 faults, 106,456 operations |
+| `power-cut` on ext4 and xfs, seeds 20006 and 20007 | 29 to 32 | 23,461 and 17,671 acknowledged writes survived four rounds |
+| `long-partition` | 15 to 29 | passes: 5,569 operations rolled back; then 2.36 GB resynced in 37 s with 99% of the rate kept. The main job saw no error, and its longest gap was 1.3 s |
+| `coordinator-loss` | 24 to 30 | passes: 10,000 settled in 1.4 s |
+| `prepared-failover` | 16 to 25 | passes: with 3,002 prepared, a write after 425 ms; 2.5 s with a hot document |
+| `bugs`: all 80 scripts that the list calls fixed | 15 to 56 | 79 are gone. `node_recipe_names_the_previous_transaction` was **inconclusive**: the checkout lacked Node's driver |
+| `bugs`: that script, with the driver in place | 48 | gone |
+
+**What this does not show.** Each run was made once, and the simulator got no new seeds. The scripts of open bugs were left to CI, and those bugs still break their promises:
+this random load did not meet them. The three drills were not tried again at the loads at which they failed above, so `long-partition`'s failure at 480c09b
+has been neither traced nor compared with 59a52e3.
