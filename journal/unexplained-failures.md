@@ -15,3 +15,16 @@ simulator had never asked for a unique key. It does now, and catches a guess tha
 
 Two complaints were left as they are, on purpose. `RequestStoppedPrimary` has no retry label because a driver would hand the request to
 the next primary. An `updateMany` on twins fails with 175 because [the alternative is to update one twice](second-hunt.md#two-documents-with-one-_id-in-an-updatemany).
+
+## On an overloaded machine, in the round of fixes
+
+`make test` ran at 480c09b beside other work, at a load of 150 to 200 on 32 cores. Three tests failed that passed at 9afcd05, at a load of up to 50. None was changed.
+
+- `test_large_transactions_that_commit_at_once_leave_the_primary_time_to_lead`. Staged again at a load of 165, the primary handed over in two rounds of four, as
+  59a52e3's did: a thread with under a third of a processor counts as starved. But the handover now costs more. Five or six of the twenty transactions had to run
+  again, where none did before. They were probably still waiting for [room to prepare](bug-prepared_transactions_depose_every_successor.md), and a handover for slowness does not drain.
+- `test_a_queue_of_costly_writers_leaves_the_primary_time_to_lead` saw one election. It was not traced.
+- `test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are[find-spin]`: a second primary met the request. It failed once at a load of 60 too. Our guess is
+  that a starved primary is deposed before the request has used the 200 ms of processor time that would make it a suspect.
+
+`test_a_page_of_a_common_value_asks_few_groups` also failed once under load, when `explain` showed no global index. It was not traced.
