@@ -34,3 +34,6 @@ New cases, renamed helpers and new fields in messages are left out.
 
 One recorded case in `tests/differential/cases/found.jsonl`, an upsert by an `_id` that another group holds, was marked as differing from MongoDB.
 [Reserving the `_id`](bug-racing_upserts_then_a_move_go_backwards.md) made it agree, which failed the test. It must now give MongoDB's answer in every layout.
+
+`evict`, in `rocks/tests/store.rs`, asked the store's largest file whether the file system can refuse to wait, and once panicked because compaction had
+just deleted a file that it had listed. It now asks `CURRENT`, which is always there. No assertion changed.

@@ -538,7 +538,8 @@ fn evict(directory: &Path) -> bool {
         file.sync_all().unwrap();
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
     }
-    let (file, mut byte) = (std::fs::File::open(largest_file(directory)).unwrap(), [0]);
+    // Any file will tell, and compaction may delete a table at any moment.
+    let (file, mut byte) = (std::fs::File::open(directory.join("live/CURRENT")).unwrap(), [0]);
     let read = rustix::io::preadv2(&file, &mut [std::io::IoSliceMut::new(&mut byte)], 0, ReadWriteFlags::NOWAIT);
     read != Err(rustix::io::Errno::OPNOTSUPP)
 }
