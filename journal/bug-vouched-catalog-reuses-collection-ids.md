@@ -5,10 +5,11 @@ held the documents of one in another database, which the catalog had forgotten.
 
 **The cause.** The counter of ids went back with the catalog, and the groups did not.
 
-**The fix.** Vouching takes a group's term to the wall clock in microseconds. An id is now never at or below the catalog's term in seconds, so the counter leaps
-past all that it may have forgotten (`router/src/routing/catalog.rs`).
+**The fix.** The counter notes the catalog's term when it was last checked. Vouching raises the term by a known gap, so the first router to draw an id afterwards
+asks every group for the last id that it knows, and moves the counter some millions past that (`router/src/routing/collection_ids.rs`). An earlier fix leapt to the wall
+clock in seconds. That gave the same ids again after a second vouching, unless the clock had advanced by more seconds than collections were made.
 
-**Test.** `a_catalog_that_was_vouched_for_on_old_disks_gives_out_no_id_twice`.
+**Tests.** `a_catalog_that_was_vouched_for_on_old_disks_gives_out_no_id_twice`, and `nor_does_one_that_is_vouched_for_twice_in_a_second`.
 
-**The cost.** The first vouching uses up about two fifths of the ids. A *second* that forgets the first is covered only if the clock has gone forward by more
-seconds than collections were made in between. Vouching for an old disk is still outside the promises: whatever else the catalog forgets stays forgotten.
+**The cost.** A new request. After the catalog has been vouched for, no collection can be made until every listed group has answered once, and each vouching uses up about a
+seven-hundredth of the ids. Vouching for an old disk is still outside the promises: whatever else the catalog forgets stays forgotten.

@@ -44,6 +44,15 @@ number! {
     MoveId(#[serde(deserialize_with = "crate::countable")] u64);
 }
 
+impl Term {
+    /// Vouching for a disk raises the term by at least this, which is more elections than anyone will miss.
+    pub const ERA_GAP: u64 = 100_000;
+
+    pub fn was_vouched_since(self, earlier: Term) -> bool {
+        earlier.0 + Self::ERA_GAP <= self.0
+    }
+}
+
 impl GroupId {
     pub const CATALOG: GroupId = GroupId(u32::MAX);
 }

@@ -88,6 +88,8 @@ pub enum Request {
     /// Lets a group keep a list of the old collections that are left, and not a bit for each that is gone. Answered
     /// with `Done`.
     DropAllBut(Survivors),
+    /// Answered with `LastCollection`: no collection that the group holds, or knows to be dropped, has a later id.
+    LastCollection,
     /// Makes the group part of the cluster whose catalog has this founding, for good. Answered with `Done`, or with an
     /// error if it is part of another.
     Enrol(Founding),
@@ -221,6 +223,7 @@ pub enum Reply {
     Transferred(Transferred),
     Done,
     WallClock(Timestamp),
+    LastCollection(CollectionId),
     Footprint(Footprint),
     /// Absent if the keeper has been told of an irregular document.
     Entries(Option<Entries>),

@@ -10,7 +10,6 @@ use waybill_protocol::{MemberId, Term};
 use waybill_storage::{Admissions, LogFiles, MarkFile, ReplicaStore};
 
 use crate::Replica;
-use crate::given_up::was_vouched_between;
 use crate::message::Report;
 
 /// In election timeouts. Members that are in dispute meet again sooner than this.
@@ -56,5 +55,5 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 fn rival_era(ahead: Report, admissions: &Admissions, behind: Report) -> Option<Term> {
     let vouchings = admissions.values().filter_map(|admission| admission.vouching);
     let latest = vouchings.filter(|vouching| vouching.first <= ahead.end.term).max_by_key(|vouching| vouching.first)?;
-    (latest.first > behind.term && was_vouched_between(latest.after, behind.end.term)).then_some(latest.first)
+    (latest.first > behind.term && behind.end.term.was_vouched_since(latest.after)).then_some(latest.first)
 }

@@ -18,20 +18,14 @@ use waybill_storage::{GivenUp, Log, LogFiles, LogPosition, MarkFile, ReplicaStor
 
 use crate::Replica;
 
-/// More elections than a member will miss. Should it miss more, it only sets aside what it need not.
-const ERA_GAP: u64 = 100_000;
 /// With the gap, less than a second's worth, so that vouchings a second apart are in order.
 const ERA_SCATTER: u64 = 800_000;
 /// No wall clock begins an era above this: it has 32 bits of seconds.
-pub(crate) const ERA_BY_CLOCK_MAX: u64 = (1 << 32) * 1_000_000 + ERA_GAP + ERA_SCATTER;
+pub(crate) const ERA_BY_CLOCK_MAX: u64 = (1 << 32) * 1_000_000 + Term::ERA_GAP + ERA_SCATTER;
 
 /// One term stands for one microsecond, so that terms stay exact as floating-point numbers, in metrics.
 pub(crate) fn first_of_new_era(latest: Term, wall: Timestamp, draw: u64) -> Term {
-    Term(latest.0.max(wall.to_unix().as_micros() as u64) + ERA_GAP + draw % ERA_SCATTER)
-}
-
-pub(crate) fn was_vouched_between(earlier: Term, later: Term) -> bool {
-    earlier.0 + ERA_GAP <= later.0
+    Term(latest.0.max(wall.to_unix().as_micros() as u64) + Term::ERA_GAP + draw % ERA_SCATTER)
 }
 
 /// Where a member's history parts from the group's.
@@ -76,7 +70,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Parting::At(first) => Some(first),
             Parting::Unknown => None,
         };
-        if !was_vouched_between(first.and_then(|first| log.term(first)).unwrap_or(base.term), term) {
+        if !term.was_vouched_since(first.and_then(|first| log.term(first)).unwrap_or(base.term)) {
             return true;
         }
         if self.applier.full {

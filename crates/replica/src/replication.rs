@@ -18,7 +18,7 @@ use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore};
 
 use crate::Replica;
 use crate::consensus::raft_message;
-use crate::given_up::{Parting, was_vouched_between};
+use crate::given_up::Parting;
 use crate::message::{Append, Body, Health, Heartbeat};
 use crate::progress::Start;
 
@@ -245,7 +245,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         if term >= self.term() && self.contradicts_committed(previous, &entries) {
             self.following.contradicted_in = Some(term);
-            if was_vouched_between(Term(self.raft.raft_log.commit_info().1), term) {
+            if term.was_vouched_since(Term(self.raft.raft_log.commit_info().1)) {
                 let target = self.following.heartbeat.filter(|beat| beat.term == term).map(|beat| beat.target);
                 self.following.given_up_before = self.following.given_up_before.or(target);
             }

@@ -184,6 +184,11 @@ impl Collections {
         self.dropped.contains(id) || self.known(id).is_some_and(|state| state.definition.dropped)
     }
 
+    /// Of all that are held or were dropped.
+    pub(crate) fn last_id(&self) -> CollectionId {
+        self.by_id.keys().last().copied().unwrap_or_default().max(self.dropped.last_id())
+    }
+
     /// Earlier releases kept the definitions of dropped collections too, and a store may still have those.
     pub(crate) fn known(&self, id: CollectionId) -> Option<&Arc<CollectionState>> {
         self.by_id.get(&id)

@@ -37,6 +37,11 @@ impl Dropped {
         self.blocks.get(&block).is_some_and(|bits| bits & bit != 0) || self.survivors.rules_out(id)
     }
 
+    pub(crate) fn last_id(&self) -> CollectionId {
+        let in_blocks = self.blocks.last_key_value().map_or(0, |(block, bits)| block * u128::BITS + bits.ilog2());
+        self.survivors.through.max(CollectionId(in_blocks))
+    }
+
     pub(crate) fn insert(&mut self, overlay: &mut Overlay, id: CollectionId) {
         let (block, bit) = place(id);
         let bits = self.blocks.entry(block).or_default();

@@ -537,6 +537,9 @@ impl Shard {
                 self.drop_all_but(survivors)?;
                 (Reply::Done, self.gate_on_all())
             }
+            Request::LastCollection => {
+                (Reply::LastCollection(self.collections.last_id()), self.confirmed_if(true, self.gate_on_all()))
+            }
             Request::Measure(id) => {
                 (Reply::Footprint(self.measure(store, *id)?), self.confirmed_if(true, self.gate_on_all()))
             }

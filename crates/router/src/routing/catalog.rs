@@ -2,16 +2,12 @@
 //!
 //! These futures are boxed: they call the code that calls them, and the hot path should not carry their size.
 
-use std::time::Duration;
-
 use bson::{RawDocumentBuf, rawdoc};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, SystemCollection};
-use waybill_document::{Code, trusted};
-use waybill_protocol::{
-    Change, CollectionId, Document, GroupId, Image, Query, Statement, StatementResult, Target, Term, Timestamp, Yield,
-};
+use waybill_document::Code;
+use waybill_protocol::{Change, Document, GroupId, Image, Query, Statement, StatementResult, Target, Timestamp, Yield};
 
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::Scope;
@@ -179,25 +175,6 @@ impl Worker {
         Ok(stored)
     }
 
-    pub(crate) async fn new_collection_id(&self) -> Result<CollectionId, Cause> {
-        let (counters, filter) = (SystemCollection::Counters, rawdoc! { "_id": "collections" });
-        loop {
-            let change = update(filter.clone(), rawdoc! { "$inc": { "used": 1_i64 } }, true);
-            let id = id_in(&self.write_catalog(counters, change).await?.image.ok_or_else(unexpected_reply)?)?;
-            let skipped = ids_skipped_in(self.0.links.borrow().term(GroupId::CATALOG));
-            if id.0 > skipped {
-                return Ok(id);
-            }
-            self.upsert_in_catalog(counters, filter.clone(), rawdoc! { "$max": { "used": i64::from(skipped) } })
-                .await?;
-        }
-    }
-
-    pub(crate) async fn last_collection_id(&self) -> Result<CollectionId, Cause> {
-        let found = self.read_catalog(SystemCollection::Counters, rawdoc! { "_id": "collections" }).await?;
-        found.first().map_or(Ok(CollectionId::default()), id_in)
-    }
-
     pub(crate) fn write_catalog(
         &self,
         collection: SystemCollection,
@@ -217,23 +194,12 @@ impl Worker {
     }
 }
 
-/// A catalog that was vouched for may have forgotten ids under which groups still hold documents. Vouching takes its
-/// term to the wall clock in microseconds, so the ids go on from that in seconds, or from as near as leaves room.
-fn ids_skipped_in(term: Term) -> u32 {
-    Duration::from_micros(term.0).as_secs().min(3 << 30) as u32
-}
-
-fn id_in(counter: &Document) -> Result<CollectionId, Cause> {
-    let id = trusted(counter).get_i64("used")?.saturating_add(SystemCollection::ID_MAX.into());
-    id.try_into().map(CollectionId).map_err(|_| Cause::new(Code::Overflow, "every collection id has been used"))
-}
-
 fn query(filter: RawDocumentBuf) -> Query {
     Query { filter: filter.into_bytes().into(), sort: None, hint: None }
 }
 
 /// An upsert also returns the document that it leaves.
-fn update(filter: RawDocumentBuf, update: RawDocumentBuf, upsert: bool) -> Change {
+pub(super) fn update(filter: RawDocumentBuf, update: RawDocumentBuf, upsert: bool) -> Change {
     Change::Update {
         target: Target { query: query(filter), only: None },
         update: rawdoc! { "u": update }.into_bytes().into(),

@@ -5,6 +5,7 @@
 
 mod ask;
 mod catalog;
+mod collection_ids;
 mod directory;
 mod foundings;
 mod permit;

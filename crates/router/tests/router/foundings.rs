@@ -101,3 +101,17 @@ fn a_catalog_that_was_vouched_for_on_old_disks_gives_out_no_id_twice() {
     let count = async |client: Client| client.begin().await?.count(NOTES, query(rawdoc! {}), 0, None).await;
     assert_eq!(cluster.run(2, count).unwrap(), 1);
 }
+
+#[test]
+fn nor_does_one_that_is_vouched_for_twice_in_a_second() {
+    const NOTES: &str = "public.notes";
+    let mut cluster = Cluster::new(1);
+    let old = cluster.store_of(GroupId::CATALOG);
+    cluster.vouch_for(GroupId::CATALOG, old.clone());
+    fill(&mut cluster);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    let write = async |client: Client| client.begin().await?.write(NOTES, vec![insert(rawdoc! {})], true).await;
+    cluster.run(1, write).unwrap();
+    let count = async |client: Client| client.begin().await?.count(NOTES, query(rawdoc! {}), 0, None).await;
+    assert_eq!(cluster.run(2, count).unwrap(), 1);
+}
