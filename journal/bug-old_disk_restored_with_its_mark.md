@@ -11,7 +11,7 @@ through a mapping, which leaves it alone. Only equality is tested, so the clock 
 file counts as none, and the member waits for both of its peers, as after a reboot.
 
 Keeping the mark somewhere else, such as in System V memory, would only hide it from the tools that we thought of. Trusting no
-mark would stop a group whenever one process was killed while another member was away, and would not cure what follows.
+mark would stop a group whenever one process was killed while another member was away, and would not cure [a machine restored with its memory](bug-machine_restored_with_its_memory.md).
 
 **Test.** `a_mark_that_has_been_put_back_is_no_mark`, and the case `restored` of
 `test_an_old_disk_and_a_laggard_wait_for_the_member_that_has_the_write`. Under load, the promises drill's fault `nasty-old-mark` now holds with the seed that showed it, 9237.
@@ -21,19 +21,4 @@ more. Changing the file's owner, mode or name costs what a reboot does, and trun
 
 **An independent check** moved a mark aside with its whole directory, and brought it back with an old disk. The seal survives that. But the member can only have run
 in between by passing the gate, so both peers knew of a later [admission](bug-old_machine_returns_after_its_name_was_taken.md), and turned the old disk away. The test is
-`test_nor_is_an_old_disk_heeded_if_its_mark_comes_back_with_its_whole_directory`. It read the argument below and found it sound.
-
-## A machine restored with its memory: no fix exists
-
-Take members A, B and C, with C behind, and a snapshot of B's whole machine at some moment.
-
-1. A dies at that moment, and B is paused for a while. B and C must elect a primary and serve: that is promise 5.
-2. A and B go on, and acknowledge a write while C is slow: a majority has it, so they must. Then A dies, and B is put back.
-
-Every byte of B and C is the same in both stories, the kernel's and the clocks' included, and so is every message that they will ever
-get. So they do the same in both, and either stop in the first or lose the write in the second. The only ways out are to
-acknowledge nothing until all three have it, or to elect nobody until all three answer, and each ends service when any one member
-fails. A counter outside the snapshot would tell the stories apart, but that is a fourth machine, or hardware that we cannot assume.
-
-If B's process was not running in the snapshot, the first story is a killed process that is started again, and the same holds unless no
-mark is ever trusted. That case is left open by choice: closing it would cost the availability above, and running processes would still lose writes.
+`test_nor_is_an_old_disk_heeded_if_its_mark_comes_back_with_its_whole_directory`. It read [the argument for what remains](bug-machine_restored_with_its_memory.md) and found it sound.

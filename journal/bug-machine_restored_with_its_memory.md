@@ -1,0 +1,21 @@
+# A machine restored with its memory loses writes (open)
+
+**How it shows.** A member's disk and memory are put back to a snapshot, while the primary is down and the third member lags. The two
+elect each other, and 50 of 50 acknowledged writes are gone. The script is the test, and is expected to fail.
+
+**The cause.** The [mark](bug-old_disk_restored_with_its_mark.md) is as old as the disk, and the kernel's record of it is too.
+
+**No fix exists.** Take members A, B and C, with C behind, and a snapshot of B's whole machine at some moment.
+
+1. A dies at that moment, and B is paused for a while. B and C must elect a primary and serve: that is promise 5.
+2. A and B go on, and acknowledge a write while C is slow: a majority has it, so they must. Then A dies, and B is put back.
+
+Every byte of B and C is the same in both stories, the kernel's and the clocks' included, and so is every message that they will ever
+get. So they do the same in both, and either stop in the first or lose the write in the second. The only ways out are to
+acknowledge nothing until all three have it, or to elect nobody until all three answer, and each ends service when any one member
+fails. A counter outside the snapshot would tell the stories apart, but that is a fourth machine, or hardware that we cannot assume.
+
+**What was tried.** If B's process was not running in the snapshot, the first story is a process that was killed and started again. That part
+alone can be closed, by trusting no mark. With that change 8 of the replica's 66 tests fail, `a_marked_member_needs_only_a_majority` among them: once one
+member is away, any restart of another stops the group until the first returns, though two members are well and in touch. So it would break promise 5
+on an ordinary crash, and a snapshot of a running node would lose writes just as before. It was taken out again.
