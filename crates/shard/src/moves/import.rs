@@ -38,6 +38,12 @@ impl Shard {
             Some(inbound) if inbound.leg == leg.number => {}
             Some(_) => self.change_inbound(leg, |inbound| (inbound.leg, inbound.parcels) = (leg.number, 0)),
             None => {
+                // Writes do not keep such an index, so it would not be unique here, whatever the catalog says of it.
+                if let Some(index) = held.indexes.iter().find(|index| matches!(index.state.build, Build::Failed(_))) {
+                    let name = index.spec.name();
+                    let message = format!("the recipient could not build the index {name}: drop it, and make it again");
+                    return Err(fail(Code::IndexBuildAborted, message));
+                }
                 let building = held.indexes.iter().any(|index| matches!(index.state.build, Build::Running { .. }));
                 if building || held.custody.sweeps.iter().any(|sweep| sweep.keys.meets(keys)) {
                     return Ok(None);

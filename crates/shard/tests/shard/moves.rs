@@ -153,3 +153,20 @@ fn a_document_that_arrived_after_the_snapshot_is_a_conflict_and_not_a_duplicate(
     let mut later = primary.begin();
     assert_eq!(code(&mut primary, &mut later), Code::DuplicateKey);
 }
+
+#[test]
+fn a_group_whose_build_of_an_index_has_failed_takes_no_range() {
+    let mut primary = sharded(GROUP);
+    (0..2).for_each(|id| drop(primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "site": 0 })))));
+    let (collection, index) = (primary.collection.id, IndexId(9));
+    let spec = bytes(rawdoc! { "v": 2, "key": { "site": 1 }, "name": "site_1", "unique": true });
+    primary.collection.indexes.push(Index { id: index, spec });
+    primary.collection.version += 1;
+    primary.install();
+    let build = primary.send(Request::AwaitIndex { collection, index });
+    assert!(primary.await_answer(build).is_err());
+
+    let receive = Transfer::Receive { leg: Leg { collection, of: MoveId(1), number: 0 }, keys: KeySpan::default() };
+    let answer = primary.call(Request::Transfer(receive.into()));
+    assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::IndexBuildAborted), "{answer:?}");
+}
