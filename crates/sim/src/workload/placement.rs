@@ -76,8 +76,8 @@ impl Client {
         format!("{PASSING}{beat}")
     }
 
-    /// Returns the sites whose documents were acknowledged, and those for which a copy of the command went unanswered.
-    /// Such a copy may arrive after a drop. It is then a write to a new collection, where it has no receipt.
+    /// Returns the sites whose documents were acknowledged, and those whose outcome is unknown. The first copy of one
+    /// of those to arrive may do so after a drop.
     async fn insert_some(&mut self, collection: &str, first: i32) -> Result<(Vec<i32>, Vec<i32>), Violation> {
         let (mut stored, mut strays) = (Vec::new(), Vec::new());
         for site in first..first + 3 {
@@ -85,8 +85,8 @@ impl Client {
             let (id, command) =
                 (self.driver.next_id(), doc! {"insert": collection, "documents": [{"_id": site, "site": site}]});
             let (reply, retried) = self.driver.retryable_write(id, command).await?;
-            strays.extend((retried || reply.0.is_none()).then_some(site));
             if reply.success().is_none() {
+                strays.extend((retried || reply.0.is_none()).then_some(site));
                 break;
             }
             stored.push(site);
