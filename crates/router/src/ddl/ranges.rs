@@ -74,19 +74,7 @@ impl Worker {
         let check = |new: CollectionEntry| new.index_for_shard_key(&pattern, wanted.unique).map(|_| new);
         let (first, _) = self.create_with(namespace, &check).await?;
         let (first, groups) = (first.entry(), self.active_groups().await?);
-        let sharded = match self.give_shard_key(first, wanted, &groups, Sharder::Command).await {
-            Ok(sharded) => sharded,
-            Err(cause) => match self.withdraw_key(first, wanted).await.map_err(unfinished)? {
-                // Another router has got further.
-                Some(now)
-                    if matches!(now.entry().begin_sharding(trusted(&wanted.key), wanted.unique, &groups), Ok(None)) =>
-                {
-                    Some(now)
-                }
-                _ => return Err(cause),
-            },
-        };
-        match sharded {
+        match self.shard_or_withdraw(first, wanted, &groups, Sharder::Command).await? {
             Some(sharded) if sharded.groups().len() == 1 => self.spread(sharded.entry(), &groups).await,
             _ => Ok(()),
         }
@@ -95,19 +83,51 @@ impl Worker {
     /// For a key that has been announced for so long that its router may have died. A change that would rule the key
     /// out calls this too, since a sharding that was refused so late would leave its index behind.
     pub(crate) async fn resume_sharding(&self, entry: &CollectionEntry, coming: &ComingKey) -> Result<(), Cause> {
-        match self.give_shard_key(entry, coming, &self.active_groups().await?, Sharder::Helper).await {
-            Err(cause) if !is_outage(cause.code) => self.withdraw_key(entry, coming).await.map(drop),
-            ended => ended.map(drop),
+        match self.shard_or_withdraw(entry, coming, &self.active_groups().await?, Sharder::Helper).await {
+            Err(cause) if is_outage(cause.code) => Err(cause),
+            _ => Ok(()),
         }
     }
 
-    /// Gives the collection's route, in which the key is no longer announced.
-    async fn withdraw_key(&self, known: &CollectionEntry, key: &ComingKey) -> Result<Option<Arc<Route>>, Cause> {
-        while let Some(route) = self.load_same(known).await? {
-            if route.entry().coming_shard_key.as_ref() != Some(key) {
-                return self.tell_rules(route.entry()).await.map(|()| Some(route));
+    /// As `give_shard_key`, but a key that is refused is withdrawn. One whose index has been begun never is, since the
+    /// index would outlive it. So an outage leaves the key announced, for the balancer to go on with.
+    async fn shard_or_withdraw(
+        &self,
+        first: &CollectionEntry,
+        wanted: &ComingKey,
+        groups: &[GroupId],
+        sharder: Sharder,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        let (mut known, key) = (first.clone(), trusted(&wanted.key));
+        loop {
+            let refusal = match self.give_shard_key(&known, wanted, groups, sharder).await {
+                Err(cause) if is_outage(cause.code) => return Err(unfinished(cause)),
+                Err(refusal) => refusal,
+                sharded => return sharded,
+            };
+            match self.withdraw_key(&known, wanted).await.map_err(unfinished)? {
+                // Another router has got further.
+                Some(now) if matches!(now.entry().begin_sharding(key, wanted.unique, groups), Ok(None)) => {
+                    return Ok(Some(now));
+                }
+                Some(now) if now.entry().coming_shard_key.as_ref() == Some(wanted) => known = now.entry().clone(),
+                _ => return Err(refusal),
             }
-            self.store_entry(&route.entry().announce_shard_key(None)).await?;
+        }
+    }
+
+    /// Gives the collection's route. The key is still announced there only if its index was begun after `known`.
+    async fn withdraw_key(&self, known: &CollectionEntry, key: &ComingKey) -> Result<Option<Arc<Route>>, Cause> {
+        let pattern = Layout::parse_shard_key(trusted(&key.key))?;
+        while let Some(route) = self.load_same(known).await? {
+            let now = route.entry();
+            if now.coming_shard_key.as_ref() != Some(key) {
+                return self.tell_rules(now).await.map(|()| Some(route));
+            }
+            if now.last_index != known.last_index && matches!(now.index_for_shard_key(&pattern, key.unique), Ok(None)) {
+                return Ok(Some(route));
+            }
+            self.store_entry(&now.announce_shard_key(None)).await?;
         }
         Ok(None)
     }

@@ -604,6 +604,49 @@ fn sharding_is_finished_or_withdrawn_wherever_its_router_dies() {
     }
 }
 
+async fn shard_a_uniquely(operation: &mut Operation) -> Result<()> {
+    operation.shard_collection(A, bytes(rawdoc! { "port": 1 }), true).await
+}
+
+#[test]
+fn sharding_that_meets_an_outage_ends_with_both_its_key_and_its_index_or_neither() {
+    for steps in 0.. {
+        let mut cluster = Cluster::with_balancer(1, Some(BALANCER_PERIOD));
+        put(&mut cluster, 2, A, rawdoc! { "port": 1 }).unwrap();
+        let sharding = cluster.start(1, async |client| shard_a_uniquely(&mut client.begin().await?).await);
+        cluster.pass(steps);
+        if sharding.is_done() {
+            return;
+        }
+        cluster.lose_primary(G0);
+        cluster.finish(sharding).ok();
+        cluster.elect(G0);
+        cluster.pass(20 * BALANCER_PERIOD.as_millis() as u64);
+        let listed = listing(&mut cluster).remove(0);
+        assert_eq!(listed.indexes.len() == 2, listed.shard_key.is_some(), "after {steps} steps");
+    }
+}
+
+#[test]
+fn sharding_is_not_refused_once_another_router_has_begun_its_index_again() {
+    for head_start in 1..20 {
+        let mend_and_help = |cluster: &mut Cluster| {
+            let change = update(rawdoc! { "_id": 2 }, rawdoc! { "$set": { "port": 2 } }, false, false);
+            on(cluster, 2, async |it| it.write(A, vec![change], true).await).unwrap();
+            // This first finishes any sharding that it finds. Its router dies on the way.
+            let index = bytes(rawdoc! { "key": { "port": 1, "berth": 1 }, "name": "berth", "unique": true });
+            cluster.start(1, async |client| client.begin().await?.create_indexes(A, vec![index]).await);
+            cluster.pass(head_start);
+            cluster.kill_router(1);
+        };
+        pause_at_every_step(with_duplicates, shard_a_uniquely, mend_and_help, |cluster, outcome, ()| {
+            on(cluster, 2, async |it| it.describe_collection(A).await).unwrap();
+            cluster.pass(200);
+            assert_eq!(index_names(&listing(cluster)[0]).contains(&"port_1"), outcome.is_ok(), "{outcome:?}");
+        });
+    }
+}
+
 #[test]
 fn sharding_that_the_balancer_finished_still_succeeds_and_spreads() {
     for steps in 0..40 {
