@@ -23,6 +23,8 @@ const RANGE_OVERHEAD_BYTES: usize = 32;
 pub struct CollectionEntry {
     pub namespace: String,
     pub id: CollectionId,
+    /// The first of the collections that `$out` has replaced, each by the next, to arrive at this one. Or else `id`.
+    pub ancestor: CollectionId,
     /// Rises with every change to the entry, and carries on when the namespace is used again.
     pub revision: u64,
     /// Rises only with the changes that groups must know of.
@@ -86,6 +88,7 @@ impl CollectionEntry {
         Self {
             namespace: namespace.to_owned(),
             id,
+            ancestor: id,
             revision: dropped.map_or(1, |entry| entry.revision + 1),
             version: 1,
             placed_at: dropped.map_or(Timestamp::ZERO, |entry| entry.placed_at),
@@ -273,6 +276,7 @@ impl CollectionEntry {
         let mut document = rawdoc! {
             "_id": self.namespace.as_str(),
             "id": i64::from(self.id.0),
+            "ancestor": i64::from(self.ancestor.0),
             "revision": self.revision as i64,
             "version": self.version as i64,
             "placedAt": bson::Timestamp { time: self.placed_at.seconds(), increment: self.placed_at.increment() },
@@ -328,6 +332,7 @@ impl CollectionEntry {
         Ok(Self {
             namespace: document.get_str("_id")?.to_owned(),
             id: CollectionId(number(document, "id")?),
+            ancestor: CollectionId(number(document, "ancestor")?),
             revision: number(document, "revision")?,
             version: number(document, "version")?,
             placed_at: time("placedAt")?,

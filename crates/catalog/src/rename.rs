@@ -56,6 +56,7 @@ impl CollectionEntry {
         let (holders, ticket) = (target.holders(), departure.ticket);
         Self {
             namespace: departure.to.clone(),
+            ancestor: if self.is_temporary && replaced.is_some() { target.ancestor } else { self.ancestor },
             revision: departure.replaces_revision + 1,
             placed_at: self.placed_at.max(target.placed_at),
             retries_after: self.retries_after.max(target.retries_after),

@@ -1,8 +1,8 @@
 //! Building and dropping indexes. Groups build by themselves; the router finds out whether all of them could.
 
-use bson::rawdoc;
+use bson::{RawArrayBuf, rawdoc};
 use futures::future::try_join_all;
-use waybill_catalog::{CollectionEntry, IndexChoice, database_of};
+use waybill_catalog::{CollectionEntry, IndexChoice};
 use waybill_document::{Code, IndexSpec, trusted};
 use waybill_protocol::{Document, IndexId, Request};
 
@@ -121,14 +121,17 @@ impl Worker {
         outcome.map(|()| Some(build.len()))
     }
 
-    /// Whether a later collection of the database has the whole build. Another router may have finished it, and `$out`
-    /// then copied it.
+    /// Whether `$out` has replaced the collection, under whatever name, by one that has the whole build. Another router
+    /// may have finished it first. An index is known by its name, since `collMod` may have changed the rest.
     async fn may_have_heir(&self, entry: &CollectionEntry, build: &[IndexId]) -> Result<bool, Cause> {
-        let later = rawdoc! { "id": { "$gt": i64::from(entry.id.0) } };
-        let has =
-            |heir: &CollectionEntry, id| heir.indexes.iter().any(|it| Some(&it.spec) == entry.spec_of(id).as_ref());
-        let entries = self.read_entries(Some(database_of(&entry.namespace)), later).await?;
-        Ok(entries.iter().any(|heir| build.iter().all(|&id| has(heir, id))))
+        let specs: Vec<_> = build.iter().filter_map(|&id| entry.spec_of(id)).collect();
+        let names: RawArrayBuf = specs.iter().filter_map(|spec| trusted(spec).get_str("name").ok()).collect();
+        let heirs = rawdoc! {
+            "ancestor": i64::from(entry.ancestor.0),
+            "id": { "$gt": i64::from(entry.id.0) },
+            "indexes.spec.name": { "$all": names },
+        };
+        Ok(!self.read_entries(None, heirs).await?.is_empty())
     }
 
     /// Marks a build's indexes built, or removes them all, and says which was done, by whatever router. An outer error

@@ -399,6 +399,34 @@ fn no_index_that_out_has_passed_on_is_reported_as_refused() {
     pause_at_every_step(with_a, shard_a, replace, check);
 }
 
+#[test]
+fn an_index_that_out_has_passed_on_in_another_database_is_not_reported_as_refused() {
+    const ARCHIVED: &str = "archive.a";
+    let replace = |cluster: &mut Cluster| {
+        rename(cluster, A, ARCHIVED).unwrap();
+        for _ in 0..2 {
+            let pipeline = [bytes(rawdoc! { "$out": "a" })];
+            on(cluster, 1, async move |it| it.aggregate(ARCHIVED, &pipeline, None, Batching::default()).await).unwrap();
+        }
+    };
+    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime()]).await.map(drop);
+    pause_at_every_step(with_a, create, replace, |_, outcome, ()| {
+        assert!(matches!(outcome, Ok(()) | Err(Code::HostUnreachable)), "{outcome:?}");
+    });
+}
+
+#[test]
+fn an_index_of_another_collection_casts_no_doubt_on_a_build_that_was_dropped() {
+    let meanwhile = |cluster: &mut Cluster| {
+        on(cluster, 1, async |it| it.drop_collection(A).await).unwrap();
+        on(cluster, 1, async |it| it.create_indexes(B, vec![lifetime()]).await).unwrap();
+    };
+    let create = async |it: &mut Operation| it.create_indexes(A, vec![lifetime()]).await.map(drop);
+    pause_at_every_step(with_a, create, meanwhile, |_, outcome, ()| {
+        assert!(matches!(outcome, Ok(()) | Err(Code::IndexBuildAborted)), "{outcome:?}");
+    });
+}
+
 // Creating and dropping.
 
 #[test]
