@@ -7,6 +7,8 @@
 //! Invariant: running moves have no key in common, each ends with a new version, and nothing else raises the version
 //! during a turn.
 
+use std::time::Duration;
+
 use bson::spec::BinarySubtype;
 use bson::{RawArrayBuf, RawBinaryRef, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::Result;
@@ -17,8 +19,13 @@ use waybill_protocol::{
 use crate::fields::{array_of, group_id, list, malformed, number, owned, shared};
 use crate::{CollectionEntry, Layout, RangeChoice, Stage};
 
-/// Every group is told of these. A read from before the oldest fails.
-const PAST_MOVES_MAX: usize = 256;
+/// A read from before the oldest past move fails, so each is kept for as long as groups keep versions for a cursor.
+const PAST_KEPT_FOR: Duration = Duration::from_secs(48 * 60 * 60);
+/// Groups are told of them all, and the entry must fit in one document. With short keys, this is over 10,000 moves.
+const PAST_BYTES_MAX: usize = 1 << 20;
+const PAST_OVERHEAD_BYTES: usize = 60;
+/// These are kept whatever their age and size.
+const PAST_MOVES_MIN: usize = 256;
 /// Keeps the entry within one document.
 const RUNNING_MAX: usize = 128;
 
@@ -82,6 +89,17 @@ impl Moves {
 
     pub fn in_the_way_of(&self, keys: &KeySpan) -> Option<&Move> {
         self.running.iter().find(|running| running.keys.meets(keys))
+    }
+
+    /// Lets the oldest past moves go, and gives the time of the latest of those.
+    fn forget_past(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let mut bytes = 0;
+        let is_kept = |moved: &&PastMove| {
+            bytes += PAST_OVERHEAD_BYTES + moved.keys.start.len() + moved.keys.end.as_ref().map_or(0, |end| end.len());
+            bytes <= PAST_BYTES_MAX && moved.time >= now.before(PAST_KEPT_FOR)
+        };
+        let kept = self.past.iter().rev().take_while(is_kept).count().max(PAST_MOVES_MIN);
+        self.past.drain(..self.past.len().saturating_sub(kept)).next_back().map(|moved| moved.time)
     }
 
     pub fn begun(&self) -> MovesBegun {
@@ -176,8 +194,9 @@ impl CollectionEntry {
         (next.layout, next.moves.turn, next.moves.failure) = (self.layout.after(current)?, None, None);
         next.moves.handovers = self.moves.handovers.and_one_between([current.donor, current.recipient], self.version);
         next.moves.past.push(PastMove { keys: current.keys.clone(), from: current.donor, time });
-        if next.moves.past.len() > PAST_MOVES_MAX {
-            next.placed_at = next.placed_at.max(next.moves.past.remove(0).time);
+        // Not by `time`: the donor is sent this version before it chooses that, and must hold what the entry will say.
+        if let Some(forgotten) = next.moves.forget_past(self.moved_at()) {
+            next.placed_at = next.placed_at.max(forgotten);
         }
         Ok(next)
     }
@@ -354,6 +373,23 @@ fn keys_in(document: &RawDocument) -> Option<KeySpan> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn past_moves_are_bounded_by_their_age_and_their_size() {
+        let left_of = |count: u32, seconds_apart: u32| {
+            let time = |number| Timestamp::new(number * seconds_apart, number);
+            let moved = |number| PastMove { keys: KeySpan::default(), from: GroupId(0), time: time(number) };
+            let mut moves = Moves { past: (1..=count).map(moved).collect(), ..Moves::default() };
+            let forgotten = moves.forget_past(time(count));
+            assert_eq!(forgotten, Some(count - moves.past.len() as u32).filter(|&number| number > 0).map(time));
+            assert!(moves.to_document().as_bytes().len() <= PAST_BYTES_MAX);
+            moves.past.len()
+        };
+        assert_eq!(left_of(10_000, 1), 10_000);
+        assert_eq!(left_of(10_000, 60), 48 * 60);
+        assert_eq!(left_of(10_000, 3600), PAST_MOVES_MIN);
+        assert_eq!(left_of(50_000, 1), PAST_BYTES_MAX / PAST_OVERHEAD_BYTES);
+    }
 
     #[test]
     fn a_record_with_an_impossible_move_is_malformed() {

@@ -22,6 +22,7 @@ use crate::Operation;
 use crate::error::{Cause, Fault};
 use crate::global::{Candidates, Narrowing};
 use crate::memory::Loan;
+use crate::routing::OR_MOVED_TOO_OFTEN;
 use crate::transaction::Limit;
 
 const PAGE_DOCUMENTS: u32 = 1000;
@@ -277,7 +278,8 @@ impl Scan {
     /// For a change of route that comes too late to start again.
     pub(crate) fn interrupted(&self, operation: &Operation) -> Cause {
         let code = if operation.transaction().is_some() { Code::SnapshotUnavailable } else { Code::QueryPlanKilled };
-        Cause::new(code, format!("{} was dropped, renamed or sharded during the query", self.route.entry().namespace))
+        let namespace = &self.route.entry().namespace;
+        Cause::new(code, format!("{namespace} was dropped, renamed or sharded during the query, {OR_MOVED_TOO_OFTEN}"))
     }
 
     pub(super) fn is_exhausted(&self) -> bool {

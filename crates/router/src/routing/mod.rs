@@ -16,4 +16,4 @@ pub(crate) use directory::Directory;
 pub(crate) use foundings::Foundings;
 pub use permit::Permit;
 pub(crate) use rosters::Rosters;
-pub(crate) use routes::{Loads, Routes, replaced};
+pub(crate) use routes::{Loads, OR_MOVED_TOO_OFTEN, Routes, replaced};

@@ -23,6 +23,8 @@ const ARRIVALS_PER_SWEEP: usize = 1024;
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(100);
 const HANDOVER_PAUSE: Duration = Duration::from_millis(2);
 
+pub(crate) const OR_MOVED_TOO_OFTEN: &str = "or has since had more moves than its 1 MiB record of them holds";
+
 pub(crate) struct Routes {
     cache: RwLock<Cache>,
     system: [Arc<Route>; SystemCollection::ALL.len()],
@@ -258,7 +260,9 @@ impl Drop for Loading<'_> {
 }
 
 pub(crate) fn replaced(namespace: &str) -> Cause {
-    let message = format!("{namespace} was dropped, renamed, sharded or redefined after this snapshot was taken");
+    let message = format!(
+        "{namespace} was dropped, renamed, sharded or redefined after this snapshot was taken, {OR_MOVED_TOO_OFTEN}"
+    );
     Cause::new(Code::SnapshotUnavailable, message)
 }
 

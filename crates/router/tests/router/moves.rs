@@ -78,3 +78,24 @@ fn moves_that_run_together_copy_other_collections_sessions_once() {
     let sessions: u32 = sessions.sum();
     assert!((SESSIONS..2 * SESSIONS).contains(&sessions), "{sessions}");
 }
+
+#[test]
+fn a_cursor_outlives_hundreds_of_moves() {
+    let mut cluster = Cluster::with_sites();
+    let documents = (0..600).map(|id| insert(rawdoc! { "_id": id, "site": id % 3 })).collect();
+    cluster.run(0, async |client| client.write_all(documents, false).await).unwrap();
+    let batching = Batching { size: Some(1), ..Batching::default() };
+    let mut batch = cluster
+        .run(2, async move |client| client.begin().await?.find(STOCK, find(rawdoc! {}), batching).await)
+        .unwrap();
+    for number in 0..301 {
+        move_site(&mut cluster, 0, ["g1", "g0"][number % 2]);
+    }
+    let mut ids = numbers(&batch.documents, "_id");
+    while let Some(cursor) = batch.cursor {
+        batch = cluster.run(2, async move |client| client.begin().await?.get_more(STOCK, cursor, None).await).unwrap();
+        ids.extend(numbers(&batch.documents, "_id"));
+    }
+    ids.sort_unstable();
+    assert_eq!(ids, Vec::from_iter(0..600));
+}
