@@ -229,6 +229,53 @@ def test_changes_to_a_user_reach_connections_on_another_router(cluster, db, user
     eventually(is_denied, "the user is gone")
 
 
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_a_command_that_outlasts_its_role_leaves_nothing_open(cluster, db, user, in_transaction):
+    db.things.insert_many({} for _ in range(5))
+    leaver = user("read")
+    hold = {"failCommands": ["aggregate"], "blockConnection": True, "blockTimeMS": 2500}
+    read = {"aggregate": 1, "pipeline": [{"$documents": []}, {"$unionWith": "things"}], "cursor": {"batchSize": 1}}
+    with (
+        cluster.router(1, username="admin", password=ADMIN_PASSWORD) as admin,
+        ThreadPoolExecutor() as pool,
+        leaver.start_session() as session,
+    ):
+        admin.admin.command("configureFailPoint", "failCommand", mode={"times": 1}, data=hold)
+        if in_transaction:
+            session.start_transaction()
+        first = pool.submit(leaver[db.name].command, read, session=session)
+        question = {"currentOp": 1, "command.aggregate": 1}
+        eventually(lambda: first.done() or admin.admin.command(question)["inprog"], "it has been let in")
+        admin[db.name].command("revokeRolesFromUser", leaver.user_name, roles=["read"])
+        with fails(251, TRANSIENT) if in_transaction else fails(43):
+            leaver[db.name].command("getMore", first.result()["cursor"]["id"], collection="$cmd.aggregate", session=session)
+
+
+@pytest.mark.parametrize("role", ["readWrite", "root@admin"])
+def test_losing_a_role_ends_only_what_needed_it(cluster, client, db, user, role):
+    shop = client[f"{db.name}-shop"]
+    for database in (db, shop):
+        database.things.insert_many({} for _ in range(5))
+    victim, lent = user(role), [{"role": "read", "db": shop.name}]
+    db.command("grantRolesToUser", victim.user_name, roles=lent)
+    cursors, sessions = [], [victim.start_session() for _ in range(2)]
+    for name, session in zip((db.name, shop.name), sessions):
+        cursors.append(victim[name].aggregate([{"$documents": []}, {"$unionWith": "things"}], batchSize=1))
+        session.start_transaction()
+        victim[name].things.find_one(session=session)
+        victim[db.name].things.insert_one({}, session=session)
+
+    with cluster.router(1, username="admin", password=ADMIN_PASSWORD) as admin:
+        admin[db.name].command("revokeRolesFromUser", victim.user_name, roles=lent)
+    assert len(list(cursors[0])) == 5
+    sessions[0].commit_transaction()
+    with fails(43) if role == "readWrite" else contextlib.nullcontext():
+        list(cursors[1])
+    with fails(251, TRANSIENT, mentioning="lost a role") if role == "readWrite" else contextlib.nullcontext():
+        sessions[1].commit_transaction()
+    client.drop_database(shop)
+
+
 def test_credentials_can_be_copied_without_the_password(cluster, db, user):
     (shown,) = db.command("usersInfo", user("read").user_name, showCredentials=True)["users"]
     db.command("createUser", "copy", credentials=shown["credentials"], roles=shown["roles"])

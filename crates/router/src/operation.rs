@@ -12,7 +12,7 @@ use crate::global::Poster;
 use crate::memory::{Borrower, Loan};
 use crate::runtime::TimeLimit;
 use crate::transaction::Transaction;
-use crate::{Advice, Error, RecoveryToken, ReplyMemory, Result, Tenant, Worker};
+use crate::{Advice, CursorId, Error, RecoveryToken, ReplyMemory, Result, Tenant, Worker};
 
 /// One command in progress. A `namespace` is `database.collection`.
 ///
@@ -48,6 +48,7 @@ pub struct Operation {
     /// For the documents that it has gathered for its reply.
     pub(crate) batch_loan: Loan,
     pub(crate) poster: Poster,
+    pub(crate) opened_cursor: Option<CursorId>,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -164,6 +165,7 @@ impl Worker {
             borrower: OnceCell::new(),
             batch_loan: Loan::default(),
             poster: Poster::default(),
+            opened_cursor: None,
         }
     }
 }

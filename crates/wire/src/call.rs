@@ -1,14 +1,15 @@
 //! One command in progress, as its handler sees it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use bson::RawBsonRef;
 use smallvec::SmallVec;
-use waybill_catalog::{Action, User};
+use waybill_catalog::Action;
 use waybill_document::{Code, Error, Result};
 use waybill_protocol::Document;
-use waybill_router::Worker;
+use waybill_router::{Grounds, Worker};
 
+use crate::access::Rights;
 use crate::arguments::{Argument, Arguments};
 use crate::connection::Connection;
 use crate::frame::Sequence;
@@ -35,6 +36,8 @@ pub(crate) struct Call<'a> {
     pub(crate) is_repeat: bool,
     /// Set by a handler that has more replies to give.
     pub(crate) streams: bool,
+    /// The rights of its user that it has used.
+    pub(crate) grounds: RefCell<Grounds>,
 }
 
 /// The value under the command's name: usually a collection. If the handler has no use for it, it must be 1, so that
@@ -129,7 +132,7 @@ impl<'a> Call<'a> {
 
     fn grant_bypass(&self, bypasses: bool, database: &str) -> Result<bool> {
         // `bulkWrite` runs on admin, and may write to any database.
-        let is_allowed = |user: &User| match self.name {
+        let is_allowed = |user: &Rights| match self.name {
             "bulkWrite" => user.may_on_any_database(Action::Administer),
             _ => user.may(Action::Administer, database),
         };

@@ -124,8 +124,9 @@ async fn run(
         None => return Err(arguments.missing("$db").into()),
     };
     let (subject, sequences) = (Subject::new(subject), message.sequences.iter().collect());
+    let (streams, grounds) = Default::default();
     let mut call =
-        Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams: false };
+        Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams, grounds };
 
     if connection.enforces_access() {
         call.authorize(command.name, trusted(&message.body))?;
@@ -216,6 +217,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             operation.tenant = Some(call.connection.tenant());
             call.options.permit().into_iter().for_each(|permit| operation.require_permit(permit));
             handler(call, &mut operation).await?;
+            call.bind_to_rights(&operation);
             call.connection.reply_memory.set(operation.hold_reply(call.reply.written_bytes()));
             let token = operation.succeed();
             if let (Some(token), Mode::Transaction { .. }) = (token, context.mode) {

@@ -14,7 +14,8 @@ use waybill_catalog::{ADMIN_DATABASE, Role, User, UserName};
 use waybill_protocol::Instant;
 use waybill_scram::Verifier;
 
-use super::{OPERATOR, Owner};
+use super::grounds::LOST_A_RIGHT;
+use super::{Grounds, OPERATOR, Owner};
 use crate::error::Cause;
 use crate::router::Counter;
 use crate::runtime::lock;
@@ -114,9 +115,10 @@ impl Worker {
         }
         *current = (read, new);
         drop(current);
-        // What it began under that role must not go on: a cursor may have joined collections that it cannot read now.
+        // Only what needed that role: the owner of any database can grant one to anybody, and take it back.
         if has_lost_a_role {
-            self.end_sessions_where(|session| account.owner.owns(session));
+            let is_ended = |session, grounds: &Grounds| account.owner.owns(session) && !grounds.hold_for(account);
+            self.end_work_where(LOST_A_RIGHT, is_ended);
         }
     }
 

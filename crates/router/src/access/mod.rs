@@ -1,6 +1,7 @@
 //! Users, and the secret by which routers know what another router has given out. docs/security.md has the threat model.
 
 mod accounts;
+mod grounds;
 mod key;
 mod owner;
 mod times;
@@ -8,6 +9,7 @@ mod users;
 
 pub use accounts::Account;
 pub(crate) use accounts::Accounts;
+pub use grounds::{Grounds, Right};
 pub(crate) use key::{Secrets, Signer};
 pub use owner::{Asker, Owner};
 pub use times::Signature;

@@ -8,7 +8,7 @@ use super::results::Results;
 use crate::error::Cause;
 use crate::operation::perform_noted;
 use crate::runtime::Sharded;
-use crate::{Config, Operation, Owner, Result, Tenant, Worker};
+use crate::{Config, Grounds, Operation, Owner, Result, Tenant, Worker};
 
 const FIRST_BATCH_DOCUMENTS: u32 = 101;
 
@@ -40,6 +40,7 @@ struct Cursor {
     tenant: Option<Tenant>,
     session: Option<SessionId>,
     attempt: Option<Attempt>,
+    grounds: Grounds,
     keep_when_idle: bool,
     used: Instant,
     /// Absent while a `getMore` has them.
@@ -69,9 +70,15 @@ impl Cursors {
         }
     }
 
-    pub(crate) fn kill_by_session(&self, ended: impl Fn(SessionId) -> bool) {
+    pub(crate) fn rest_on(&self, id: CursorId, grounds: &Grounds) {
+        if let Some(cursor) = self.0.shard(&id).get_mut(&id) {
+            cursor.grounds.extend(grounds);
+        }
+    }
+
+    pub(crate) fn kill_where(&self, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
         for mut shard in self.0.shards() {
-            shard.retain(|_, cursor| !cursor.session.is_some_and(&ended));
+            shard.retain(|_, cursor| !cursor.session.is_some_and(|session| is_ended(session, &cursor.grounds)));
         }
     }
 
@@ -151,12 +158,14 @@ impl Operation {
             tenant: self.tenant,
             session: self.session,
             attempt: self.transaction().map(|transaction| transaction.attempt()),
+            grounds: Grounds::default(),
             keep_when_idle: batching.keep_when_idle,
             used: self.worker.now().instant,
             results: Some(Box::new(results)),
         };
         let id = CursorId((self.worker.random() >> 1) as i64 | 1);
         self.worker.process().cursors.0.shard(&id).insert(id, cursor);
+        self.opened_cursor = Some(id);
         if let Some(transaction) = self.transaction_mut() {
             transaction.cursors.push(id);
         }

@@ -16,7 +16,7 @@ use super::claim::defeat;
 use crate::error::{Cause, is_transient};
 use crate::operation::in_transaction;
 use crate::runtime::Sharded;
-use crate::{Advice, Error, Result, Worker};
+use crate::{Advice, Error, Grounds, Result, Worker};
 
 /// Threads never wake each other, so a command that finds its transaction in use looks again after this.
 pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
@@ -42,6 +42,8 @@ pub(super) struct Session {
     /// Its transactions share no documents until then, because one that did could not commit.
     pub(super) shares_from: Instant,
     pub(super) used: Instant,
+    /// Of its open transaction.
+    grounds: Grounds,
 }
 
 pub(super) enum Stage {
@@ -103,6 +105,12 @@ impl Sessions {
         self.0.shard(&id.session).get(&id.session).filter(|it| it.was_crowded_out && it.number < id.number)?.age
     }
 
+    pub(crate) fn rest_on(&self, id: TransactionId, grounds: &Grounds) {
+        if let Some(session) = self.0.shard(&id.session).get_mut(&id.session).filter(|it| it.number == id.number) {
+            session.grounds.extend(grounds);
+        }
+    }
+
     /// How many there are, and how many have a transaction open.
     pub(crate) fn count(&self) -> (u64, u64) {
         self.0.shards().fold((0, 0), |(all, open), shard| {
@@ -114,7 +122,8 @@ impl Sessions {
 
 impl Session {
     fn new(number: u64, stage: Stage, now: Instant) -> Self {
-        Self { number, stage, age: None, was_crowded_out: false, was_rerun: false, shares_from: now, used: now }
+        let (age, was_crowded_out, was_rerun, grounds) = Default::default();
+        Self { number, stage, age, was_crowded_out, was_rerun, shares_from: now, used: now, grounds }
     }
 }
 
@@ -402,16 +411,21 @@ impl Worker {
             }
         }
         let ended: FxHashSet<_> = sessions.iter().collect();
-        self.process().cursors.kill_by_session(|session| ended.contains(&session));
+        self.process().cursors.kill_where(|session, _| ended.contains(&session));
     }
 
     pub fn end_sessions_where(&self, is_ended: impl Fn(SessionId) -> bool) {
+        self.end_work_where("its session was killed", |session, _| is_ended(session));
+    }
+
+    /// Aborts open transactions and closes cursors.
+    pub(crate) fn end_work_where(&self, reason: &str, is_ended: impl Fn(SessionId, &Grounds) -> bool) {
         for mut shard in self.process().sessions.0.shards() {
-            for (_, session) in shard.iter_mut().filter(|(id, _)| is_ended(**id)) {
-                self.abort_session(session, "its session was killed");
+            for (_, session) in shard.iter_mut().filter(|(id, session)| is_ended(**id, &session.grounds)) {
+                self.abort_session(session, reason);
             }
         }
-        self.process().cursors.kill_by_session(is_ended);
+        self.process().cursors.kill_where(is_ended);
     }
 
     /// Aborts transactions that are too old, forgets idle sessions, and notes the oldest snapshot that remains.
@@ -451,7 +465,7 @@ impl Worker {
             return Ok(false);
         }
         self.abort_session(session, "its session started another");
-        session.number = number;
+        (session.number, session.grounds) = (number, Grounds::default());
         Ok(true)
     }
 

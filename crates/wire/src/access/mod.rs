@@ -6,6 +6,7 @@
 mod pipelines;
 mod privileges;
 mod ration;
+mod rights;
 mod throttle;
 
 use std::sync::Arc;
@@ -14,13 +15,14 @@ use bson::{RawBsonRef, RawDocument};
 use waybill_catalog::{Action, Role, STAGING_DATABASE, User, UserName};
 use waybill_document::{Code, Error, Result, trusted};
 use waybill_protocol::SessionId;
-use waybill_router::{Account, Owner, Tenant};
+use waybill_router::{Account, Operation, Owner, Tenant};
 use waybill_scram::Challenge;
 
 use crate::call::Call;
 use crate::connection::Connection;
 use privileges::{Need, need_of};
 pub(crate) use ration::Ration;
+pub(crate) use rights::Rights;
 pub use throttle::LoginAttempt;
 pub(crate) use throttle::LoginThrottle;
 
@@ -83,11 +85,21 @@ impl Connection {
 
 impl Call<'_> {
     /// For a handler whose needs depend on what it finds. Always true without authentication.
-    pub(crate) fn user_may(&self, allows: impl FnOnce(&User) -> bool) -> bool {
-        !self.connection.enforces_access() || self.connection.ask_user(allows)
+    pub(crate) fn user_may(&self, allows: impl FnOnce(&Rights) -> bool) -> bool {
+        !self.connection.enforces_access()
+            || self.connection.ask_user(|user| allows(&Rights { user, used: &self.grounds }))
     }
 
-    pub(crate) fn require(&self, allows: impl FnOnce(&User) -> bool) -> Result<()> {
+    /// Ties what the command leaves open to the rights that it has used.
+    pub(crate) fn bind_to_rights(&self, operation: &Operation) {
+        if let Some(account) =
+            self.connection.login.borrow().account.as_ref().filter(|_| self.connection.enforces_access())
+        {
+            operation.rest_on(account, &self.grounds.borrow());
+        }
+    }
+
+    pub(crate) fn require(&self, allows: impl FnOnce(&Rights) -> bool) -> Result<()> {
         if self.user_may(allows) {
             return Ok(());
         }
@@ -129,7 +141,7 @@ impl Call<'_> {
     }
 
     /// Looks at the command as it came. A field that is repeated must pass each time, whichever the handler takes.
-    fn is_met(&self, need: Need, body: &RawDocument, user: &User) -> bool {
+    fn is_met(&self, need: Need, body: &RawDocument, user: &Rights) -> bool {
         let subject = body.iter().flatten().next().map(|(_, value)| value);
         let on_namespace = |action, name: Option<RawBsonRef>| {
             let namespace = name.and_then(|name| name.as_str()).map(|name| name.split_once('.').unwrap_or((name, "")));
@@ -143,7 +155,7 @@ impl Call<'_> {
             Need::Namespace(action) => on_namespace(action, subject),
             Need::Cluster(action) => user.may_on_cluster(action),
             Need::Cursor => values(body, "collection").filter_map(|name| name.as_str()).all(|collection| {
-                // The cursor is this user's, and it was closed if the user has lost a role since.
+                // The cursor is this user's, and it was closed if the user has since lost a right that it used.
                 collection.starts_with("$cmd.")
                     || user.may(Action::Read, self.database)
                     || user.may(Action::List, self.database)
@@ -183,7 +195,7 @@ impl Call<'_> {
 }
 
 /// MongoDB keeps users in a `system.` collection. Waybill does not, but such names stay closed to ordinary roles.
-fn may_use(user: &User, action: Action, database: &str, collection: &str) -> bool {
+fn may_use(user: &Rights, action: Action, database: &str, collection: &str) -> bool {
     let is_reserved = collection.starts_with("system.") && !matches!(collection, "system.js" | "system.views");
     let tool = if matches!(action, Action::Read | Action::List) { Action::Backup } else { Action::Restore };
     user.may(action, database) && (!is_reserved || user.may_on_cluster(tool))

@@ -1,13 +1,13 @@
 //! What a pipeline needs: a right to every namespace that any of its stages reaches, however deeply nested.
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_catalog::{Action, User};
+use waybill_catalog::Action;
 use waybill_document::{Access, namespaces};
 
-use super::may_use;
+use super::{Rights, may_use};
 
 /// `collection` is the one that the stages start from, if any.
-pub(super) fn allows(user: &User, database: &str, collection: Option<RawBsonRef>, stages: RawBsonRef) -> bool {
+pub(super) fn allows(user: &Rights, database: &str, collection: Option<RawBsonRef>, stages: RawBsonRef) -> bool {
     let first = documents(stages).next().and_then(|stage| stage.iter().flatten().next());
     let may_start = match (collection.and_then(|it| it.as_str()), first.map(|(name, _)| name.as_str())) {
         (Some(collection), Some("$collStats" | "$indexStats")) => may_use(user, Action::List, database, collection),

@@ -7,12 +7,13 @@
 use std::time::Duration;
 
 use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_catalog::{Action, User};
+use waybill_catalog::Action;
 use waybill_document::{Filter, field, trusted};
 use waybill_protocol::{Instant, SessionId};
 use waybill_router::{OpenTransaction, Result};
 
 use super::collections::matching;
+use crate::access::Rights;
 use crate::activity::{Activity, InProgress, lock};
 use crate::arguments::{Arguments, LooseBool};
 use crate::call::Call;
@@ -76,7 +77,7 @@ pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
         number => call.arguments.convert::<i64>("op", number).map(|_| "")?,
     };
     call.finish_arguments()?;
-    let may_kill_any = |user: &User| user.may_on_cluster(Action::ManageHosts);
+    let may_kill_any = |user: &Rights| user.may_on_cluster(Action::ManageHosts);
     if !call.user_may(may_kill_any)
         && !visible(call, false, true).await?.iter().any(|it| it.get_str("opid").ok() == Some(opid))
     {
