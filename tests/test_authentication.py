@@ -71,6 +71,27 @@ def test_a_duplicate_key_is_shown_only_to_a_user_who_may_read_it(db, user):
     assert user("dbOwner")[db.name].command(build, check=False)["keyValue"] == {"card": "4111-secret"}
 
 
+def test_a_failed_index_does_not_quote_an_array(db, user):
+    db.things.insert_one({"lines": [{"0": "first", "payee": "secret"}]})
+    build = {"createIndexes": "things", "indexes": [{"key": {"lines.0": 1}, "name": "first"}]}
+    refusal = user("dbAdmin")[db.name].command(build, check=False)
+    assert refusal["code"] == 16746 and "secret" not in str(refusal)
+
+
+def test_only_a_reader_may_try_a_filter_on_documents(db, user):
+    db.things.insert_one({"card": "4111"})
+    blind, owner = user("dbAdmin")[db.name], user("dbOwner")[db.name]
+    answers = []
+    for guess in ("4", "5"):
+        blind.command("collMod", "things", validator={"card": {"$gte": guess}}, validationAction="warn")
+        answers.append({name: value for name, value in blind.command("validate", "things").items() if "Time" not in name})
+    assert answers[0] == answers[1] and answers[0]["valid"]
+    assert owner.command("validate", "things")["nNonCompliantDocuments"] == 1
+    with fails(UNAUTHORIZED, mentioning="partial index"):
+        blind.things.create_index("other", partialFilterExpression={"card": {"$gte": "5"}})
+    owner.things.create_index("other", partialFilterExpression={"card": {"$gte": "5"}})
+
+
 def test_a_user_without_roles_reaches_nothing(client, db, user):
     nobody = user()
     harmless = {"hello", "isMaster", "ping", "buildInfo", "connectionStatus", "isdbgrid", "listCommands"}

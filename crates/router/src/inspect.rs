@@ -95,10 +95,11 @@ impl Operation {
 
     /// Reads every document and every index at one snapshot, and checks them against each other. `None` if there is
     /// no such collection.
-    pub async fn validate(&mut self, namespace: &str) -> Result<Option<Validation>> {
+    pub async fn validate(&mut self, namespace: &str, tries_validator: bool) -> Result<Option<Validation>> {
         perform!(self, async {
             while let Some(route) = self.worker.load_ready(namespace).await? {
-                if let Some(found) = Fault::unless_moved(self.worker.operation(Scope::Plain).check_all(route).await)? {
+                let found = self.worker.operation(Scope::Plain).check_all(route, tries_validator).await;
+                if let Some(found) = Fault::unless_moved(found)? {
                     return Ok(Some(found));
                 }
             }
@@ -179,10 +180,10 @@ impl Operation {
         Ok(GroupSize::of(collection, group, reply)?)
     }
 
-    async fn check_all(&mut self, route: Arc<Route>) -> Result<Validation, Fault> {
+    async fn check_all(&mut self, route: Arc<Route>, tries_validator: bool) -> Result<Validation, Fault> {
         let built = route.entry().indexes.iter().filter(|index| !index.building);
         let specs = built.map(|index| IndexSpec::parse(trusted(&index.spec))).collect::<Result<Vec<_>, _>>()?;
-        let validator = Validator::parse(trusted(&route.entry().options))?;
+        let validator = Validator::parse(trusted(&route.entry().options))?.filter(|_| tries_validator);
         let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
         let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
         let _pin = self.worker.process().pins.pin(self.read_time);

@@ -43,12 +43,12 @@ impl<'a, 'p> Cursor<'a, 'p> {
     fn by_position(self) -> Result<Option<Self>> {
         let Some((name, rest)) = self.rest.map(path::split) else { return Ok(None) };
         let Some(item) = path::index(name).and_then(|index| self.value.item(index).present()) else { return Ok(None) };
+        // The array is not quoted: whoever builds an index may have no right to read it.
         ensure!(
             !self.value.items().any(|item| item.is_document() && !item.get(name).is_missing()),
             16746,
             "Ambiguous field name found in array (do not use numeric field names in embedded elements in an array), \
-             field: '{name}' for array: {}",
-            self.value
+             field: '{name}'"
         );
         Ok(Some(match rest {
             None if item == Value::EMPTY_ARRAY => Self::settled(Value::UNDEFINED),

@@ -122,6 +122,12 @@ impl Call<'_> {
         }
     }
 
+    /// Whether a filter of the user's may be tried on the database's documents. Whatever then differs, be it a count, a
+    /// size or an error, gives a document away a bit at a time. `restore` can grant itself any role.
+    pub(crate) fn may_probe_documents(&self) -> bool {
+        self.user_may(|user| user.may(Action::Read, self.database) || user.may_on_cluster(Action::Restore))
+    }
+
     /// A command that builds an index or moves a range goes through documents that its user may have no right to read.
     /// A duplicate key is the one error there that quotes them.
     pub(crate) fn hide_values(&self, command: &str, error: &mut Error) {

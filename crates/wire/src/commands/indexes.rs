@@ -1,7 +1,7 @@
 //! Making, dropping and listing indexes.
 
 use bson::RawBsonRef;
-use waybill_document::{Code, Error};
+use waybill_document::{Code, Error, field, trusted};
 use waybill_protocol::Document;
 use waybill_router::{IndexChoice, Operation, Result};
 
@@ -31,6 +31,11 @@ pub(super) async fn create_indexes(call: &mut Call<'_>, operation: &mut Operatio
     call.finish_arguments()?;
     if specs.is_empty() {
         return Err(Error::new(Code::BadValue, "Must specify at least one index to create").into());
+    }
+    let is_partial = |spec: &Document| field(trusted(spec), "partialFilterExpression").is_some();
+    if specs.iter().any(is_partial) && !call.may_probe_documents() {
+        let message = "a partial index shows which documents match its filter, so it takes the right to read them";
+        return Err(Error::new(Code::Unauthorized, message).into());
     }
     let created = operation.create_indexes(&namespace, specs).await?;
     call.reply.count("numIndexesBefore", created.indexes_before as u64);

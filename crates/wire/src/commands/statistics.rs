@@ -170,14 +170,19 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
     // It always reads everything, and never blocks anyone.
     call.arguments.ignore::<LooseBool>(&["full", "scandata", "checkBSONConformance"])?;
     call.finish_arguments()?;
-    let mut found = operation.validate(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+    let tries_validator = call.may_probe_documents();
+    let mut found = operation.validate(&namespace, tries_validator).await?.ok_or_else(|| not_found(&namespace))?;
     if found.noncompliant > 0 {
         found.warnings.push("Detected one or more documents not compliant with the collection's schema.".to_owned());
+    }
+    if tries_validator {
+        call.reply.count("nNonCompliantDocuments", found.noncompliant);
+    } else {
+        found.warnings.push("Only a user who may read the documents has them checked against a validator.".to_owned());
     }
     call.reply.fields(&rawdoc! {
         "ns": namespace,
         "nrecords": number(found.documents),
-        "nNonCompliantDocuments": number(found.noncompliant),
         "nIndexes": number(found.keys.len() as u64),
         "keysPerIndex": by_name(found.keys.iter().map(|(index, keys)| (index, number(*keys)))),
         "valid": found.errors.is_empty(),
