@@ -520,6 +520,24 @@ def test_a_host_manager_kills_the_session_that_current_op_shows(client, db, user
             stuck.result(timeout=30)
 
 
+def test_one_users_crowd_hides_nobody_from_other_routers(cluster, client, db, user):
+    db.things.insert_one({})
+    crowd, alice = user("readWrite"), user("readWrite")
+    sessions = [*(crowd.start_session() for _ in range(40)), alice.start_session()]
+    for session in sessions:
+        session.start_transaction()
+        session.client[db.name].things.find_one(session=session)
+    question = {"currentOp": 1, "$ownOps": True, "type": "idleSession"}
+    with cluster.router(0, username=alice.user_name, password=PASSWORD, authSource=db.name) as elsewhere:
+        eventually(lambda: elsewhere.admin.command(question)["inprog"], "the youngest is listed", seconds=30)
+
+    unlisted = crowd.admin.command(question)["inprog"][-1]["opid"]
+    client.admin.command("killOp", op=unlisted)
+    eventually(lambda: len(crowd.admin.command(question)["inprog"]) == 39, "one that is not listed is killed", seconds=20)
+    for session in sessions:
+        session.end_session()
+
+
 def test_a_strangers_command_is_not_recorded(cluster, client):
     """A time that is not signed keeps a ping waiting, for long enough to be posted to the catalog if it were."""
     now = client.admin.command("ping")["$clusterTime"]

@@ -1,8 +1,13 @@
 """`currentOp` and `killOp`, from the router that runs an operation and from another."""
 
+import contextlib
+import functools
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
+import bson
 import pytest
+import raw
 from harness import TRANSIENT, eventually, fails
 
 
@@ -80,3 +85,28 @@ def test_killing_sessions_reaches_every_router_and_spares_the_rest(cluster, db, 
             idle.commit_transaction()
         spared.commit_transaction()
     assert list(db.stock.find().sort("_id")) == [{"_id": 0, "held": True}, {"_id": 1}]
+
+
+@pytest.mark.parametrize("place", ["comment", "lsid", "repeats"])
+def test_no_command_hides_its_routers_operations(cluster, db, place):
+    deep = functools.reduce(lambda inner, _: {"a": inner}, range(179), 1)
+    command = {"delete": "stock", "deletes": [{"q": {}, "limit": 1}], "lsid": raw.new_session(), "$db": db.name}
+    command |= {"comment": deep} if place == "comment" else {"lsid": {**command["lsid"], "more": deep}} if place == "lsid" else {}
+    fields = bson.encode(command)[4:-1] + bson.encode({"apiDeprecationErrors": None})[4:-1] * (700_000 if place == "repeats" else 0)
+    db.stock.insert_one({"_id": 1})
+    with contextlib.ExitStack() as stack:
+        watcher = stack.enter_context(cluster.router(1))
+        session = stack.enter_context(watcher.start_session())
+        session.start_transaction()
+        watcher[db.name].stock.update_one({}, {"$set": {"held": True}}, session=session)
+        stuck = [stack.enter_context(raw.Connection(cluster.ports[0])) for _ in range(2)]
+        for connection in stuck:
+            connection.send(raw.message(struct.pack("<i", len(fields) + 5) + fields + b"\0"))
+
+        def listed():
+            return watcher.admin.command({"currentOp": 1, "op": "remove", "ns": db.stock.full_name})["inprog"]
+
+        eventually(lambda: len(listed()) == 2, "the other router hears of both", seconds=30)
+        for operation in listed():
+            watcher.admin.command("killOp", op=operation["opid"])
+        assert [connection.receive()["code"] for connection in stuck] == [11601] * 2

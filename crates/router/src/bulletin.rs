@@ -10,9 +10,9 @@ use std::time::Duration;
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
 use waybill_catalog::SystemCollection::Bulletins;
 use waybill_document::trusted;
-use waybill_protocol::{Change, Document, Query, Target};
+use waybill_protocol::{Change, Document, Query, RouterId, Target};
 
-use crate::error::Cause;
+use crate::error::{Cause, is_transient};
 use crate::{Result, Worker};
 
 /// A bulletin that has not been renewed for this long is a dead router's.
@@ -34,7 +34,12 @@ impl Worker {
             rawdoc! { "u": { "$set": { "at": i64::from(self.tick().seconds()), "operations": operations } } };
         let query = Query { filter: own.clone().into_bytes().into(), sort: None, hint: None };
         let (target, update) = (Target { query, only: None }, bulletin.into_bytes().into());
-        self.write_catalog(Bulletins, Change::Update { target, update, upsert: Some([0; 12]), image: None }).await?;
+        let change = Change::Update { target, update, upsert: Some([0; 12]), image: None };
+        self.write_catalog(Bulletins, change).await.inspect_err(|cause| {
+            if !is_transient(cause.code) {
+                tracing::warn!(code = cause.code.0, "the catalog refused this router's list of operations");
+            }
+        })?;
 
         let requested = rawdoc! { "$and": [own.clone(), { "kill.0": { "$exists": true } }] };
         let Some(bulletin) = self.read_catalog(Bulletins, requested).await?.pop() else { return Ok(Vec::new()) };
@@ -53,9 +58,9 @@ impl Worker {
         Some(operations.filter_map(|operation| operation.as_document().map(ToOwned::to_owned)).collect())
     }
 
-    /// Does nothing unless some router has posted this operation.
-    pub async fn request_kill(&self, opid: &str) -> Result<()> {
-        let (posted, request) = (rawdoc! { "operations.opid": opid }, rawdoc! { "$addToSet": { "kill": opid } });
+    /// Does nothing unless that router has a bulletin, which need not have had room for this operation.
+    pub async fn request_kill(&self, router: RouterId, opid: &str) -> Result<()> {
+        let (posted, request) = (rawdoc! { "_id": router.0 as i64 }, rawdoc! { "$addToSet": { "kill": opid } });
         self.replace_in_catalog(Bulletins, posted, request).await?;
         Ok(())
     }

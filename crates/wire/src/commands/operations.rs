@@ -4,12 +4,13 @@
 //! their own; anything more takes a role on the cluster. With logins, `storedSession` is the session as the cluster
 //! knows it, which is not the ID that its client chose.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_catalog::Action;
-use waybill_document::{Filter, field, trusted};
-use waybill_protocol::{Instant, SessionId};
+use waybill_document::{Filter, field, is_deeper_than, trusted};
+use waybill_protocol::{Instant, RouterId, SessionId};
 use waybill_router::{OpenTransaction, Result};
 
 use super::collections::matching;
@@ -20,7 +21,7 @@ use crate::call::Call;
 use crate::frontend::Host;
 use crate::writer::Writer;
 
-/// Other routers hear of what has run for this long, the oldest first.
+/// Other routers hear of what has run for this long.
 const LONG: Duration = Duration::from_millis(400);
 const POSTED_MAX: usize = 32;
 /// By then a router has posted whatever was under way when the wait began.
@@ -28,8 +29,12 @@ const POSTED_WITHIN: Duration = Duration::from_millis(1200);
 /// A dead router's operations stay listed for a while, and nobody is there to kill them.
 const KILL_PATIENCE: Duration = Duration::from_secs(3);
 const KILL_PAUSE: Duration = Duration::from_millis(200);
-/// A field of a command that would take it past this is named and left out.
+/// A field of a command that would take it past either is named and left out. So no command can make its router's
+/// bulletin too large or too deep to be stored.
 const COMMAND_BYTES_MAX: usize = 2 << 10;
+const COMMAND_DEPTH_MAX: usize = 64;
+const LEFT_OUT_BYTES_MAX: usize = 512;
+const OPID_BYTES_MAX: usize = 80;
 const REPLY_BYTES_MAX: usize = 15 << 20;
 
 pub(super) async fn current_op(call: &mut Call<'_>) -> Result<()> {
@@ -84,7 +89,7 @@ pub(super) async fn kill_op(call: &mut Call<'_>) -> Result<()> {
         call.require(may_kill_any)?;
     }
     if !kill_here(&call.connection.host, opid) {
-        call.worker().request_kill(opid).await?;
+        request_kill(&call.connection.host, opid).await?;
     }
     call.reply.string("info", "attempting to kill op");
     Ok(())
@@ -125,7 +130,7 @@ pub(super) async fn kill_sessions_where(
             return Ok(());
         }
         for opid in left {
-            worker.request_kill(&opid).await?;
+            request_kill(host, &opid).await?;
         }
         worker.sleep(KILL_PAUSE).await;
     }
@@ -176,6 +181,14 @@ fn kill_here(host: &Host, opid: &str) -> bool {
     true
 }
 
+async fn request_kill(host: &Host, opid: &str) -> Result<()> {
+    let router = opid.split_once(':').filter(|_| opid.len() <= OPID_BYTES_MAX);
+    match router.and_then(|(router, _)| u64::from_str_radix(router, 16).ok()) {
+        Some(router) => host.worker.request_kill(RouterId(router), opid).await,
+        None => Ok(()),
+    }
+}
+
 fn opid_prefix(host: &Host) -> String {
     format!("{:016x}:", host.worker.router().id().0)
 }
@@ -204,14 +217,26 @@ fn all_local(host: &Host) -> Vec<RawDocumentBuf> {
     local(host, host.worker.now().instant + LONG, usize::MAX)
 }
 
-/// The oldest commands, and then the oldest transactions, of those that had begun by `time`.
+/// The commands, and then the transactions, that had begun by `time`.
 fn local(host: &Host, time: Instant, each_max: usize) -> Vec<RawDocumentBuf> {
     let mut commands = host.shared.activities.started_by(time);
     commands.sort_by_key(|(.., running)| running.started);
     let mut transactions = host.worker.idle_transactions(time);
     transactions.sort_by_key(|transaction| transaction.began);
-    let commands = commands.iter().take(each_max).map(|(serial, activity, it)| of_command(host, *serial, activity, it));
-    commands.chain(transactions.iter().take(each_max).map(|it| of_transaction(host, it))).collect()
+    keep_fair_share(&mut commands, each_max, |(.., running)| running.account.as_ref().map(|it| it.name.clone()));
+    let has_users = host.worker.router().config().access.is_enforced;
+    keep_fair_share(&mut transactions, each_max, |transaction| has_users.then(|| transaction.id.session.tag()));
+    let commands = commands.iter().map(|(serial, activity, it)| of_command(host, *serial, activity, it));
+    commands.chain(transactions.iter().map(|it| of_transaction(host, it))).collect()
+}
+
+/// Keeps each user's first, then each user's second, and so on, so that one user's crowd hides nobody else.
+fn keep_fair_share<T, U: Ord>(items: &mut Vec<T>, count_max: usize, user: impl Fn(&T) -> U) {
+    if items.len() > count_max {
+        let mut counts = BTreeMap::new();
+        items.sort_by_cached_key(|item| *counts.entry(user(item)).and_modify(|count| *count += 1).or_insert(0_usize));
+        items.truncate(count_max);
+    }
 }
 
 fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InProgress) -> RawDocumentBuf {
@@ -250,8 +275,8 @@ fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InPro
             entry.append(cstr!("storedSession"), rawdoc! { "id": Binary::from_uuid(stored) });
         }
     }
-    if let Some(session) = body.get_document("lsid").ok().filter(|it| it.as_bytes().len() <= COMMAND_BYTES_MAX) {
-        entry.append(cstr!("lsid"), session);
+    if let Some(session) = session_under(body, "lsid") {
+        entry.append(cstr!("lsid"), rawdoc! { "id": Binary::from_uuid(Uuid::from_bytes(session.0)) });
     }
     if let (Ok(number), Some(_)) = (body.get_i64("txnNumber"), field(body, "autocommit")) {
         entry.append(cstr!("transaction"), rawdoc! { "parameters": { "txnNumber": number, "autocommit": false } });
@@ -290,11 +315,14 @@ fn abridged(command: &RawDocument) -> RawDocumentBuf {
         ) {
             continue;
         }
-        let bytes = RawDocumentBuf::from_iter([(name, value)]).as_bytes().len();
-        if shown.as_bytes().len() + bytes <= COMMAND_BYTES_MAX {
+        let alone = RawDocumentBuf::from_iter([(name, value)]);
+        let fits = shown.as_bytes().len() + alone.as_bytes().len() <= COMMAND_BYTES_MAX;
+        if fits && !is_deeper_than(&alone, COMMAND_DEPTH_MAX) {
             shown.append(name, value);
-        } else {
+        } else if left_out.len() < LEFT_OUT_BYTES_MAX {
             left_out += &format!("{:.32} ", name.as_str());
+        } else {
+            break;
         }
     }
     if !left_out.is_empty() {
