@@ -58,7 +58,7 @@ Being named costs nothing if the primary survives. Otherwise the request fails w
 to label it `RetryableWriteError`, as other unknown outcomes are, but the driver would then hand it on for us, through
 another router. So it is an unlabelled error of the whole command, like a timeout. Votes and decisions are never named.
 
-This does not stop a client from sending it again, and does not see a segmentation fault or a kill.
+This does not stop a client from sending it again. Relays, other signals and kills for memory [came later](bug-relayed_request_stops_two_primaries.md).
 
 ## Background work
 

@@ -5,6 +5,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from itertools import product
 
 import pytest
 from bson import Code, Int64, MinKey
@@ -116,8 +117,10 @@ def logged(cluster, text):
     return eventually(lines, f"a log says {text!r}")
 
 
-@pytest.mark.parametrize("fault", ["abort", "spin"])
-@pytest.mark.parametrize("command", ["find", "update"])
+@pytest.mark.parametrize(
+    ("command", "fault"),
+    [*product(["find", "update"], ["abort", "spin"]), ("update", "segfault"), ("find", "overflow"), ("find", "swell")],
+)
 def test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(lone, fault, command):
     things, counters = lone.db.things, lone.db.counters
     things.insert_one({"_id": 1, "owner": "secret", "fault": fault})
@@ -142,7 +145,9 @@ def test_a_request_that_stops_a_primary_is_not_given_to_the_next_and_others_are(
     assert not isinstance(caught.value, WriteError), "an error in writeErrors would claim to be final"
 
     assert len([line for line in logged(lone, "this work") if "shop.things" in line]) == 1, "only one primary met it"
-    assert len(dead(lone)) == (fault == "abort")
+    if fault == "swell":
+        eventually(lambda: dead(lone), "the primary has been killed")
+    assert len(dead(lone)) == (fault != "spin")
     (line,) = logged(lone, "seems to have stopped a primary")
     assert "shop.things" in line and "{owner: ?, $expr: ?}" in line and "secret" not in line
 

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 import pytest
-from harness import eventually, free_ports
+from harness import eventually, fails, free_ports
 from pymongo import MongoClient
 
 from drills.cluster import Cluster, run
@@ -16,7 +16,7 @@ PROMISED_SECONDS = 10
 
 @pytest.fixture(scope="module")
 def cluster():
-    with free_ports() as port, Cluster(port, groups=1, settings={"cache_mib": 64}) as running:
+    with free_ports() as port, Cluster(port, groups=1, settings={"cache_mib": 64, "test_commands": True}) as running:
         if why := running.firewall.why_unavailable():
             pytest.skip(why)
         yield running
@@ -63,6 +63,22 @@ def test_one_routers_bad_link_moves_no_primary_and_shows_in_the_status(cluster, 
         assert "only through a backup: g0" in cluster.operate("status")
         assert cluster.primary("g0").name == primary.name
     eventually(lambda: "Every group has a primary" in cluster.operate("status"), "the direct link is used again")
+
+
+@pytest.mark.parametrize("path", ["relayed", "cut behind it"])
+def test_a_request_that_stops_a_primary_stops_no_other_whichever_way_it_came(cluster, clients, path):
+    primary, faults = cluster.primary("g0"), clients[0].freight.faults
+    faults.replace_one({"_id": 1}, {"fault": "abort"}, upsert=True)
+    try:
+        with cluster.firewall.cut([primary], cluster.routers()[:1], one_way=path != "relayed"):
+            if path == "relayed":
+                assert faults.find_one({"_id": 1})
+            with fails(900_001):
+                faults.find_one({"$expr": {"$_testFault": "$fault"}})
+        write(clients[0])
+        assert len([member for member in cluster.members("g0") if member.pid]) == 2
+    finally:
+        cluster.up()
 
 
 def test_drivers_leave_a_router_that_is_cut_off(cluster, clients):

@@ -34,7 +34,7 @@ number! {
     RouterId(u64);
     /// One connection from a router, as the node that accepted it knows it. Never reused while the node runs.
     LinkId(u64);
-    /// Pairs a reply with its request, on one link.
+    /// Pairs a reply with its request. Those of different routers' threads are far apart.
     RequestId(u64);
     /// Never reused: a collection that is dropped and made again has a new one.
     CollectionId(u32);

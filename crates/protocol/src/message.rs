@@ -177,15 +177,16 @@ pub enum NodeMessage {
         id: RequestId,
         report: crate::Document,
     },
-    /// This request has held the primary's thread for long, or the process is crashing in the middle of it. It may yet
-    /// be answered. If a later term begins first, the router fails it in place of resending it.
+    /// This request has held the primary's thread for long or filled its memory, or the process is crashing in the middle
+    /// of it. It may yet be answered. If a later term begins first, the router fails it in place of resending it. Every
+    /// router is told, directly and in `Relayed`.
     Suspect {
         id: RequestId,
         term: Term,
     },
     /// The node's thread is held up, but its process is running. Sent by the process around the node.
     Busy,
-    /// An encoded `NodeMessage` from a member that this link has been sent a `Relay` for.
+    /// An encoded `NodeMessage` from a member that this link has been sent a `Relay` for, or whose thread is held up.
     Relayed {
         from: MemberId,
         message: Bytes,

@@ -76,7 +76,8 @@ pub(crate) enum Chore {
 
 impl Worker {
     pub(crate) fn new(router: Router, mut random: SmallRng, now: Now) -> Self {
-        let mut links = Links::new(router.id(), router.config().election_wait);
+        let first = random.next_u64();
+        let mut links = Links::new(router.id(), router.config().election_wait, first);
         links.add_group(now.instant, GroupId::CATALOG, &router.config().catalog);
         let core = Core {
             router,
@@ -93,7 +94,7 @@ impl Worker {
             turnstile: Default::default(),
             spacing: Default::default(),
             chores: RefCell::default(),
-            object_ids: Cell::new(random.next_u64()),
+            object_ids: Cell::new(first),
             random: RefCell::new(random),
             pace: Cell::default(),
             ping_due: Cell::new(now.instant),

@@ -1,6 +1,7 @@
 //! What every Waybill process does about logs, panics, signals and limits.
 
 use std::io::{self, IsTerminal};
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -61,6 +62,11 @@ fn strike(fault: &str) {
     match fault {
         "panic" => panic!("a test asked for this"),
         "abort" => std::process::abort(),
+        // SAFETY: none is meant. Nothing is mapped there.
+        #[allow(unsafe_code)]
+        "segfault" => unsafe { std::ptr::without_provenance_mut::<u64>(8).write_volatile(0) },
+        "overflow" => overflow(0),
+        "swell" => swell(),
         "spin" => {
             let began = Instant::now();
             while began.elapsed() < Duration::from_secs(8) {}
@@ -70,6 +76,27 @@ fn strike(fault: &str) {
             assert!(!switch.is_some_and(|path| std::path::Path::new(path).exists()), "a test asked for this");
         }
     }
+}
+
+/// Grows the process, and ends it as the kernel would. Mapping one file again and again takes next to no processor time.
+#[allow(unsafe_code)]
+fn swell() {
+    const STEP_BYTES: usize = 16 << 20;
+    let file = tempfile::tempfile().and_then(|file| file.set_len(STEP_BYTES as u64).map(|()| file));
+    let (file, flags) = (file.expect("a test has room for a file"), libc::MAP_SHARED | libc::MAP_POPULATE);
+    for _ in 0..40 {
+        // SAFETY: the kernel chooses the address, and nothing uses it.
+        unsafe { libc::mmap(std::ptr::null_mut(), STEP_BYTES, libc::PROT_READ, flags, file.as_raw_fd(), 0) };
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let _ = signal_hook::low_level::raise(libc::SIGKILL);
+}
+
+fn overflow(depth: u64) {
+    if std::hint::black_box(depth) < u64::MAX {
+        overflow(depth + 1);
+    }
+    std::hint::black_box([depth; 64]);
 }
 
 /// As it is now: an operator can change it while the process runs.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use waybill_protocol::{LinkId, RequestId, Term};
+use waybill_protocol::{RequestId, Term};
 
 use crate::collections::CollectionState;
 
@@ -30,7 +30,6 @@ pub struct Job {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Requester {
-    pub link: LinkId,
     pub id: RequestId,
     pub term: Term,
 }

@@ -252,7 +252,13 @@ impl Shard {
                 let time = self.timeline.clock().max(now.wall);
                 let rank = rank(&request, time);
                 // With nobody to pass, it is not worth parsing.
-                let rank = (self.waiting.len() > 0).then(|| convoy(&request, rank, time)).flatten().unwrap_or(rank);
+                let convoy = (self.waiting.len() > 0).then(|| {
+                    self.show_activity(id, &request);
+                    let convoy = convoy(&request, rank, time);
+                    self.config.activity.end();
+                    convoy
+                });
+                let rank = convoy.flatten().unwrap_or(rank);
                 let task =
                     Task { link, id, request, rank, arrived: now.instant, behind: None, progress: Progress::default() };
                 if let Some(failure) = self.reason_to_shed(&task.request) {
@@ -407,17 +413,30 @@ impl Shard {
         self.timeline.tick(&mut self.overlay, self.now)
     }
 
-    pub(crate) fn run(&mut self, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
-        self.overlay.take_seen();
-        let collection = task.request.collection().and_then(|it| self.collections.known(it.id)).cloned();
-        let requester = Some(Requester { link: task.link, id: task.id, term: self.term });
-        let (kind, requester) = match task.request {
+    /// Comes before any work on what a request holds, so that it can be named if that stops the primary.
+    fn show_activity(&self, id: RequestId, request: &Request) {
+        let collection = request.collection().and_then(|it| self.collections.known(it.id)).cloned();
+        let requester = Some(Requester { id, term: self.term });
+        let (kind, requester) = match request {
             Request::Read(_) => ("a read", requester),
             Request::Write(_) => ("a write", requester),
             Request::Transfer(_) => ("a step of a move", requester),
-            _ => ("a vote, a decision or a definition", None),
+            Request::Install(_) => ("a definition", requester),
+            // These settle transactions. A successor has no open one, so it repeats none of the work of sealing it.
+            Request::Seal(_)
+            | Request::Poll { .. }
+            | Request::Decide { .. }
+            | Request::Release { .. }
+            | Request::Advance { .. }
+            | Request::Claim(_) => ("a vote or a decision", None),
+            _ => ("a request", requester),
         };
         self.config.activity.begin(kind, collection, requester);
+    }
+
+    pub(crate) fn run(&mut self, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
+        self.overlay.take_seen();
+        self.show_activity(task.id, &task.request);
         let cached = Cached::for_request(store, &task.request, &mut task.progress.parks);
         let in_memory = cached.as_ref().map_or(store, |cached| cached);
         let effort_before = self.effort;

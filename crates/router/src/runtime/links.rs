@@ -49,6 +49,8 @@ const STALL_REPEAT: Duration = Duration::from_millis(100);
 const LONG_STALL: Duration = Duration::from_secs(1);
 /// Requests fail this long after the router is cut off. By then drivers have heard, and retry them elsewhere.
 const CUT_OFF_WAIT: Duration = Duration::from_millis(400);
+/// Seven bytes on a link.
+const FIRST_ID_BITS: u32 = 48;
 const UNSENT_SIGHTINGS_MAX: usize = 10_000;
 
 /// A removed group that has had no primary for this long has been stopped.
@@ -136,7 +138,8 @@ enum Outgoing {
 }
 
 impl Links {
-    pub(crate) fn new(router: RouterId, election_wait: Duration) -> Self {
+    /// A suspect is named to every thread of every router, so each numbers its requests from a `random` place.
+    pub(crate) fn new(router: RouterId, election_wait: Duration, random: u64) -> Self {
         Self {
             router,
             election_wait,
@@ -144,7 +147,7 @@ impl Links {
             groups: FxHashMap::default(),
             removed: BTreeSet::new(),
             flights: Flights::default(),
-            last_id: RequestId(0),
+            last_id: RequestId(random >> (u64::BITS - FIRST_ID_BITS)),
             sweep_due: None,
             rested_at: Instant::default(),
             cut_off_since: None,

@@ -201,9 +201,9 @@ impl Links {
         enlist(id, &mut link.is_dirty, &mut self.dirty);
     }
 
-    pub(crate) fn send_to_routers(&mut self, message: &impl Serialize) {
-        let routers = self.links.iter().filter(|(_, link)| matches!(link.stage, Stage::Up(Party::Router)));
-        routers.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, message));
+    pub(crate) fn send_to_each(&mut self, is_meant: impl Fn(Party) -> bool, message: &impl Serialize) {
+        let meant = self.links.iter().filter(|(_, link)| matches!(link.stage, Stage::Up(party) if is_meant(party)));
+        meant.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, message));
     }
 
     /// One write for each link that has something to say.
@@ -215,6 +215,17 @@ impl Links {
                 self.fail(id, error);
             }
         }
+    }
+
+    /// As `flush`, for when nobody is taking the events that say there is room. Returns whether all has been sent.
+    pub(crate) fn flush_blindly(&mut self) -> bool {
+        let is_behind = |link: &Link| matches!(link.stage, Stage::Up(_)) && link.stream.unsent_bytes() > 0;
+        for (&id, link) in self.links.iter_mut().filter(|(_, link)| is_behind(link)) {
+            link.stream.assume_room();
+            enlist(id, &mut link.is_dirty, &mut self.dirty);
+        }
+        self.flush();
+        self.links.values().all(|link| link.failure.is_some() || !is_behind(link))
     }
 
     /// When `receive` must next be called, events or not.

@@ -15,7 +15,9 @@ use std::io::ErrorKind;
 use std::time::Instant;
 
 use mio::{Events, Poll, Token};
-use waybill_protocol::LinkId;
+use serde::{Deserialize, Serialize};
+use waybill_node::PeerMessage;
+use waybill_protocol::{LinkId, NodeMessage};
 
 pub(crate) use complaints::Complaints;
 pub(crate) use frame::{decode, invalid};
@@ -24,6 +26,14 @@ pub(crate) use links::{LinkEvent, Links};
 pub(crate) use listener::{Listener, bind};
 pub(crate) use stream::{SCRATCH_BYTES, Stream};
 pub(crate) use tls::{LinkTls, MEMBER_NAME};
+
+/// What a link between two members carries.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum MemberMessage {
+    ForCore(PeerMessage),
+    /// From the watchdog, to be relayed to every router.
+    ForRouters(NodeMessage),
+}
 
 /// What an event is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -67,6 +67,10 @@ impl Stream {
         self.writable |= event.is_writable() || event.is_error();
     }
 
+    pub(crate) fn assume_room(&mut self) {
+        self.writable = true;
+    }
+
     /// Whether `receive` may find more without another event.
     pub(crate) fn is_readable(&self) -> bool {
         self.readable

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
-use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage};
+use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
@@ -14,7 +14,7 @@ use super::peers::Peers;
 use super::vitals::ProcessorShare;
 use super::{Core, Mail};
 use crate::mailbox::Mailbox;
-use crate::net::{self, LinkEvent, Links, Listener, Party, SCRATCH_BYTES, Source};
+use crate::net::{self, LinkEvent, Links, Listener, MemberMessage, Party, SCRATCH_BYTES, Source};
 use crate::process::Clocks;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
@@ -47,6 +47,8 @@ enum Arrival {
     RouterLeft(LinkId),
     FromPeer(PeerMessage),
     PeerLost(MemberId),
+    /// From another member's watchdog.
+    ForRouters(MemberId, NodeMessage),
 }
 
 pub(super) fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
@@ -150,13 +152,13 @@ impl EventLoop {
                 }
                 (Party::Router, LinkEvent::Down) => arrivals.push(Arrival::RouterLeft(link)),
                 (Party::Node(_, peer), LinkEvent::Up) => peers.add(peer, link),
-                (Party::Node(_, peer), LinkEvent::Message(bytes)) => {
-                    let message: PeerMessage = net::decode(bytes)?;
-                    if message.from != peer {
+                (Party::Node(_, peer), LinkEvent::Message(bytes)) => match net::decode(bytes)? {
+                    MemberMessage::ForCore(message) if message.from != peer => {
                         return Err(net::invalid(format!("member {peer} sent a message as {}", message.from)));
                     }
-                    arrivals.push(Arrival::FromPeer(message));
-                }
+                    MemberMessage::ForCore(message) => arrivals.push(Arrival::FromPeer(message)),
+                    MemberMessage::ForRouters(message) => arrivals.push(Arrival::ForRouters(peer, message)),
+                },
                 (Party::Node(_, peer), LinkEvent::Down) => {
                     arrivals.extend(peers.remove(peer, link).then_some(Arrival::PeerLost(peer)));
                 }
@@ -187,6 +189,10 @@ impl EventLoop {
                 Arrival::RouterLeft(link) => core.handle_link_closed(now, link),
                 Arrival::FromPeer(message) => core.handle_peer_message(now, message),
                 Arrival::PeerLost(peer) => core.handle_peer_lost(now, peer),
+                Arrival::ForRouters(from, message) => {
+                    let relayed = NodeMessage::Relayed { from, message: encode(&message).into() };
+                    lock(&self.links).send_to_each(|party| party == Party::Router, &relayed);
+                }
             }
         }
         if !inspections.is_empty() {
@@ -209,7 +215,8 @@ impl EventLoop {
                 }
                 Effect::ToRouter { link, message } => links.send(link, &message),
                 Effect::ToPeer(message) => {
-                    self.peers.links_with(message.to).for_each(|link| links.send(link, &message));
+                    let (to, message) = (message.to, MemberMessage::ForCore(message));
+                    self.peers.links_with(to).for_each(|link| links.send(link, &message));
                 }
             }
         }

@@ -4,6 +4,7 @@
 mod admin;
 mod disk;
 mod event_loop;
+mod last_words;
 mod peers;
 mod report;
 mod vitals;

@@ -1,52 +1,55 @@
 //! A thread that names the work which is stopping the node, while there is still time to say so.
 //!
 //! A router cannot tell which of its unanswered requests stopped a primary, and would give them all to the next. So
-//! when one job keeps the core's thread, or the process aborts in the middle of it, its router is told which.
+//! when one job keeps the core's thread or swells the process, or the process crashes in the middle of it, routers are
+//! told which. A process that is killed for memory can say nothing then, so it must have spoken before.
 //!
 //! The measure is that thread's processor time. A request that merely happened to be running when the process was
 //! paused, starved, or left waiting for its disk uses none, and is not suspected.
 //!
 //! Whatever holds the thread up, routers are told that the process is running, so that they do not hasten an election.
+//!
+//! All of this goes to every router, both directly and through the other members. The way that a request came may be a
+//! relay, or may have failed since; but a router that can give it to a successor can hear from that successor.
 
-use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
 use procfs::process::{Process, Task};
-use signal_hook::consts::SIGABRT;
 use waybill_node::{Activity, Job, Requester};
 use waybill_protocol::NodeMessage;
 
 use super::event_loop::lock;
-use crate::net::Links;
+use super::last_words;
+use crate::net::{Links, MemberMessage, Party};
 use crate::process;
 
 const PERIOD: Duration = Duration::from_millis(50);
 /// Early enough to beat an election on a crowded machine. Suspicion costs a request nothing if its primary survives.
 const PROCESSOR_TIME_MAX: Duration = Duration::from_millis(200);
-/// How long an abort waits for the watchdog, which may need a lock that the aborting thread holds.
-const LAST_WORDS_PERIODS: u32 = 10;
+/// Several copies of the largest document, and a quarter of what a member is given beyond its cache.
+const GROWTH_BYTES_MAX: u64 = 128 << 20;
 /// Sooner than a router would complain of silence, and later than the next heartbeat is due.
 const BUSY_PERIODS: u32 = 4;
 const STALLED_PERIODS: u32 = 10;
 
 static PERIODS_SINCE_TURN: AtomicU32 = AtomicU32::new(0);
-static IS_ABORTING: AtomicBool = AtomicBool::new(false);
-static HAS_SPOKEN: AtomicBool = AtomicBool::new(false);
-
-thread_local! {
-    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
-}
 
 struct Watchdog {
     activity: Activity,
     links: Arc<Mutex<Links>>,
     thread: Option<Task>,
-    /// The job that was running at the last look, and the thread's processor time when it was first seen again.
-    seen: Option<(u64, Option<Duration>)>,
+    /// The job that was running at the last look, and what had been used when it was first seen.
+    seen: Option<(u64, Usage)>,
     reported: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Usage {
+    processor_time: Duration,
+    resident_bytes: u64,
 }
 
 /// Watches the calling thread.
@@ -54,12 +57,7 @@ pub(super) fn start(activity: Activity, links: Arc<Mutex<Links>>) -> std::io::Re
     let id = rustix::thread::gettid().as_raw_nonzero().get();
     let thread = Process::myself().and_then(|process| process.task_from_tid(id));
     let thread = thread.inspect_err(|error| tracing::warn!(%error, "cannot watch for requests that never end")).ok();
-    IS_WATCHED.set(true);
-    // SAFETY: the handler uses only atomics, a constant thread-local, `nanosleep` and the default action.
-    #[allow(unsafe_code)]
-    unsafe {
-        signal_hook::low_level::register(SIGABRT, wait_for_last_words)?;
-    }
+    last_words::reserve()?;
     let mut watchdog = Watchdog { activity, links, thread, seen: None, reported: None };
     process::spawn("watchdog", move || {
         loop {
@@ -74,35 +72,25 @@ pub(super) fn note_turn() {
     PERIODS_SINCE_TURN.store(0, Relaxed);
 }
 
-/// A panic, a failed allocation and a stack overflow all end in an abort on the thread that met them.
-fn wait_for_last_words() {
-    if IS_WATCHED.get() {
-        IS_ABORTING.store(true, SeqCst);
-        (0..LAST_WORDS_PERIODS).take_while(|_| !HAS_SPOKEN.load(SeqCst)).for_each(|_| sleep(PERIOD));
-    }
-    let _ = signal_hook::low_level::emulate_default_handler(SIGABRT);
-}
-
 impl Watchdog {
     fn look(&mut self) {
-        let is_aborting = IS_ABORTING.load(SeqCst);
-        match self.activity.current() {
-            Some(job) if is_aborting => self.report(&job, "the node is crashing in the middle of this work"),
-            Some(job) if self.reported != Some(job.serial) && self.time_spent_on(&job) >= PROCESSOR_TIME_MAX => {
-                self.report(&job, "this work is holding up the primary");
-            }
-            _ => {}
+        let is_crashing = last_words::are_awaited();
+        if let Some(job) = self.activity.current().filter(|job| self.reported != Some(job.serial))
+            && let Some(complaint) = self.complaint_about(&job, is_crashing)
+        {
+            self.report(&job, complaint);
         }
         let periods = PERIODS_SINCE_TURN.fetch_add(1, Relaxed) + 1;
         if periods == STALLED_PERIODS {
             self.report_stall();
         }
-        if periods >= BUSY_PERIODS && !is_aborting {
-            let mut links = lock(&self.links);
-            links.send_to_routers(&NodeMessage::Busy);
-            links.flush();
+        if is_crashing {
+            if lock(&self.links).flush_blindly() {
+                last_words::note_spoken();
+            }
+        } else if periods >= BUSY_PERIODS {
+            self.tell_routers(NodeMessage::Busy);
         }
-        HAS_SPOKEN.store(is_aborting, SeqCst);
     }
 
     /// The kernel's state letter tells a thread that wants a processor (R) from one that waits for a disk (D).
@@ -112,24 +100,34 @@ impl Watchdog {
         tracing::warn!(state, work, "the node's thread has not turned for half a second");
     }
 
-    /// At least this much.
-    fn time_spent_on(&mut self, job: &Job) -> Duration {
-        let Some((_, since)) = self.seen.as_mut().filter(|(serial, _)| *serial == job.serial) else {
-            self.seen = Some((job.serial, None));
-            return Duration::ZERO;
-        };
-        let Some(stat) = self.thread.as_ref().and_then(|thread| thread.stat().ok()) else { return Duration::ZERO };
-        let used = Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second());
-        used.saturating_sub(*since.get_or_insert(used))
+    fn complaint_about(&mut self, job: &Job, is_crashing: bool) -> Option<&'static str> {
+        if is_crashing {
+            return Some("the node is crashing in the middle of this work");
+        }
+        let stat = self.thread.as_ref()?.stat().ok()?;
+        let processor_time = Duration::from_millis((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second());
+        let now = Usage { processor_time, resident_bytes: stat.rss * procfs::page_size() };
+        self.seen.take_if(|(serial, _)| *serial != job.serial);
+        let (_, first) = *self.seen.get_or_insert((job.serial, now));
+        if now.resident_bytes >= first.resident_bytes + GROWTH_BYTES_MAX {
+            return Some("this work is filling the primary's memory");
+        }
+        (now.processor_time >= first.processor_time + PROCESSOR_TIME_MAX)
+            .then_some("this work is holding up the primary")
     }
 
     fn report(&mut self, job: &Job, complaint: &str) {
         self.reported = Some(job.serial);
-        if let Some(Requester { link, id, term }) = job.requester {
-            let mut links = lock(&self.links);
-            links.send(link, &NodeMessage::Suspect { id, term });
-            links.flush();
+        if let Some(Requester { id, term }) = job.requester {
+            self.tell_routers(NodeMessage::Suspect { id, term });
         }
         tracing::warn!(work = job.kind, namespace = job.namespace(), "{complaint}");
+    }
+
+    fn tell_routers(&self, message: NodeMessage) {
+        let mut links = lock(&self.links);
+        links.send_to_each(|party| party == Party::Router, &message);
+        links.send_to_each(|party| party != Party::Router, &MemberMessage::ForRouters(message));
+        links.flush_blindly();
     }
 }
