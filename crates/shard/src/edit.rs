@@ -26,6 +26,7 @@ pub(crate) struct Edit {
     /// The latest committed version. It stays so while the edit's transaction holds the lock.
     pub(crate) before: Version,
     pub(crate) after: Option<Document>,
+    /// In order of their keys.
     pub(crate) entries: Vec<EntryChange>,
 }
 
@@ -63,6 +64,12 @@ pub(crate) struct SealedEdit {
 }
 
 impl Edit {
+    /// Whether it gains this entry or loses it, if it does either.
+    pub(crate) fn gains(&self, entry: &EntryKey) -> Option<bool> {
+        let place = self.entries.binary_search_by(|change| change.entry.cmp(entry)).ok()?;
+        Some(self.entries[place].gained)
+    }
+
     pub(crate) fn seal(self, deltas_max: u8) -> SealedEdit {
         let row = match (&self.before.body, &self.after) {
             (_, None) => VersionRow::Deleted,
@@ -128,6 +135,7 @@ impl Shard {
                 }));
             }
         }
+        entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
         self.effort += entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
         Ok(Edit { key, before, after, entries })
     }

@@ -376,11 +376,10 @@ impl Shard {
         // A key that the transaction took from this document earlier, and now gives back, is no change to the stored
         // entries; but it may have given that key to another document in between.
         let earlier = self.own_writes(context.attempt).and_then(|own| own.edits.get(&edit.key));
-        let still_lost = |lost: &EntryKey| edit.entries.iter().any(|change| change.entry == *lost);
         let regained = earlier
             .iter()
             .flat_map(|earlier| &earlier.entries)
-            .filter(|it| it.unique && !it.gained && !still_lost(&it.entry));
+            .filter(|it| it.unique && !it.gained && edit.gains(&it.entry).is_none());
         let gained = edit.entries.iter().filter(|change| change.gained).chain(regained);
         let gained: Vec<_> = gained.filter(|change| change.unique).map(|change| change.entry.clone()).collect();
         let mut dead_entries = 0;
@@ -419,15 +418,17 @@ impl Shard {
         let (start, own) = (entry.shared_prefix(), self.own_writes(attempt));
         let end = prefix_end(&start);
         // Whether the transaction's latest edit of the entry's document gains the entry or loses it.
-        let own_change = |other: &EntryKey| {
-            let edit = own?.edits.get(&other.document())?;
-            edit.entries.iter().find(|change| change.entry == *other).map(|change| change.gained)
-        };
+        let own_change = |other: &EntryKey| own?.edits.get(&other.document())?.gains(other);
         let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
-        let mut own_entries = own.into_iter().flat_map(|own| own.entries.range::<[u8], _>(bounds));
-        let document =
-            own_entries.find(|other| *other != entry && own_change(other) == Some(true)).map(EntryKey::document);
-        let mut holder = KeyHolder { document, released_at: Timestamp::ZERO, dead_entries_passed: 0 };
+        let mut holder = KeyHolder { document: None, released_at: Timestamp::ZERO, dead_entries_passed: 0 };
+        // The transaction may have passed the key through any number of its documents.
+        for other in own.into_iter().flat_map(|own| own.entries.range::<[u8], _>(bounds)).filter(|it| *it != entry) {
+            if own_change(other) == Some(true) {
+                holder.document = Some(other.document());
+                break;
+            }
+            holder.dead_entries_passed += 1 + rows_in(other.bytes().len()) * KEYS_PER_ROW;
+        }
 
         let view = self.overlay.view(store);
         // A key that is taken and given up all day, as a lock's is, has a dead entry for each document that had it.

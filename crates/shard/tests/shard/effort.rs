@@ -162,3 +162,46 @@ fn new_work_is_shed_while_the_backlog_is_seconds_behind_and_work_that_has_begun_
     assert!(crowd.into_iter().all(|id| primary.await_answer(id).is_ok()));
     assert!(primary.call(Request::Read(count)).is_ok());
 }
+
+/// A search of one list for each item of another would take minutes. This takes about a second.
+#[test]
+#[allow(clippy::disallowed_methods, reason = "this is no core")]
+fn a_later_statement_of_a_transaction_costs_no_more_for_the_keys_that_an_earlier_one_changed() {
+    let set = |id: i32, fields| update(rawdoc! { "_id": id }, rawdoc! { "$set": fields });
+    let timed = |primary: &mut Primary, transaction: &mut Transaction, change| {
+        let began = std::time::Instant::now();
+        assert_eq!(code(primary.write_in(transaction, change)), None);
+        began.elapsed()
+    };
+    for (count, second) in
+        [(110_000, set(1, rawdoc! { "empty": true })), (55_000, set(2, rawdoc! { "serials": numbers(55_000) }))]
+    {
+        let mut primary = with_documents(0, 0);
+        let built = primary.add_index(rawdoc! { "key": { "serials": 1 }, "name": "serials", "unique": true });
+        primary.call(built).unwrap();
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": 1, "serials": numbers(count) })));
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": 2, "serials": "none" })));
+        let mut transaction = primary.begin();
+        let first = timed(&mut primary, &mut transaction, set(1, rawdoc! { "serials": [] }));
+        let second = timed(&mut primary, &mut transaction, second);
+        assert!(second < 30 * first + std::time::Duration::from_secs(3), "{first:?}, and then {second:?}");
+    }
+}
+
+#[test]
+fn a_batch_that_passes_one_unique_key_along_takes_turns_by_the_documents_that_had_it() {
+    let mut primary = with_documents(0, 0);
+    let built = primary.add_index(rawdoc! { "key": { "baton": 1 }, "name": "baton", "unique": true });
+    primary.call(built).unwrap();
+    let pass = |id: i32| [Change::Insert(bytes(rawdoc! { "_id": id, "baton": 1 })), delete(rawdoc! { "_id": id })];
+    let mut transaction = primary.begin();
+    let mut turns_for = |ids: std::ops::Range<i32>| {
+        let id = primary.send_batch_in(&mut transaction, ids.flat_map(pass).collect(), false);
+        let answered = |_: &usize| (primary.pass(1), primary.answer(id)).1.map(Result::unwrap).is_some();
+        (1..).find(answered).unwrap()
+    };
+    let early = turns_for(0..200);
+    turns_for(200..2000);
+    let late = turns_for(2000..2200);
+    assert!(late > 3 * early, "{early} turns at first, and {late} later");
+}

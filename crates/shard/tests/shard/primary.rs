@@ -182,7 +182,11 @@ impl Primary {
     }
 
     pub(crate) fn write_request(&self, scope: WriteScope, change: Change) -> Request {
-        let statements = vec![Statement { number: 0, change }];
+        self.batch_request(scope, vec![change])
+    }
+
+    fn batch_request(&self, scope: WriteScope, changes: Vec<Change>) -> Request {
+        let statements = (0..).zip(changes).map(|(number, change)| Statement { number, change }).collect();
         Request::Write(Write {
             collection: self.collection.reference(),
             scope,
@@ -217,10 +221,19 @@ impl Primary {
     }
 
     pub(crate) fn send_in(&mut self, transaction: &mut Transaction, change: Change, may_advance: bool) -> RequestId {
+        self.send_batch_in(transaction, vec![change], may_advance)
+    }
+
+    pub(crate) fn send_batch_in(
+        &mut self,
+        transaction: &mut Transaction,
+        changes: Vec<Change>,
+        may_advance: bool,
+    ) -> RequestId {
         let Transaction { participation, snapshot, .. } = *transaction;
         transaction.participation.sequence += 1;
         transaction.participation.term.get_or_insert(self.term);
-        self.send(self.write_request(
+        self.send(self.batch_request(
             WriteScope::Transaction {
                 participation,
                 snapshot,
@@ -232,7 +245,7 @@ impl Primary {
                 pins: Vec::new(),
                 deferred: Vec::new(),
             },
-            change,
+            changes,
         ))
     }
 
