@@ -18,4 +18,4 @@ reply then counts none of the documents that it did change, like that of any `up
 place of two reads and a round. Not measured.
 
 **An independent check** ran 253 `updateMany`s over 100 sets of three twins, while their ranges moved without a pause and each group's primary was
-killed. None failed, and each document was written exactly once by each. What is left is shown by `tests/bugs/write_to_a_twin_stops_update_many.py`.
+killed. None failed, and each document was written exactly once by each. What was left [has been fixed](bug-write_to_a_twin_stops_update_many.md).

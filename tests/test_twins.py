@@ -180,3 +180,18 @@ def test_update_many_never_takes_one_for_another(client, db, usurper):
         with fails(175, mentioning="cannot tell which"):
             update.result()
     assert pallets.count_documents({"n": 2}) == 0
+
+
+def test_an_update_many_that_fails_counts_what_it_changed(client, db):
+    pallets = spread(db, 5)
+    for site in SITES:
+        pallets.update_many({}, {"$set": {"n": 0}})
+        pallets.update_one({"_id": 2, "site": site}, {"$set": {"n": "none"}})
+        reply = db.command("update", "pallets", updates=[{"q": {}, "u": {"$inc": {"n": 1}}, "multi": True}])
+        assert [error["code"] for error in reply["writeErrors"]] == [14]
+        assert reply["n"] == reply["nModified"] == pallets.count_documents({"n": 1}) > 0
+    pallets.update_many({"n": 1}, {"$set": {"n": 0}})
+    update = {"update": 0, "filter": {}, "updateMods": {"$inc": {"n": 1}}, "multi": True}
+    reply = client.admin.command("bulkWrite", ops=[update], nsInfo=[{"ns": pallets.full_name}])
+    assert reply["nErrors"] == 1
+    assert reply["nModified"] == reply["cursor"]["firstBatch"][0]["n"] == pallets.count_documents({"n": 1}) > 0

@@ -83,8 +83,8 @@ pub enum Yield {
     Distinct(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// `{_id}`, and in a sharded collection the encoded shard key as `key`.
     Ids,
-    /// As `Ids`, for those that the group has owned and left unchanged since this time.
-    IdsUnchangedSince(Timestamp),
+    /// As `Ids`, for those that have had a `Tenure` since this time.
+    IdsPresentSince(Timestamp),
     /// Nothing but `Page::matched`.
     Count,
     /// As `Count`, and the page has one document: `{plan: <stages>, keys: <examined>, bytes: <of the matches>}`.
@@ -99,7 +99,7 @@ pub enum Yield {
 
 impl Yield {
     pub fn is_ids(&self) -> bool {
-        matches!(self, Self::Ids | Self::IdsUnchangedSince(_))
+        matches!(self, Self::Ids | Self::IdsPresentSince(_))
     }
 }
 

@@ -125,28 +125,19 @@ pub struct Target {
     pub only: Option<Document>,
 }
 
-/// Tells the document that a read found from another that has since taken its `_id` and shard key.
+/// Tells the document that a read found from another that has since taken its `_id` and shard key. It has been in its
+/// group, under that key and without a break, since this time.
 #[derive(Clone, Copy, Debug)]
-pub enum Tenure {
-    /// It has not been written since this time.
-    UnchangedSince(Timestamp),
-    /// It has been in its group since this time, without a break.
-    PresentSince(Timestamp),
-}
+pub struct Tenure(pub Timestamp);
 
 impl Tenure {
     pub fn of(only: &Document) -> Option<Self> {
-        let time = |name| trusted(only).get_i64(name).ok().map(|time| Timestamp(time.cast_unsigned()));
-        time("unchangedSince").map(Self::UnchangedSince).or_else(|| time("presentSince").map(Self::PresentSince))
+        trusted(only).get_i64("presentSince").ok().map(|time| Self(Timestamp(time.cast_unsigned())))
     }
 
     pub fn add_to(self, only: &Document) -> Document {
-        let (name, time) = match self {
-            Self::UnchangedSince(time) => (cstr!("unchangedSince"), time),
-            Self::PresentSince(time) => (cstr!("presentSince"), time),
-        };
         let mut only = trusted(only).to_owned();
-        only.append(name, time.0.cast_signed());
+        only.append(cstr!("presentSince"), self.0.0.cast_signed());
         only.into_bytes().into()
     }
 }

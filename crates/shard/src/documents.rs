@@ -11,10 +11,14 @@ use waybill_storage::{Scan, StoreError, Table, VersionKind, split_version, versi
 use crate::cache::Cache;
 use crate::dead_runs::LeapingRows;
 use crate::delta;
+use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::halt::damaged;
 use crate::holders::Holders;
 use crate::keys::DocumentKey;
 use crate::overlay::{EntryNumber, View, ViewRows};
+
+/// They are passed without a break. A large one counts as many.
+const VERSIONS_PASSED_MAX: usize = 50_000;
 
 /// A document's state from `time` on. The default is that of a document that never existed.
 #[derive(Clone, Debug, Default)]
@@ -94,16 +98,26 @@ pub(crate) fn load(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result
     if rows.advance()? { assemble(&mut rows, key) } else { Ok(Version::default()) }
 }
 
-pub(crate) fn was_deleted_since(view: View<'_>, key: &DocumentKey, time: Timestamp) -> Result<bool, StoreError> {
-    let [start, end] = [Timestamp::MAX, time].map(|time| version_key(key.bytes(), time, VersionKind::Whole));
+/// After the one time, and by the other. The effort is added to `rows_read`.
+pub(crate) fn may_have_been_deleted(
+    view: View<'_>,
+    key: &DocumentKey,
+    (after, by): (Timestamp, Timestamp),
+    rows_read: &mut usize,
+) -> Result<bool, StoreError> {
+    let [start, end] = [by, after].map(|time| version_key(key.bytes(), time, VersionKind::Whole));
     let mut rows =
         view.scan(Scan { table: Table::Documents, start: &start, end: &end, reverse: false, one_document: true });
+    let mut passed = 0;
     while rows.advance()? {
-        if split(&rows)?.1 == VersionKind::Deleted {
+        passed += 1 + rows_in(rows.value().len()) * KEYS_PER_ROW;
+        if split(&rows)?.1 == VersionKind::Deleted || passed > VERSIONS_PASSED_MAX {
             view.note_seen(rows.reveal_after());
+            *rows_read += passed / KEYS_PER_ROW;
             return Ok(true);
         }
     }
+    *rows_read += passed / KEYS_PER_ROW;
     Ok(false)
 }
 

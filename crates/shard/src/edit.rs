@@ -28,6 +28,8 @@ pub(crate) struct Edit {
     pub(crate) after: Option<Document>,
     /// In order of their keys.
     pub(crate) entries: Vec<EntryChange>,
+    /// Its transaction has deleted `before`, so `after` is another document; see `tenure`.
+    pub(crate) follows_deletion: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub(crate) enum VersionRow {
     Whole(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
     Delta(Bytes),
     Deleted,
+    /// A deletion and an insert at one time.
+    Successor(#[serde(deserialize_with = "waybill_protocol::well_formed")] Document),
 }
 
 /// A stored edit with the documents on either side of it, which readers test their filters against.
@@ -73,6 +77,7 @@ impl Edit {
     pub(crate) fn seal(self, deltas_max: u8) -> SealedEdit {
         let row = match (&self.before.body, &self.after) {
             (_, None) => VersionRow::Deleted,
+            (Some(_), Some(after)) if self.follows_deletion => VersionRow::Successor(after.clone()),
             (Some(before), Some(after)) if self.before.deltas < deltas_max && after.len() >= DELTA_WORTHWHILE_BYTES => {
                 let delta = delta::diff(before, after);
                 if delta.len() < after.len() / 2 {
@@ -91,7 +96,7 @@ impl Edit {
 impl StoredEdit {
     pub(crate) fn restore(self, before: Version) -> Result<SealedEdit, StoreError> {
         let after = match &self.row {
-            VersionRow::Whole(document) => Some(document.clone()),
+            VersionRow::Whole(document) | VersionRow::Successor(document) => Some(document.clone()),
             VersionRow::Deleted => None,
             VersionRow::Delta(delta) => {
                 let after = before.body.as_ref().and_then(|before| delta::apply(before, delta));
@@ -137,7 +142,7 @@ impl Shard {
         }
         entries.sort_by(|a: &EntryChange, b| a.entry.cmp(&b.entry));
         self.effort += entries.len() + rows_in(entry_bytes.total() + after.as_ref().map_or(0, Bytes::len));
-        Ok(Edit { key, before, after, entries })
+        Ok(Edit { key, before, after, entries, follows_deletion: false })
     }
 
     /// Makes an edit part of the group's state at `time`.
@@ -152,13 +157,19 @@ impl Shard {
         if let Some(collection) = collection.filter(|_| before.body.is_some()) {
             self.traffic.note_update(collection, &entries);
         }
+        if matches!(row, VersionRow::Deleted | VersionRow::Successor(_)) {
+            self.overlay.put_record(keys::deletion(time, key.bytes()), &());
+        }
         let (kind, value, deltas) = match row {
             VersionRow::Whole(document) => (VersionKind::Whole, document, 0),
-            VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
-            VersionRow::Deleted => {
-                self.overlay.put_record(keys::deletion(time, key.bytes()), &());
-                (VersionKind::Deleted, Bytes::new(), 0)
+            VersionRow::Successor(document) => {
+                // It sorts after the whole version, which is what a read of this time finds.
+                let deletion = version_key(key.bytes(), time, VersionKind::Deleted);
+                self.overlay.put(Table::Documents, deletion.into(), Bytes::new(), secrecy);
+                (VersionKind::Whole, document, 0)
             }
+            VersionRow::Delta(delta) => (VersionKind::Delta, delta, before.deltas.saturating_add(1)),
+            VersionRow::Deleted => (VersionKind::Deleted, Bytes::new(), 0),
         };
         self.overlay.put(Table::Documents, version_key(key.bytes(), time, kind).into(), value, secrecy);
         for EntryChange { entry, gained, .. } in entries {

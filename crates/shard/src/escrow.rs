@@ -396,7 +396,7 @@ impl Shard {
         assert!(after.is_some(), "an increment that was admitted does not apply to {key:?}");
         // Two groups can give out the same time. A whole version sorts before a delta, and so replaces it.
         let deltas_max = if before.time == time { 0 } else { self.config.deltas_max };
-        Ok(Some(Edit { key, before, after, entries: Vec::new() }.seal(deltas_max)))
+        Ok(Some(Edit { key, before, after, entries: Vec::new(), follows_deletion: false }.seal(deltas_max)))
     }
 }
 

@@ -70,6 +70,7 @@ mod sightings;
 mod statement;
 mod status;
 mod successor;
+mod tenure;
 mod timeline;
 mod trail;
 mod turns;

@@ -77,7 +77,9 @@ pub(crate) struct Writes {
 }
 
 impl Writes {
-    pub(crate) fn insert(&mut self, edit: Edit) {
+    pub(crate) fn insert(&mut self, mut edit: Edit) {
+        edit.follows_deletion =
+            self.edits.get(&edit.key).is_some_and(|last| last.after.is_none() || last.follows_deletion);
         let entry_size = |change: &EntryChange| ROW_OVERHEAD_BYTES + change.entry.bytes().len();
         // The version before is held too, so a deletion counts for as much as it deletes.
         let size = |edit: &Edit| {

@@ -18,6 +18,7 @@ use crate::kept_pages::{KeptPage, PageKey};
 use crate::open::aborted;
 use crate::search::{Bookmark, Search, Source};
 use crate::shard::{Progress, Shard};
+use crate::tenure::TenureTest;
 use crate::trail::Trail;
 use crate::waiting::Wait;
 
@@ -59,8 +60,8 @@ impl Shard {
         }
         let meter = PatternMeter::start();
         let mut search = Search::new(collection, &read.query, time, bookmark.as_ref())?;
-        if let Yield::IdsUnchangedSince(time) = read.yields {
-            search.tenure = Some(Tenure::UnchangedSince(time));
+        if let Yield::IdsPresentSince(time) = read.yields {
+            search.tenure = Some(TenureTest::new(Tenure(time), self.timeline.horizon()));
         }
         let compiled_bytes = meter.bytes();
         let clear_through = self.admit(read, &search, time, progress)?;

@@ -11,11 +11,11 @@ use smallvec::{SmallVec, smallvec};
 use waybill_document::{
     Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, WorkMeter, field, plan, trusted,
 };
-use waybill_protocol::{Document, IndexId, Query, Rule, Tenure, Timestamp};
+use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
 use crate::collections::{Build, CollectionState, Index};
-use crate::documents::{DocumentScan, Documents, Version, was_deleted_since};
+use crate::documents::{DocumentScan, Documents, Version};
 use crate::effort::{KEYS_PER_ROW, rows_in};
 use crate::entries::EntryScan;
 use crate::escrow::Escrow;
@@ -30,6 +30,7 @@ use crate::passed::Passed;
 use crate::prefetch::READ_AHEAD;
 use crate::sealed::SealedTransactions;
 use crate::statement::key_of;
+use crate::tenure::TenureTest;
 use crate::trail::Trail;
 use crate::twins::listed_places;
 
@@ -51,7 +52,7 @@ pub(crate) struct Search {
     access: Access,
     /// Tells a document from its twins.
     shard_key: Option<Vec<u8>>,
-    pub(crate) tenure: Option<Tenure>,
+    pub(crate) tenure: Option<TenureTest>,
     /// The plan's order takes an `_id` for unique, and in this group it is not.
     twins_spoil_order: bool,
     /// The indexes that the plan was chosen among, and whether each was multikey.
@@ -235,7 +236,7 @@ impl Search {
             sort: None,
             access,
             shard_key: trusted(only).get_binary("key").ok().map(|key| key.bytes.to_vec()),
-            tenure: Tenure::of(only),
+            tenure: None,
             twins_spoil_order: false,
             considered: Considered::new(),
         })
@@ -658,17 +659,9 @@ impl Run<'_, '_, '_> {
         let Some(body) = own.map_or(shown, |edit| edit.after.clone()).filter(has_key) else {
             return Ok(ControlFlow::Continue(()));
         };
-        let is_the_one = match self.search.tenure {
-            None => true,
-            // A copy that came with its range is dated by this group's clock, which the read may not have raised.
-            Some(Tenure::UnchangedSince(time) | Tenure::PresentSince(time)) if !collection.shows(&body, time) => false,
-            Some(Tenure::UnchangedSince(time)) => committed.time <= time,
-            Some(Tenure::PresentSince(time)) => {
-                let then = self.source.documents.at(self.source.view, &key, time, false)?;
-                then.body.as_ref().is_some_and(has_key) && !was_deleted_since(self.source.view, &key, time)?
-            }
-        };
-        if !is_the_one {
+        if let Some(tenure) = self.search.tenure
+            && !tenure.passes(self.source.view, collection, (&key, &body, committed.time), &mut self.searched.rows)?
+        {
             return Ok(ControlFlow::Continue(()));
         }
         self.searched.documents += 1;

@@ -8,7 +8,7 @@ use bson::oid::ObjectId;
 use waybill_document::{
     Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, check_stored, field, trusted,
 };
-use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Timestamp};
+use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Tenure, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
 
 use crate::collections::CollectionState;
@@ -23,6 +23,7 @@ use crate::open::Writes;
 use crate::read::id_of;
 use crate::search::{Search, Searched, Source, Visit};
 use crate::shard::Shard;
+use crate::tenure::TenureTest;
 use crate::twins::{Places, next_place_in_use};
 use crate::waiting::Wait;
 
@@ -201,7 +202,9 @@ impl Shard {
             Some(only) => {
                 let (filter, effort) = self.filters.parse(&target.query.filter)?;
                 self.effort += effort;
-                Search::only(collection, &target.query, filter, only)
+                let mut search = Search::only(collection, &target.query, filter, only)?;
+                search.tenure = Tenure::of(only).map(|tenure| TenureTest::new(tenure, self.timeline.horizon()));
+                Ok(search)
             }
             None => Search::new(collection, &target.query, context.snapshot, None),
         }

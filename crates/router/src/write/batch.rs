@@ -223,6 +223,7 @@ impl Operation {
                 batch.take(index);
                 continue;
             }
+            let mut done = Applied::default();
             let result = match path {
                 Ok(Path::Direct(group)) if !one_group || round.is_only_for(group) => {
                     if let WriteOp::Insert(document) = write {
@@ -252,7 +253,7 @@ impl Operation {
                     continue;
                 }
                 _ if !round.is_empty() => break,
-                Ok(Path::Many) => Box::pin(self.write_many(route, write)).await,
+                Ok(Path::Many) => Box::pin(self.write_many(route, write, &mut done)).await,
                 _ => Box::pin(self.search_and_write(route, write, id, number)).await.map(Some),
             };
             match result {
@@ -260,6 +261,9 @@ impl Operation {
                 Err(Fault::Failed(cause)) => {
                     batch.take(index);
                     batch.record(index, Err(cause))?;
+                    if let (Some(outcome), None) = (batch.outcomes.last_mut(), self.transaction()) {
+                        outcome.before_failing = done;
+                    }
                 }
                 Ok(Some(applied)) => {
                     batch.take(index);
@@ -355,7 +359,7 @@ impl Batch {
             Err(_) => self.stopped = self.strict,
             Ok(_) => {}
         }
-        self.outcomes.push(WriteOutcome { index, result });
+        self.outcomes.push(WriteOutcome { index, result, before_failing: Applied::default() });
         Ok(())
     }
 }
@@ -363,7 +367,7 @@ impl Batch {
 /// Whether an error is the whole command's: drivers do not retry for one among a reply's `writeErrors`, and
 /// applications take one there to be final. A full disk leaves no receipt to make it so, and nobody knows
 /// what became of a statement that stopped its primary, or whose reply could not be decoded.
-fn is_unsettled(code: Code) -> bool {
+pub(super) fn is_unsettled(code: Code) -> bool {
     is_transient(code)
         || matches!(code, Code::TransactionTooOld | Code::OutOfDiskSpace)
         || matches!(code, Code::RequestStoppedPrimary | Code::Undecodable)

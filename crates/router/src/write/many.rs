@@ -5,26 +5,26 @@
 //! A statement follows a range that moves, and meets its own receipt there. A document that changes its shard key is
 //! sought again by its `_id`, but only after its statement has matched nothing, which that statement's receipt makes final.
 //!
-//! Another document may take the `_id` and shard key that it left. So at first a statement matches only a document that
-//! has not been written since the read. One that has is sought too. If nothing else has its `_id`, its second statement
-//! asks only that it has stayed in its group, since a busy document might never be found unchanged.
+//! Another document may take the `_id` and shard key that it left. So a statement matches only a document that has had
+//! a `Tenure` since it was found. A move's copy has none, so its donor is asked whether it had one until the handover.
 //!
-//! A move's copy looks newly written. So its donor is asked whether the document was unchanged until the handover. If so, it
-//! is the same one for as long as its new owner has not written it either, whatever else has its `_id`.
+//! An `_id` is all that a document keeps when it changes its shard key. So a twin can be followed only if all the other
+//! matches with its `_id` have stayed where they were.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bson::{RawArrayBuf, cstr, rawdoc};
 use waybill_catalog::Route;
-use waybill_document::{Code, field, key, trusted};
+use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Document, GroupId, Query, Rule, Statement, StatementResult, Tenure, Timestamp, Yield};
 
-use super::op::id_of;
+use super::batch::is_unsettled;
+use super::families::{Families, Name, name_of};
 use super::send::Round;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::operation::Scope;
-use crate::read::{Scan, ScanPlan};
+use crate::read::{Scan, ScanPlan, shared};
 use crate::{Applied, Operation, WriteOp};
 
 const TRANSACTION_DOCUMENTS_MAX: usize = 1_000_000;
@@ -41,31 +41,33 @@ struct ManyWrite<'a> {
     scanned_at: Timestamp,
     /// To be written before the scan goes on. Each is a `Target::only`.
     found: VecDeque<Document>,
-    total: Applied,
+    total: &'a mut Applied,
 }
 
 impl Operation {
     /// `None` if it is an upsert that matched nothing. It is then no longer `multi`, and must be run again.
+    /// If it fails, `total` is left with what it has done.
     pub(super) async fn write_many(
         &mut self,
         route: &Arc<Route>,
         write: &mut WriteOp,
+        total: &mut Applied,
     ) -> Result<Option<Applied>, Fault> {
         write.check()?;
         let query = Query { sort: None, ..write.query().ok_or_else(unexpected_reply)?.clone() };
         let scan = Scan::open(self, route.clone(), ScanPlan::whole(query, Yield::Ids)).await?;
-        let (route, scanned_at, found, total) = (route.clone(), self.read_time, VecDeque::new(), Applied::default());
-        let total = ManyWrite { operation: self, write, route, scan, scanned_at, found, total }.run().await?;
+        let (route, scanned_at, found) = (route.clone(), self.read_time, VecDeque::new());
+        ManyWrite { operation: self, write, route, scan, scanned_at, found, total }.run().await?;
         if let (0, WriteOp::Update { upsert: true, multi, .. }) = (total.matched, write) {
             *multi = false;
             return Ok(None);
         }
-        Ok(Some(total))
+        Ok(Some(std::mem::take(total)))
     }
 }
 
 impl ManyWrite<'_> {
-    async fn run(mut self) -> Result<Applied, Cause> {
+    async fn run(mut self) -> Result<(), Cause> {
         let in_transaction = self.operation.transaction().is_some();
         // A transaction sees its own writes, so a scan that was still going could meet a document again.
         while in_transaction && let Some((_, id)) = self.scan.next(self.operation).await? {
@@ -78,11 +80,12 @@ impl ManyWrite<'_> {
         loop {
             let ids = self.next_round().await?;
             if ids.is_empty() {
-                return Ok(self.total);
+                return Ok(());
             }
             let missed = self.write_each(&ids).await?;
             if !missed.is_empty() && self.follows() {
-                let missed = self.follow_moves(missed).await?;
+                let (carried, missed) = self.cross_moves(self.filter()?, missed, Timestamp::MAX).await?;
+                self.found.extend(carried);
                 if !missed.is_empty() {
                     self.follow(&missed).await?;
                 }
@@ -100,7 +103,7 @@ impl ManyWrite<'_> {
         // The filter and the update are sent once for all of a round's statements, so long ones get longer rounds.
         let stretch = self.write.bytes().div_ceil(BYTES_PER_STRETCH).clamp(1, STRETCH_MAX);
         let (mut ids, mut bytes) = (Vec::new(), 0);
-        let tenure = self.follows().then_some(Tenure::UnchangedSince(self.scanned_at));
+        let tenure = self.follows().then_some(Tenure(self.scanned_at));
         let with_tenure = |(_, id)| tenure.map(|tenure| tenure.add_to(&id)).unwrap_or(id);
         while Round::has_room(ids.len() / stretch, bytes) {
             let next = match self.found.pop_front() {
@@ -114,12 +117,14 @@ impl ManyWrite<'_> {
         Ok(ids)
     }
 
-    /// Returns those whose statements matched nothing.
+    /// Returns those whose statements matched nothing. A failure stops only its own group's statements, since the others'
+    /// may have run, and must be counted.
     async fn write_each(&mut self, ids: &[Document]) -> Result<Vec<Document>, Cause> {
         // A statement that follows its range to another group keeps its number, and so meets its receipt there.
         let lent = self.operation.transaction().is_none().then(|| self.operation.worker.lend_id());
         let lent_id = lent.as_ref().map(|lent| lent.id);
         let (mut numbers, mut missed) = (Vec::from_iter(0..ids.len() as u32), Vec::new());
+        let mut failure = None;
         while !numbers.is_empty() {
             let mut round = Round::default();
             for number in numbers.drain(..) {
@@ -139,16 +144,21 @@ impl ManyWrite<'_> {
                         (None | Some(StatementResult::SearchTooLong), Some(lent_id)) => {
                             let (name, found) = ((lent_id, number), (run.group, id.clone()));
                             let writing = self.operation.write_as_transaction(&self.route, self.write, name, found);
-                            Fault::unless_moved(writing.await)?
+                            Fault::unless_moved(writing.await).unwrap_or_else(|it| Some(StatementResult::Failed(it)))
                         }
                         (result, _) => Some(result.ok_or_else(unexpected_reply)?),
                     };
-                    match result.map(Applied::from_result).transpose()? {
+                    match result.map(Applied::from_result) {
                         None => numbers.push(number),
-                        Some(Applied { matched: 0, .. }) => missed.push(id.clone()),
-                        Some(applied) => {
+                        Some(Ok(Applied { matched: 0, .. })) => missed.push(id.clone()),
+                        Some(Ok(applied)) => {
                             self.total.matched += applied.matched;
                             self.total.modified += applied.modified;
+                        }
+                        Some(Err(cause)) if lent_id.is_none() || is_unsettled(cause.code) => return Err(cause),
+                        Some(Err(cause)) => {
+                            failure.get_or_insert(cause);
+                            break;
                         }
                     }
                 }
@@ -157,60 +167,87 @@ impl ManyWrite<'_> {
                 self.update_route().await?;
             }
         }
-        Ok(missed)
+        failure.map_or(Ok(missed), Err)
     }
 
-    /// Queues the missed documents that a move took away unchanged, and returns the others.
-    async fn follow_moves(&mut self, missed: Vec<Document>) -> Result<Vec<Document>, Cause> {
+    /// Takes each document across its range's next move, if that came by `until` and it was still there and matched.
+    /// Returns those, with their new tenures, and then the others.
+    async fn cross_moves(
+        &mut self,
+        filter: Document,
+        ids: Vec<Document>,
+        until: Timestamp,
+    ) -> Result<(Vec<Document>, Vec<Document>), Cause> {
         // A range may have left and come back, without its statements being planned again.
         let latest = self.operation.worker.process().routes.get(&self.route.entry().namespace);
         let route = latest.filter(|latest| latest.entry().id == self.route.entry().id).unwrap_or(self.route.clone());
-        let (mut by_move, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for id in missed {
-            match next_move(&route, &id) {
+        let (mut by_move, mut carried, mut others) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
+        for id in ids {
+            match next_move(&route, &id).filter(|&(_, moved_at)| moved_at <= until) {
                 Some(times) => by_move.entry(times).or_default().push(id),
                 None => others.push(id),
             }
         }
         for ((since, moved_at), ids) in by_move {
             let before_move = Some(Timestamp(moved_at.0 - 1));
-            let (unchanged, _) = self.find_by_id(&ids, before_move, Yield::IdsUnchangedSince(since)).await?;
+            let (present, _) = self.find_by_id(&filter, &ids, before_move, Yield::IdsPresentSince(since)).await?;
             let mut ids = BTreeSet::from_iter(ids);
-            let carried = unchanged.iter().filter(|id| ids.remove(&Tenure::UnchangedSince(since).add_to(id)));
-            self.found.extend(carried.map(|id| Tenure::UnchangedSince(moved_at).add_to(id)));
+            let present = present.iter().filter(|id| ids.remove(&Tenure(since).add_to(id)));
+            carried.extend(present.map(|id| Tenure(moved_at).add_to(id)));
             others.extend(ids);
         }
-        Ok(others)
+        Ok((carried, others))
     }
 
     /// Looks for the missed documents in every group at one time, and queues those that still match.
     async fn follow(&mut self, missed: &[Document]) -> Result<(), Cause> {
-        let (found, found_at) = self.find_by_id(missed, None, Yield::Ids).await?;
-        // An `_id` is all that a document keeps when it travels. If two have it, one may have been updated already.
+        let filter = self.filter()?;
+        let (mut found, found_at) = self.find_by_id(&filter, missed, None, Yield::Ids).await?;
+        // Deleting a document twice does no harm.
         if matches!(self.write, WriteOp::Update { .. }) && !found.is_empty() {
-            let (scanned, _) = self.find_by_id(&found, Some(self.scanned_at), Yield::Ids).await?;
-            if let Some(shared) = repeated_id(&found).or_else(|| repeated_id(&scanned)) {
-                let id = bson::Document::try_from(trusted(&id_of(shared)?)).unwrap_or_default();
-                let message = format!(
-                    "several documents have {id}, and one of them was changed, moved or deleted during the update, \
-                     which has stopped part-way since it cannot tell which"
-                );
-                return Err(Cause::new(Code::QueryPlanKilled, message));
-            }
+            let (scanned, _) = self.find_by_id(&filter, &found, Some(self.scanned_at), Yield::Ids).await?;
+            let families = Families::new(missed, scanned, found);
+            let stayed = self.stayed(families.scanned_twins(), found_at).await?;
+            found = families.unwritten(&stayed)?;
         }
-        self.found.extend(found.iter().map(|id| Tenure::PresentSince(found_at).add_to(id)));
+        self.found.extend(found.iter().map(|id| Tenure(found_at).add_to(id)));
         Ok(())
     }
 
-    /// The write's matches that have one of these `_id`s, at some time or else now, and that time.
+    /// Those of the scan's documents that kept their shard keys until then, whether or not they still matched.
+    async fn stayed(&mut self, scanned: Vec<Document>, until: Timestamp) -> Result<BTreeSet<Name>, Cause> {
+        let (any, mut stayed) = (shared(rawdoc! {}), BTreeSet::new());
+        let mut ids = Vec::from_iter(scanned.iter().map(|id| Tenure(self.scanned_at).add_to(id)));
+        while !ids.is_empty() {
+            let (carried, others) = self.cross_moves(any.clone(), ids, until).await?;
+            let mut by_tenure = BTreeMap::<_, Vec<_>>::new();
+            for id in others {
+                by_tenure.entry(Tenure::of(&id).ok_or_else(unexpected_reply)?.0).or_default().push(id);
+            }
+            for (since, ids) in by_tenure {
+                let (present, _) = self.find_by_id(&any, &ids, Some(until), Yield::IdsPresentSince(since)).await?;
+                let present = BTreeSet::from_iter(present.iter().map(name_of));
+                stayed.extend(ids.iter().map(name_of).filter(|name| present.contains(name)));
+            }
+            ids = carried;
+        }
+        Ok(stayed)
+    }
+
+    fn filter(&self) -> Result<Document, Cause> {
+        Ok(self.write.query().ok_or_else(unexpected_reply)?.filter.clone())
+    }
+
+    /// The matches that have one of these `_id`s, at some time or else now, and that time.
     async fn find_by_id(
         &mut self,
+        filter: &Document,
         ids: &[Document],
         at: Option<Timestamp>,
         yields: Yield,
     ) -> Result<(Vec<Document>, Timestamp), Cause> {
         let ids: RawArrayBuf = ids.iter().filter_map(|id| field(trusted(id), "_id")).collect();
-        let mut filter = trusted(&self.write.query().ok_or_else(unexpected_reply)?.filter).to_owned();
+        let mut filter = trusted(filter).to_owned();
         filter.append(cstr!("_id"), rawdoc! { "$in": ids });
         let plan = ScanPlan::whole(Query { filter: filter.into_bytes().into(), sort: None, hint: None }, yields);
         let mut reader = self.operation.worker.operation(at.map_or(Scope::Plain, |at| Scope::Snapshot(Some(at))));
@@ -235,21 +272,12 @@ impl ManyWrite<'_> {
     }
 }
 
-/// The time since which the named document must be unchanged, and when its range first moved after that.
+/// The time since which the named document must have been there, and when its range first moved after that.
 fn next_move(route: &Route, id: &Document) -> Option<(Timestamp, Timestamp)> {
-    let Tenure::UnchangedSince(since) = Tenure::of(id)? else { return None };
+    let Tenure(since) = Tenure::of(id)?;
     let key = trusted(id).get_binary("key").ok()?;
     let moved = route.entry().moves.past.iter().find(|moved| moved.time > since && moved.keys.contains(key.bytes))?;
     Some((since, moved.time))
-}
-
-fn repeated_id(documents: &[Document]) -> Option<&Document> {
-    let mut seen = BTreeMap::new();
-    documents.iter().find_map(|document| {
-        let mut id = Vec::new();
-        key::encode(field(trusted(document), "_id")?, &mut id);
-        seen.insert(id, document)
-    })
 }
 
 /// Unknown for a document that was found before its collection was sharded, once ranges have moved.

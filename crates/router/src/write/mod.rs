@@ -5,6 +5,7 @@
 
 mod batch;
 mod defer;
+mod families;
 mod many;
 mod missing;
 mod op;

@@ -36,6 +36,15 @@ pub struct WriteOutcome {
     /// Its place among the writes passed in.
     pub index: usize,
     pub result: Result<Applied, waybill_document::Error>,
+    /// What an `updateMany` or a `deleteMany` did before it failed, outside a transaction.
+    pub(super) before_failing: Applied,
+}
+
+impl WriteOutcome {
+    /// What has taken effect, even if it failed.
+    pub fn applied(&self) -> &Applied {
+        self.result.as_ref().unwrap_or(&self.before_failing)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

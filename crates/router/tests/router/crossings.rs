@@ -228,3 +228,36 @@ fn a_refusal_that_is_passed_on_while_a_write_is_prepared_does_not_hide_its_commi
     cluster.pass(100);
     assert_eq!(cluster.status(1, id(1)), Status::Committed);
 }
+
+#[test]
+fn an_update_of_many_writes_each_twin_once_whatever_befalls_one_of_them() {
+    let mark = || update(rawdoc! { "_id": 10, "site": 1 }, rawdoc! { "$set": { "paid": true } }, false, false);
+    let remove = || WriteOp::Delete { query: query(rawdoc! { "_id": 10, "site": 1 }), multi: false, image: false };
+    for (meddling, left) in [(mark(), 5), (remove(), 4), (send_to_site(10, 1, 0), 5)] {
+        for moves in [&[][..], &[(1, "g0")], &[(2, "g1"), (1, "g2")]] {
+            let mut cluster = Cluster::with_stock();
+            [1, 2].into_iter().for_each(|site| fill(&mut cluster, site, 10..11));
+            cluster.lose(|group, request| match request {
+                Request::Write(it) if group == G1 && is_alone(it) => Lose::Request,
+                _ => Lose::Nothing,
+            });
+            let change = update(rawdoc! {}, rawdoc! { "$inc": { "n": 1 } }, false, true);
+            let updating = cluster.start(1, async |client| client.write(change).await);
+            cluster.pass(100);
+            let token = cluster.write_in(2, id(1), vec![meddling.clone()]).unwrap();
+            cluster.commit(2, id(1), Some(token)).unwrap();
+            for &(site, to) in moves {
+                let moving = start_move(&mut cluster, site, to);
+                cluster.finish(moving).unwrap();
+            }
+            cluster.heal();
+            assert_eq!(cluster.finish(updating).unwrap().modified, left);
+            let found = cluster.run(2, async |client| client.find(find(rawdoc! {})).await);
+            assert_eq!(numbers(&found.unwrap(), "n"), vec![1; left as usize]);
+        }
+    }
+}
+
+fn is_alone(write: &waybill_protocol::Write) -> bool {
+    matches!(write.scope, waybill_protocol::WriteScope::Alone { .. })
+}

@@ -2,7 +2,7 @@
 
 use waybill_document::{Code, Error};
 use waybill_protocol::{Document, Query};
-use waybill_router::{Advice, Applied, Operation, Result, WriteOp};
+use waybill_router::{Advice, Operation, Result, WriteOp, WriteOutcome};
 
 use super::reads::{hint, listing_cursor_option};
 use super::variables;
@@ -61,9 +61,9 @@ pub(super) async fn bulk_write(call: &mut Call<'_>, operation: &mut Operation) -
         })?;
         for outcome in outcomes {
             let verb = run.verbs[outcome.index];
-            totals.add(verb, &outcome.result);
+            totals.add(verb, &outcome);
             if !errors_only || outcome.result.is_err() {
-                results.push(describe(run.start + outcome.index, verb, &outcome.result));
+                results.push(describe(run.start + outcome.index, verb, &outcome));
             }
         }
         if totals.errors > 0 && (ordered || call.options.in_transaction) {
@@ -123,12 +123,13 @@ fn read_statement(statement: &Document) -> Result<(Verb, u64, WriteOp), Error> {
 }
 
 impl Totals {
-    fn add(&mut self, verb: Verb, result: &Result<Applied, Error>) {
-        match (verb, result) {
-            (_, Err(_)) => self.errors += 1,
-            (Verb::Insert, Ok(applied)) => self.inserted += applied.matched,
-            (Verb::Delete, Ok(applied)) => self.deleted += applied.matched,
-            (Verb::Update, Ok(applied)) => {
+    fn add(&mut self, verb: Verb, outcome: &WriteOutcome) {
+        let applied = outcome.applied();
+        self.errors += u64::from(outcome.result.is_err());
+        match verb {
+            Verb::Insert => self.inserted += applied.matched,
+            Verb::Delete => self.deleted += applied.matched,
+            Verb::Update => {
                 self.matched += applied.matched;
                 self.modified += applied.modified;
                 self.upserted += u64::from(applied.upserted_id.is_some());
@@ -137,15 +138,15 @@ impl Totals {
     }
 }
 
-fn describe(index: usize, verb: Verb, result: &Result<Applied, Error>) -> Document {
+fn describe(index: usize, verb: Verb, outcome: &WriteOutcome) -> Document {
+    let (result, applied) = (&outcome.result, outcome.applied());
     let mut entry = Writer::open(Vec::new());
     entry.double("ok", if result.is_ok() { 1.0 } else { 0.0 }).count("idx", index as u64);
-    let applied = result.as_ref().ok();
-    entry.count("n", applied.map_or(0, affected));
+    entry.count("n", affected(applied));
     if verb == Verb::Update {
-        entry.count("nModified", applied.map_or(0, |applied| applied.modified));
+        entry.count("nModified", applied.modified);
     }
-    if let Some(id) = applied.and_then(|applied| applied.upserted_id.as_ref()) {
+    if let Some(id) = &applied.upserted_id {
         entry.document("upserted", id);
     }
     if let Err(error) = result {

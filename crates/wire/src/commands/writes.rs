@@ -134,7 +134,7 @@ fn write_errors(reply: &mut Writer, outcomes: &[WriteOutcome]) {
 }
 
 fn applied(outcomes: &[WriteOutcome]) -> impl Iterator<Item = (usize, &Applied)> + Clone {
-    outcomes.iter().filter_map(|outcome| Some((outcome.index, outcome.result.as_ref().ok()?)))
+    outcomes.iter().map(|outcome| (outcome.index, outcome.applied()))
 }
 
 /// MongoDB's `n`, in which an upsert counts.
