@@ -22,5 +22,5 @@ round trips, and commits in every group that it searched, not just one or two. N
 was killed. There was no error, twin or lost increment. Orphans, opposed batches, and deletes and upserts in one transaction held too. But an upsert that
 gave its `_id` under `$and`, or by a dotted path, reserved nothing and made a twin. The parsed filter now decides (`Filter::constrains_id`;
 `an_upsert_makes_no_twin_however_its_filter_gives_the_id`). From reading alone, two more costs: such an upsert cannot insert while any group that it
-searched has a full disk, and in a transaction it conflicts with any move of those groups' ranges since its snapshot. What is left is shown by
-`tests/bugs/move_changes_which_twin_is_read.py`.
+searched has a full disk, and in a transaction it conflicts with any move of those groups' ranges since its snapshot. What was left
+[has been fixed](bug-move_changes_which_twin_is_read.md).

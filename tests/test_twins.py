@@ -195,3 +195,34 @@ def test_an_update_many_that_fails_counts_what_it_changed(client, db):
     reply = client.admin.command("bulkWrite", ops=[update], nsInfo=[{"ns": pallets.full_name}])
     assert reply["nErrors"] == 1
     assert reply["nModified"] == reply["cursor"]["firstBatch"][0]["n"] == pallets.count_documents({"n": 1}) > 0
+
+
+LAYOUTS = [(0, 1, 2), (2, 1, 0), (1, 1, 0), (0, 0, 0), (0, 2, 2)]
+
+
+def layouts(pallets):
+    """Lower sites move later, so they are the later to arrive in a group."""
+    for groups in LAYOUTS:
+        for site in reversed(SITES):
+            put(pallets, site, f"g{groups[site]}")
+        yield
+
+
+def test_the_lowest_shard_key_comes_first_wherever_they_are(client, db):
+    def check(session):
+        for filter, site in [({"_id": 0}, 0), ({"_id": 0, "site": {"$gte": 1}}, 1), ({"$and": [{"_id": 0}]}, 0)]:
+            assert [it["site"] for it in pallets.find(filter, session=session)] == list(SITES[site:])
+            for options in [{}, {"sort": [("serial", 1)]}, {"hint": "rank_1"}]:
+                assert pallets.find_one(filter, {"rank": 1}, session=session, **options) == {"_id": 0, "rank": -site}
+                assert pallets.find_one_and_update(filter, {"$inc": {"n": 1}}, session=session, **options)["site"] == site
+            assert pallets.aggregate([{"$match": filter}, {"$limit": 1}], session=session).next()["site"] == site
+            pallets.update_one(filter, {"$inc": {"n": 1}}, session=session)
+        assert pallets.find_one({"_id": 0}, sort=[("rank", 1)], session=session)["site"] == 2
+        assert pallets.find_one({"_id": 0, "site": 2}, session=session)["n"] == 0
+
+    pallets = spread(db, 1)
+    for _ in layouts(pallets):
+        with client.start_session() as session:
+            check(session)
+            session.with_transaction(check)
+    assert [it["n"] for it in pallets.find({"_id": 0})] == [16 * len(LAYOUTS), 8 * len(LAYOUTS), 0]

@@ -6,7 +6,7 @@ use waybill_protocol::{GroupId, IndexId, SightingKey};
 
 use crate::CollectionEntry;
 
-/// `_id` and each field that has an index to itself, unless it is the shard key.
+/// Each field that has an index to itself, unless it is the shard key.
 #[derive(Debug, Default)]
 pub struct LookupFields(Vec<LookupField>);
 
@@ -23,9 +23,8 @@ impl LookupFields {
             let mut paths = field(trusted(&index.spec), "key")?.as_document()?.iter().flatten().map(|(path, _)| path);
             paths.next().filter(|_| paths.next().is_none()).map(|path| (index.id, path.as_str()))
         });
-        let fields = [(IndexId::PRIMARY, "_id")].into_iter().chain(indexed);
         let salt = |index: IndexId| key::hash(RawBsonRef::Int64((entry.id.0 as i64) << 16 ^ i64::from(index.0))) as u64;
-        let fields = fields.filter(|&(_, path)| !shard_key.paths().eq([path]));
+        let fields = indexed.filter(|&(_, path)| path != "_id" && !shard_key.paths().eq([path]));
         Self(fields.map(|(index, path)| LookupField { path: path.to_owned(), salt: salt(index) }).collect())
     }
 
@@ -38,8 +37,11 @@ impl LookupFields {
         })
     }
 
-    /// For the first of the fields that the filter fixes.
+    /// For the first of the fields that the filter fixes. Not if it gives an `_id`, whose twin may come first.
     pub fn key_in(&self, filter: &Filter) -> Option<SightingKey> {
+        if filter.equality("_id").is_some() {
+            return None;
+        }
         self.0.iter().find_map(|lookup| Some(lookup.key(filter.equality(&lookup.path)?)))
     }
 }

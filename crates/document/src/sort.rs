@@ -15,7 +15,7 @@ pub struct Sort {
     pub(crate) fields: Vec<Field>,
 }
 
-const FIELDS_MAX: usize = 32;
+pub(crate) const FIELDS_MAX: usize = 32;
 
 impl Sort {
     pub fn parse(sort: &RawDocument) -> Result<Self> {

@@ -126,6 +126,9 @@ pub struct Page {
     /// Transactions that read the pinned document have lately gone on to write it, and lost a race. One that has not
     /// shown this page yet does better to `Change::Lock` the document.
     pub contended: bool,
+    /// The query gives an `_id` that several documents here may have, and does not say which comes first. The group's
+    /// own order of them would change with a move; see `KeyPattern::twins_order`.
+    pub may_have_twins: bool,
     /// Tells plans apart: the index that was scanned, or a digest of several.
     pub index: Option<crate::IndexId>,
     /// For `explain`.

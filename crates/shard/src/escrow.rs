@@ -320,6 +320,9 @@ impl Shard {
     /// No prepared write is waited for. Any match will do, and the caller checks that nothing else holds this one.
     fn latest_match(&mut self, context: Context<'_>, target: &Target) -> Result<Option<(DocumentKey, Arc<Filter>)>> {
         let search = self.search_for(context.at(Timestamp::MAX), target)?;
+        if search.may_have_twins {
+            return Ok(None);
+        }
         let source = Source {
             view: self.overlay.view(context.store),
             documents: &mut self.documents,

@@ -173,6 +173,7 @@ impl Shard {
             resume: None,
             pin: None,
             contended: false,
+            may_have_twins: search.may_have_twins,
             index: search.index(),
             examined: 0,
         };

@@ -133,6 +133,9 @@ impl Shard {
         self.effort += ROWS_PER_STATEMENT;
         self.read_at(context.collection, context.snapshot)?;
         let (search, mut documents) = (self.ready_search(context, target)?, Vec::new());
+        if search.may_have_twins {
+            return Ok(None);
+        }
         let searched = self.run_search(context, target, &search, &mut |key, body| {
             documents.push((key, body));
             let is_enough = documents.len() as u64 >= limit.min(Locked::DOCUMENTS_MAX + 1);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{
-    Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, WorkMeter, field, plan, trusted,
+    Candidate, Code, Filter, IndexSpec, KeyRange, Plan, Sort, Union, WorkMeter, encode_id, field, plan, trusted,
 };
 use waybill_protocol::{Document, IndexId, Query, Rule, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, versions_end};
@@ -55,6 +55,8 @@ pub(crate) struct Search {
     pub(crate) tenure: Option<TenureTest>,
     /// The plan's order takes an `_id` for unique, and in this group it is not.
     twins_spoil_order: bool,
+    /// As in `Page`.
+    pub(crate) may_have_twins: bool,
     /// The indexes that the plan was chosen among, and whether each was multikey.
     pub(crate) considered: Considered,
 }
@@ -169,6 +171,12 @@ impl Search {
             Some(bookmark) => bookmark.twins_spoil_order,
             None => !twinned.is_empty() && point.is_none() && sort.as_ref().is_some_and(goes_past_id),
         };
+        let may_have_twins = !twinned.is_empty()
+            && filter.equality("_id").and_then(|id| encode_id(id).ok()).is_some_and(|id| twinned.may_contain(&id))
+            && collection
+                .shard_key
+                .iter()
+                .any(|key| key.twins_order(&filter, query.sort.as_deref().map(trusted)).is_some());
         let access = match point {
             Some(id) => Access::Point(DocumentKey::new(collection.id(), id)),
             None => {
@@ -198,6 +206,7 @@ impl Search {
             shard_key: None,
             tenure: None,
             twins_spoil_order,
+            may_have_twins,
             considered,
         };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
@@ -238,6 +247,7 @@ impl Search {
             shard_key: trusted(only).get_binary("key").ok().map(|key| key.bytes.to_vec()),
             tenure: None,
             twins_spoil_order: false,
+            may_have_twins: false,
             considered: Considered::new(),
         })
     }

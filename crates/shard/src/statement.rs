@@ -212,6 +212,9 @@ impl Shard {
 
     fn locate(&mut self, context: Context<'_>, target: &Target) -> Result<(Search, Located)> {
         let search = self.ready_search(context, target)?;
+        if search.may_have_twins {
+            return Ok((search, Located::TooFar));
+        }
         let sort = search.sort.as_ref().filter(|_| !search.is_ordered());
         let mut first: Option<(Vec<u8>, DocumentKey, Document)> = None;
         let searched = self.run_search(context, target, &search, &mut |key, body| {

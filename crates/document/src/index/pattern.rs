@@ -58,6 +58,24 @@ impl KeyPattern {
         self.fields.iter().map(|field| &*field.path)
     }
 
+    /// Asked of a shard key, about a filter that gives an `_id`. If documents that share it could tie in `sort`, a longer
+    /// sort that puts them in the order of their shard keys.
+    pub fn twins_order(&self, filter: &Filter, sort: Option<&RawDocument>) -> Option<RawDocumentBuf> {
+        filter.equality("_id")?;
+        let is_fixed = |path: &str| {
+            crate::path::is_within(path, "_id")
+                || filter.equality(path).is_some()
+                || sort.is_some_and(|sort| crate::field(sort, path).is_some())
+        };
+        let mut paths = self.paths().filter(|path| !is_fixed(path)).peekable();
+        paths.peek()?;
+        let mut order = sort.map(RawDocument::to_owned).unwrap_or_default();
+        for path in paths {
+            order.append(<&bson::raw::CStr>::try_from(path).ok()?, 1);
+        }
+        Some(order).filter(|order| order.iter().count() <= crate::sort::FIELDS_MAX)
+    }
+
     /// The document's one key. A missing field counts as null, and an array is an error.
     pub fn shard_key(&self, document: &RawDocument) -> Result<Vec<u8>> {
         let mut key = Vec::with_capacity(32);

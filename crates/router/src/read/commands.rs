@@ -91,6 +91,7 @@ impl Operation {
         first_batch: u32,
     ) -> Result<Found, Cause> {
         let Find { query, projection, skip, limit } = find;
+        let (asked, is_partial) = (projection.clone(), partial.is_some());
         let (yields, projection) = match (projection, &query.sort) {
             (Some(projection), Some(sort)) => {
                 let patterns = PatternMeter::start();
@@ -112,6 +113,11 @@ impl Operation {
         let first_page = skip.saturating_add(first_batch.into()).try_into().unwrap_or(u32::MAX);
         let plan = ScanPlan { query, yields, limit: limit.map(|limit| limit.saturating_add(skip)), first_page };
         let scan = self.scan(namespace, plan).await?.filter(|_| limit != Some(0));
+        if let Some(query) = scan.as_ref().filter(|_| !is_partial).and_then(Scan::query_for_twins) {
+            drop(scan);
+            let find = Find { query, projection: asked, skip, limit };
+            return Box::pin(self.found(namespace, find, None, first_batch)).await;
+        }
         Ok(Found { scan, skip, limit, projection, pages: None })
     }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use waybill_catalog::{Groups, Route};
-use waybill_document::{Code, Resources, Sort, Sorter, trusted};
+use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
 use waybill_protocol::{Document, GroupId, Page, Query, Read, ReadTime, Rule, SightingKey, Timestamp, Yield};
 
 use super::buffer::Buffer;
@@ -69,6 +69,7 @@ pub(super) struct Stream {
     /// In place of the query's: one that matches the same documents in this group.
     filter: Option<Document>,
     ordered: bool,
+    may_have_twins: bool,
     pub(super) matched: u64,
 }
 
@@ -258,6 +259,16 @@ impl Scan {
             Box::pin(self.sort_unordered(operation)).await?;
         }
         Ok(self)
+    }
+
+    /// If it is by one `_id` and may have met twins, the query to run in its place. That gives them in the order of their
+    /// shard keys, where this would in an order that a move can change.
+    pub(crate) fn query_for_twins(&self) -> Option<Query> {
+        let holders = self.streams.iter().filter(|stream| stream.matched > 0 || stream.resume.is_some()).count();
+        let key = self.route.shard_key().filter(|_| holders > 1 || self.streams.iter().any(|it| it.may_have_twins))?;
+        let query = &self.plan.query;
+        let sort = key.twins_order(&Filter::parse(trusted(&query.filter)).ok()?, query.sort.as_deref().map(trusted))?;
+        Some(Query { sort: Some(shared(sort)), ..query.clone() })
     }
 
     /// The groups that it reads in, and the query that they run.
@@ -501,6 +512,7 @@ impl Stream {
             trimmed_limit: None,
             filter: None,
             ordered: true,
+            may_have_twins: false,
             matched: 0,
         }
     }
@@ -521,7 +533,7 @@ impl Stream {
         }
         self.resume = page.resume.filter(|_| self.limit != Some(0));
         self.documents = page.documents.into();
-        self.ordered = page.ordered;
+        (self.ordered, self.may_have_twins) = (page.ordered, page.may_have_twins);
         self.matched = self.matched.saturating_add(page.matched);
     }
 }

@@ -219,11 +219,17 @@ impl Operation {
 
     /// The group of the first match, and its name for `Target::only`.
     async fn search(&mut self, route: &Arc<Route>, write: &WriteOp) -> Result<Option<(GroupId, Document)>, Fault> {
-        let query = write.query().ok_or_else(unexpected_reply)?.clone();
-        let sorted = query.sort.is_some();
-        let yields = if sorted { Yield::Documents } else { Yield::Ids };
-        let mut scan =
-            Scan::open(self, route.clone(), ScanPlan { query, yields, limit: Some(1), first_page: 1 }).await?;
+        let mut query = write.query().ok_or_else(unexpected_reply)?.clone();
+        let (mut scan, sorted) = loop {
+            let sorted = query.sort.is_some();
+            let yields = if sorted { Yield::Documents } else { Yield::Ids };
+            let plan = ScanPlan { query, yields, limit: Some(1), first_page: 1 };
+            let scan = Scan::open(self, route.clone(), plan).await?;
+            match scan.query_for_twins() {
+                Some(in_order) => query = in_order,
+                None => break (scan, sorted),
+            }
+        };
         let Some((group, document)) = scan.next(self).await? else { return Ok(None) };
         let mut only = trusted(&id_of(&document)?).to_owned();
         // Another document with its `_id` may match too, and come later in the order.

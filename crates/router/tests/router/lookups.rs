@@ -69,3 +69,14 @@ fn elections_lose_sightings_and_no_answers() {
     assert_eq!(look_up(&mut cluster, 104, Some(1)), (vec![4], vec![G0, G1, G2]));
     assert_eq!(look_up(&mut cluster, 104, Some(1)), (vec![4], vec![G1]));
 }
+
+#[test]
+fn a_read_by_id_is_not_led_to_the_twin_that_was_last_sighted() {
+    let mut cluster = with_parcels();
+    cluster.run(0, async |client| client.write(insert(rawdoc! { "_id": 0, "site": 2, "label": 100 })).await).unwrap();
+    cluster.pass(300);
+    for filter in [rawdoc! { "_id": 0 }, rawdoc! { "label": 100, "_id": 0 }] {
+        let found = cluster.run(1, async |client| client.find(Find { limit: Some(1), ..find(filter) }).await);
+        assert_eq!(numbers(&found.unwrap(), "site"), [0]);
+    }
+}

@@ -185,6 +185,7 @@ impl Scan {
             resume: None,
             pin: locked.pin.clone(),
             contended: locked.contended,
+            may_have_twins: false,
             index: None,
         };
         Ok((bytes <= Locked::BYTES_MAX).then(|| Fetched { page, bytes, loan: Loan::default() }))
