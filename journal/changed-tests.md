@@ -39,3 +39,11 @@ One recorded case in `tests/differential/cases/found.jsonl`, an upsert by an `_i
 just deleted a file that it had listed. It now asks `CURRENT`, which is always there. No assertion changed, and an independent check found it sound.
 
 The simulator no longer excuses an acknowledged insert that comes back after a drop, if it had been retried (`workload/placement.rs`). That is stricter, and seeds 0 to 2,499 pass.
+
+just deleted a file that it had listed. It now asks `CURRENT`, which is always there. No assertion changed.
+
+## `twins_fail_a_copy_or_a_new_shard_key`
+
+The script demanded that `$out` copy two documents with one `_id` into an unsharded collection, where `_id` is unique, as it is in MongoDB. That
+could pass only by dropping one or by breaking that promise. It now demands that `$out` is refused and leaves its target alone in each of three
+placements, and that the change of shard key succeeds, there and back, in all three, where it tried two. It still fails at 8d0580a. Not yet checked independently.

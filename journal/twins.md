@@ -53,7 +53,6 @@ cost, but on so crowded a machine it could not show one of 3% either.
 - A document that changes its shard key while its range is being copied can meet its own stale copy, and take a numbered
   place. That costs speed for that `_id`, and nothing else.
 - The hashes are never forgotten, even when the twins are deleted. A backup and restore starts afresh.
-- A twin cannot change its shard key while it would stay in, or come to, a group that has another.
 
 The simulator's seeds from 500,000,000 keep eight documents with one `_id` among others that change their shard keys,
 while ranges move and groups are removed.

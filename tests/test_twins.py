@@ -1,5 +1,6 @@
 """Twins: documents with one `_id` and different shard keys, which moves and restores may put in one group."""
 
+import itertools
 import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -226,3 +227,34 @@ def test_the_lowest_shard_key_comes_first_wherever_they_are(client, db):
             check(session)
             session.with_transaction(check)
     assert [it["n"] for it in pallets.find({"_id": 0})] == [16 * len(LAYOUTS), 8 * len(LAYOUTS), 0]
+
+
+def test_a_new_shard_key_is_refused_only_if_a_twin_has_it(client, db):
+    def rehouse(site, to, session=None):
+        change = {"$set": {"site": to, "serial": next(serials)}}
+        assert pallets.update_one({"_id": 0, "site": site}, change, session=session).modified_count == 1
+
+    def rotate(session):
+        for site, to in [(0, 1.5), (1, 1.7), (2, 1), (1.5, 2), (1.7, 0)]:
+            rehouse(site, to, session)
+            assert pallets.count_documents({"_id": 0}, session=session) == 3
+
+    def collide(session):
+        rehouse(0, 1.5, session)
+        rehouse(2, 1.5, session)
+
+    pallets, serials, ranks = spread(db, 1), itertools.count(1), [0, -1, -2]
+    for _ in layouts(pallets):
+        with client.start_session() as session:
+            rotate(None)
+            session.with_transaction(rotate)
+            with fails(11000):
+                session.with_transaction(collide)
+        for site, to in itertools.permutations(SITES, 2):
+            with fails(11000):
+                rehouse(site, to)
+        with fails(11000):
+            pallets.aggregate([{"$out": "copy"}])
+        ranks = ranks[2:] + ranks[:2]
+        for filter in [{}, {"rank": {"$lte": 0}}]:
+            assert [(it["site"], it["rank"]) for it in pallets.find(filter, sort=[("site", 1)])] == list(enumerate(ranks))

@@ -1,8 +1,9 @@
-"""A collection holds two documents with one `_id` and different shard keys, as plain inserts allow. A copy of it with `$out` then fails
-with a duplicate key, as do the plain inserts of an import (which this script does not run). A change of shard key fails likewise if it
-would take one to the other's group, so whether it does depends on where ranges live.
+"""A collection holds two documents with one `_id` and different shard keys, as plain inserts allow. A change of shard key fails with a
+duplicate key if it would take one to the other's group, so whether it does depends on where ranges live.
 
-Nothing is lost, and sharded MongoDB refuses the same. But the last is against "Moving a range changes no answer" in docs/guarantees.md.
+Nothing is lost, and sharded MongoDB refuses the same. But it is against "Moving a range changes no answer" in docs/guarantees.md.
+
+A copy by `$out` is unsharded, and so cannot hold both, in MongoDB or here. It must be refused wherever they live, and leave its target alone.
 
 Cause: only a move and a restore may give a group a second document with an `_id` (crates/shard/src/statement.rs `insert`)."""
 from pymongo.errors import DuplicateKeyError, OperationFailure
@@ -32,13 +33,21 @@ def finding():
         except DuplicateKeyError:
             return False, "a second document with the same _id was refused"
 
-        def rehouse():
-            pallets.update_one({"_id": 0, "warehouse": 0}, {"$set": {"warehouse": 2}})
+        def rehouse(warehouse, to):
+            result = pallets.update_one({"_id": 0, "warehouse": warehouse}, {"$set": {"warehouse": to}})
+            assert result.modified_count == 1
 
-        refused = {"$out": is_refused(lambda: pallets.aggregate([{"$out": "copy"}])), "a new shard key": is_refused(rehouse)}
-        client.admin.command("moveChunk", "freight.pallets", find={"warehouse": 2}, to="g2")
-        refused["the same after a move"] = is_refused(rehouse)
-        return any(refused.values()), f"refused with a duplicate key: {refused}"
+        client.freight.copy.insert_one({"_id": "old"})
+        wrong = []
+        for group in ["g1", "g2", "g0"]:
+            client.admin.command("moveChunk", "freight.pallets", find={"warehouse": 2}, to=group)
+            if is_refused(lambda: rehouse(0, 2)) or is_refused(lambda: rehouse(2, 0)):
+                wrong.append(f"a new shard key in {group} was refused")
+            if not is_refused(lambda: pallets.aggregate([{"$out": "copy"}])) or list(client.freight.copy.find()) != [{"_id": "old"}]:
+                wrong.append("$out changed its target")
+            if sorted(pallet["warehouse"] for pallet in pallets.find()) != [0, 1]:
+                wrong.append("the twins are not as they were")
+        return bool(wrong), f"wrong: {wrong}"
 
 
 run(finding)

@@ -105,7 +105,7 @@ pub enum Change {
         limit: u64,
     },
     /// As `Insert`, but a document with the same `_id` is a duplicate only if it also has the same shard key. It is for
-    /// restoring what several groups held into one, and is not sent in transactions.
+    /// restoring what several groups held into one, and for a document that has changed its shard key.
     InsertTwin(#[serde(deserialize_with = "crate::well_formed")] Document),
     /// A statement that its router has found fault with. It fails with this error, which so gets a receipt, unless an
     /// earlier copy has left one. It is not sent in transactions.

@@ -348,6 +348,9 @@ impl Shard {
     ) -> Result<bool, StoreError> {
         for key in pins.iter().filter(|_| Rule::PinReads.holds()) {
             let lock = LockKey::Document(key.clone());
+            if self.collections.known(key.collection()).is_some_and(|held| !held.can_pin(key)) {
+                return Ok(false);
+            }
             // Taking an exclusive lock showed the document unchanged.
             if self.locks.mode_held_by(&lock, attempt) == Some(Mode::Exclusive) {
                 continue;

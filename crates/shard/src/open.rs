@@ -4,6 +4,7 @@
 //! request says how many came before it and in which term, and a group that holds anything else refuses it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 
 use rustc_hash::FxHashMap;
 use waybill_document::Code;
@@ -77,6 +78,13 @@ pub(crate) struct Writes {
 }
 
 impl Writes {
+    /// Those of this first place that it has edited, in order.
+    pub(crate) fn numbered_places(&self, first: &DocumentKey) -> Vec<DocumentKey> {
+        let [start, end] = first.numbered_places();
+        let bounds = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+        self.edits.range::<[u8], _>(bounds).map(|(place, _)| place.clone()).collect()
+    }
+
     pub(crate) fn insert(&mut self, mut edit: Edit) {
         edit.follows_deletion =
             self.edits.get(&edit.key).is_some_and(|last| last.after.is_none() || last.follows_deletion);

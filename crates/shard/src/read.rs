@@ -239,7 +239,7 @@ impl Shard {
         let any_one =
             last_match.as_ref().filter(|_| read.limit == Some(1) && search.sort.is_none() && bookmark.is_none());
         let point = search.point().filter(|_| searched.rows <= PINNED_ROWS_MAX);
-        let any_one = any_one.filter(|_| rows_in(bytes_matched) <= PINNED_ROWS_MAX);
+        let any_one = any_one.filter(|key| rows_in(bytes_matched) <= PINNED_ROWS_MAX && search.collection.can_pin(key));
         if let (ReadTime::At(_), Some(key)) = (read.time, point.or(any_one)) {
             (page.pin, page.contended) = (Some(Pin(key.bytes().clone())), self.read_then_written.contains(key));
         }

@@ -159,7 +159,7 @@ impl Shard {
                 claimed => claimed?,
             };
         }
-        let any_one = documents.first().filter(|_| limit == 1).map(|(key, _)| key);
+        let any_one = documents.first().map(|(key, _)| key).filter(|key| limit == 1 && search.collection.can_pin(key));
         Ok(Some(Claimed { pin: search.point().or(any_one).map(|key| Pin(key.bytes().clone())), documents }))
     }
 

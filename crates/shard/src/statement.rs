@@ -24,7 +24,7 @@ use crate::read::id_of;
 use crate::search::{Search, Searched, Source, Visit};
 use crate::shard::Shard;
 use crate::tenure::TenureTest;
-use crate::twins::{Places, next_place_in_use};
+use crate::twins::{Places, listed_places, next_place_in_use};
 use crate::waiting::Wait;
 
 /// How many one statement may pass in checking its unique keys, which it cannot do in turns.
@@ -80,7 +80,7 @@ impl Context<'_> {
 pub(crate) struct Executed {
     pub(crate) result: StatementResult,
     pub(crate) edit: Option<Edit>,
-    /// A document that matched and was left as it was. A transaction still locks it: it has relied on what it says.
+    /// A document that it looked at and left as it was. A transaction still locks it: it has relied on what it says.
     pub(crate) unchanged: Option<DocumentKey>,
 }
 
@@ -125,9 +125,11 @@ impl Shard {
         }
         let (target, update) = match change {
             Change::Insert(document) | Change::InsertTwin(document) => {
-                let may_be_twin = matches!(change, Change::InsertTwin(_)) && context.attempt.is_none();
-                let edit = Some(self.insert(context, document.clone(), may_be_twin)?);
-                return Ok(Executed { result: done(true, true, None), edit, unchanged: None });
+                let first = key_of(context.collection, document)?;
+                let edit = self.insert(context, &first, document.clone(), matches!(change, Change::InsertTwin(_)))?;
+                // Every insert of this `_id` claims its first place, so a lock on that makes them take turns.
+                let unchanged = Some(first).filter(|first| *first != edit.key);
+                return Ok(Executed { result: done(true, true, None), edit: Some(edit), unchanged });
             }
             Change::Update { target, update, .. } => (target, Some(Update::parse(trusted(update))?)),
             Change::Delete { target, .. } => (target, None),
@@ -179,7 +181,7 @@ impl Shard {
                     context.validate(None, &new, self.date())?;
                     return Ok(depart(context, new, result, None));
                 }
-                (result, Some(self.insert(context, new, false)?))
+                (result, Some(self.insert(context, &key_of(context.collection, &new)?, new, false)?))
             }
             (Located::Nothing, ..) => (done(false, false, None), None),
         };
@@ -301,37 +303,46 @@ impl Shard {
         Ok(Executed { result: done(true, false, None), edit: None, unchanged: Some(first) })
     }
 
-    fn insert(&mut self, context: Context<'_>, document: Document, may_be_twin: bool) -> Result<Edit> {
-        let first = key_of(context.collection, &document)?;
+    fn insert(
+        &mut self,
+        context: Context<'_>,
+        first: &DocumentKey,
+        document: Document,
+        may_be_twin: bool,
+    ) -> Result<Edit> {
         context.validate(None, &document, self.date())?;
         // An earlier statement of the same batch may have made a twin.
         let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
         let is_duplicate =
             |other: &Document| !may_be_twin || collection.shard_key_of(other) == collection.shard_key_of(&document);
         let duplicate = || duplicate_id(&collection, &document);
-        let (before, occupant) = self.claim_place(context, &first)?;
+        let (before, occupant) = self.claim_place(context, first)?;
         if occupant.as_ref().is_some_and(is_duplicate) {
             return Err(duplicate().into());
         }
         let is_twinned = collection.custody.twinned.may_contain(first.encoded_id());
-        if !may_be_twin && is_twinned && self.has_numbered_twin(context, &first)? {
+        if !may_be_twin && is_twinned && self.has_numbered_twin(context, first)? {
             return Err(duplicate().into());
         }
         if may_be_twin && (is_twinned || occupant.is_some()) {
             let (view, shard_key) = (self.overlay.view(context.store), collection.shard_key_of(&document));
-            let places = Places::load(view, &mut self.documents, &collection, first.clone(), &shard_key)?;
-            if let Some((place, _)) = places.holding()
-                && self.claim_place(context, &place)?.1.is_some()
-            {
-                return Err(duplicate().into());
+            let own = self.own_writes(context.attempt).map(|own| own.numbered_places(first)).unwrap_or_default();
+            for place in listed_places(view, first, &shard_key)?.iter().chain(&own) {
+                self.effort += 1;
+                if self.claim_place(context, place)?.1.as_ref().is_some_and(is_duplicate) {
+                    return Err(duplicate().into());
+                }
             }
             if occupant.is_some() {
-                let (place, before) = places.vacant(self.overlay.view(context.store))?;
-                self.note_place(&first, &place);
+                let view = self.overlay.view(context.store);
+                let places = Places::load(view, &mut self.documents, &collection, first.clone(), &shard_key)?;
+                let place = places.vacant_beside(view, &own)?;
+                let before = self.claim(context, &place)?;
+                self.note_place(first, &place);
                 return self.checked_edit(context, place, before, Some(document));
             }
         }
-        self.checked_edit(context, first, before, Some(document))
+        self.checked_edit(context, first.clone(), before, Some(document))
     }
 
     /// It stops at the first that it finds, and so passes only orphans and what the transaction has deleted.

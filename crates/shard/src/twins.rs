@@ -1,6 +1,6 @@
 //! Twins: documents of one collection that have the same `_id` and different shard keys.
 //!
-//! Two groups can each accept one, so a range move or a restore may have to put both in one group. A document is stored
+//! Two groups can each accept one, so a range move, a restore or a change of shard key may have to put both in one group. A document is stored
 //! under its `_id` alone, in the *first place*, unless that is taken when it arrives. It then gets a numbered place just
 //! after it, and stays there. Everything else that names a document, such as a lock or an index entry, names its place.
 //!
@@ -140,15 +140,31 @@ impl Places {
         if let Some(vacant) = self.vacant {
             return Ok(vacant);
         }
+        Ok((self.beyond(view, None)?, Version::default()))
+    }
+
+    /// As `vacant`, when the first place is taken. `own` are the numbered ones that a transaction has written, in order.
+    pub(crate) fn vacant_beside(mut self, view: View<'_>, own: &[DocumentKey]) -> Result<DocumentKey> {
+        match self.vacant.take() {
+            Some((place, _)) if place != self.first && !own.contains(&place) => Ok(place),
+            _ => self.beyond(view, own.last()),
+        }
+    }
+
+    /// The place after all that are stored, and after `own`.
+    fn beyond(&self, view: View<'_>, own: Option<&DocumentKey>) -> Result<DocumentKey> {
         let [start, end] = &self.first.numbered_places();
+        let number_in = |key: &[u8]| {
+            let number = key.get(start.len()..).and_then(<[u8]>::first_chunk);
+            number.map(|number| u32::from_be_bytes(*number)).ok_or_else(|| damaged("a twin's key"))
+        };
         let mut rows = view.scan(Scan { table: Table::Documents, start, end, reverse: true, one_document: false });
-        let mut last = 0;
+        let mut last = own.map_or(Ok(0), |place| number_in(place.bytes()))?;
         if self.is_twinned && rows.advance()? {
-            let number = rows.key().get(start.len()..).and_then(<[u8]>::first_chunk);
-            last = u32::from_be_bytes(*number.ok_or_else(|| damaged("a twin's key"))?);
+            last = last.max(number_in(rows.key())?);
         }
         let number = last.checked_add(1).ok_or_else(|| fail(Code::Overflow, "too many documents have had this _id"))?;
-        Ok((self.first.numbered_place(number), Version::default()))
+        Ok(self.first.numbered_place(number))
     }
 
     pub(crate) fn effort(&self) -> usize {

@@ -325,7 +325,7 @@ impl Shard {
             };
             self.counters.statements += 1;
 
-            if let Some(key) = edit.as_ref().map(|edit| &edit.key).or(unchanged.as_ref()) {
+            for key in edit.iter().map(|edit| &edit.key).chain(&unchanged) {
                 self.keep_lock(attempt, key);
             }
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");

@@ -26,7 +26,9 @@ impl Operation {
         let mut undelivered = BTreeMap::new();
         for (number, result) in (0..).zip(&mut results) {
             if let StatementResult::Departed { document, result: done } = result {
-                undelivered.insert(number, std::mem::take(document));
+                // Whether its new owner happens to hold a twin must not decide whether a document may go there.
+                let is_new = matches!(**done, StatementResult::Done { upserted_id: Some(_), .. });
+                undelivered.insert(number, (std::mem::take(document), is_new));
                 **result = (**done).clone();
             }
         }
@@ -59,11 +61,12 @@ impl Operation {
     async fn insert_at_owners(
         &mut self,
         route: &Arc<Route>,
-        documents: &BTreeMap<u32, Document>,
+        documents: &BTreeMap<u32, (Document, bool)>,
     ) -> Result<SmallVec<[RunResult; 1]>, Cause> {
         let mut round = Round::default();
-        for (&number, document) in documents {
-            let statement = Statement { number, change: Change::Insert(document.clone()) };
+        for (&number, (document, is_new)) in documents {
+            let insert = if *is_new { Change::Insert } else { Change::InsertTwin };
+            let statement = Statement { number, change: insert(document.clone()) };
             round.push(route.owner(trusted(document))?, statement, document.len());
         }
         // Their old group has validated them, knowing what they were before.

@@ -261,3 +261,21 @@ fn an_update_of_many_writes_each_twin_once_whatever_befalls_one_of_them() {
 fn is_alone(write: &waybill_protocol::Write) -> bool {
     matches!(write.scope, waybill_protocol::WriteScope::Alone { .. })
 }
+
+#[test]
+fn twins_that_race_for_one_shard_key_do_not_both_get_it() {
+    let mut cluster = Cluster::with_stock();
+    (0..3).for_each(|site| fill(&mut cluster, site, 10..11));
+    let token = cluster.write_in(0, id(1), vec![send_to_site(10, 0, 5)]).unwrap();
+    // With the first place free, the rival would not want the same numbered one.
+    let remove = WriteOp::Delete { query: query(rawdoc! { "_id": 10, "site": 2 }), multi: false, image: false };
+    let rival = cluster.start(1, async |client| {
+        client.write(remove).await?;
+        client.write(send_to_site(10, 1, 5)).await
+    });
+    cluster.pass(20);
+    cluster.commit(0, id(1), Some(token)).unwrap();
+    assert_eq!(cluster.finish(rival).unwrap_err().cause.code, waybill_document::Code::DuplicateKey);
+    let found = cluster.run(2, async |client| client.find(find(rawdoc! { "_id": 10 })).await);
+    assert_eq!(numbers(&found.unwrap(), "site"), [1, 5]);
+}

@@ -78,6 +78,11 @@ impl CollectionState {
             || !Rule::HideOrphans.holds()
     }
 
+    /// A twin can arrive without changing the document in the first place, so a pin on that would not notice.
+    pub(crate) fn can_pin(&self, key: &DocumentKey) -> bool {
+        !self.custody.twinned.may_contain(key.encoded_id())
+    }
+
     /// Since when the keys' owners had been as they were at `time`.
     pub(crate) fn placed_as_of(&self, time: Timestamp) -> Timestamp {
         let moved = self.definition.ownership.moves.iter().rev().find(|moved| moved.time <= time);
