@@ -7,7 +7,7 @@
 //! filled, and every keeper is told that it is retiring, and so turns away routers with an older route, before it is removed.
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{IndexSpec, KeyPattern, Result, trusted};
+use waybill_document::{KeyPattern, Result, trusted};
 use waybill_protocol::{Document, GlobalIndex, GroupId, IndexId, Timestamp};
 
 use crate::fields::{group_id, list, number, shared};
@@ -172,7 +172,7 @@ impl CollectionEntry {
 
 impl IndexEntry {
     fn should_be_global(&self, shard_key: &KeyPattern, is_widely_spread: bool) -> Result<bool> {
-        let spec = IndexSpec::parse(trusted(&self.spec))?;
+        let spec = self.parsed()?;
         // A query that lists the values of the shard key's first field goes to few groups as it is.
         let can_help = spec.pattern().paths().next() != shard_key.paths().next();
         // Expiry soon leaves most entries stale.

@@ -5,8 +5,8 @@
 //!
 //! The indexes that one command adds are one *build*. They are marked built together, or removed together.
 
-use bson::{RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, IndexSpec, KeyPattern, Result, compare, field, trusted};
+use bson::{RawBsonRef, RawDocumentBuf, cstr, rawdoc};
+use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, Result, WorkMeter, trusted};
 use waybill_protocol::{Document, IndexId};
 
 use crate::collection::same_pattern;
@@ -35,6 +35,11 @@ pub enum IndexChoice {
 }
 
 impl IndexEntry {
+    /// It costs little, since a filter is compiled only if it is used.
+    pub fn parsed(&self) -> Result<IndexSpec> {
+        IndexSpec::stored(&self.spec, &FilterCache::default())
+    }
+
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
         let mut document = rawdoc! { "id": i64::from(self.id.0), "spec": owned(&self.spec), "building": self.building };
         document.append(cstr!("build"), i64::from(self.build.0));
@@ -62,6 +67,7 @@ impl CollectionEntry {
         // A build passes over the copies that are arriving.
         let mut next = self.without_moves(|_| true);
         let (mut ids, build) = (Vec::new(), IndexId(self.last_index.0 + 1));
+        let meter = WorkMeter::start();
         for spec in wanted {
             if same_pattern(spec.pattern(), IndexSpec::primary().pattern()) {
                 // Passing over it would promise more than `_id` gives under another shard key.
@@ -71,7 +77,7 @@ impl CollectionEntry {
                 }
                 continue;
             }
-            if let Some(id) = find_equivalent(spec, &present)? {
+            if let Some(id) = find_equivalent(spec, &present, &meter)? {
                 ids.push(id);
                 continue;
             }
@@ -99,6 +105,12 @@ impl CollectionEntry {
             IndexId::PRIMARY => Some(shared(&IndexSpec::primary().to_document())),
             _ => self.indexes.iter().find(|index| index.id == id).map(|index| index.spec.clone()),
         }
+    }
+
+    /// Whether a group takes next to no time to compile the filters of all its partial indexes.
+    pub fn has_cheap_indexes(&self) -> bool {
+        let specs = self.indexes.iter().map(|index| trusted(&index.spec));
+        Filter::are_cheap(specs.filter_map(|spec| spec.get_document("partialFilterExpression").ok()))
     }
 
     pub fn building(&self) -> Vec<IndexId> {
@@ -192,7 +204,7 @@ impl CollectionEntry {
             spec.append(cstr!("unique"), true);
         }
         let spec = IndexSpec::parse(&spec)?;
-        find_equivalent(&spec, &specs)?;
+        find_equivalent(&spec, &specs, &WorkMeter::start())?;
         check_room(&specs)?;
         let id = IndexId(self.last_index.0 + 1);
         Ok(Some(IndexEntry { id, spec: shared(&spec.to_document()), building: false, build: id, withdrawal: None }))
@@ -200,7 +212,7 @@ impl CollectionEntry {
 
     /// The index on `_id` first.
     fn specs(&self) -> Result<Vec<(IndexId, IndexSpec)>> {
-        let others = self.indexes.iter().map(|index| Ok((index.id, IndexSpec::parse(trusted(&index.spec))?)));
+        let others = self.indexes.iter().map(|index| Ok((index.id, index.parsed()?)));
         std::iter::once(Ok((IndexId::PRIMARY, IndexSpec::primary().clone()))).chain(others).collect()
     }
 }
@@ -213,11 +225,10 @@ fn check_room(present: &[(IndexId, IndexSpec)]) -> Result<()> {
 }
 
 /// Fails if `spec` has the name of a different index, or differs from one only in its name.
-fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)]) -> Result<Option<IndexId>> {
-    let document = spec.to_document();
+fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)], meter: &WorkMeter) -> Result<Option<IndexId>> {
     for (id, other) in present {
-        let same = same_pattern(spec.pattern(), other.pattern()) && same_options(&document, &other.to_document());
-        match (same, spec.name() == other.name()) {
+        meter.check()?;
+        match (spec.is_equivalent(other)?, spec.name() == other.name()) {
             (true, true) if spec.pinned_global().is_some_and(|pinned| other.pinned_global() != Some(pinned)) => {
                 let message = format!("The index {} already exists: change its 'global' with collMod", other.name());
                 return Err(Error::new(Code::IndexOptionsConflict, message));
@@ -241,17 +252,6 @@ fn find_equivalent(spec: &IndexSpec, present: &[(IndexId, IndexSpec)]) -> Result
     Ok(None)
 }
 
-fn same_options(a: &RawDocument, b: &RawDocument) -> bool {
-    ["unique", "sparse", "partialFilterExpression"].iter().all(|name| match (option(a, name), option(b, name)) {
-        (Some(a), Some(b)) => compare(a, b).is_eq(),
-        (a, b) => a.is_none() && b.is_none(),
-    })
-}
-
-fn option<'a>(spec: &'a RawDocument, name: &str) -> Option<RawBsonRef<'a>> {
-    field(spec, name).filter(|value| value.as_bool() != Some(false))
-}
-
 fn begins_with(spec: &IndexSpec, key: &KeyPattern) -> bool {
     let mut paths = spec.pattern().paths();
     key.paths().all(|path| paths.next() == Some(path))
@@ -259,8 +259,7 @@ fn begins_with(spec: &IndexSpec, key: &KeyPattern) -> bool {
 
 /// Whether the index finds every document by its shard key.
 fn supports(spec: &IndexSpec, key: &KeyPattern) -> bool {
-    let document = spec.to_document();
-    begins_with(spec, key) && ["sparse", "partialFilterExpression"].iter().all(|name| option(&document, name).is_none())
+    begins_with(spec, key) && !spec.is_sparse() && spec.partial_filter().is_none()
 }
 
 fn may_be_sharded_by(spec: &IndexSpec, key: &KeyPattern) -> bool {

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use bson::{RawBsonRef, RawDocument};
 use smallvec::{SmallVec, smallvec};
-use waybill_document::{Filter, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field, trusted};
+use waybill_document::{Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
 
 use crate::fields::malformed;
@@ -24,6 +24,7 @@ pub struct Route {
     starts: Vec<Vec<u8>>,
     groups: Vec<GroupId>,
     lookup_fields: LookupFields,
+    filters: FilterCache,
     constraints: OnceLock<Option<Constraints>>,
     global_indexes: Vec<GlobalRoute>,
 }
@@ -40,6 +41,7 @@ pub struct GlobalRoute {
 #[derive(Debug)]
 pub struct Constraints {
     pub indexes: Vec<IndexSpec>,
+    pub has_cheap_indexes: bool,
     pub validator: Option<Validator>,
 }
 
@@ -48,12 +50,17 @@ impl Route {
     pub const FORESIGHT_WORK_MAX: usize = 30_000_000;
 
     pub fn new(entry: CollectionEntry) -> Result<Self> {
+        Self::sharing(entry, FilterCache::default())
+    }
+
+    /// For a route that will be kept.
+    pub fn sharing(entry: CollectionEntry, filters: FilterCache) -> Result<Self> {
         let shard_key = entry.layout.pattern()?;
         let starts = shard_key.as_ref().map(|key| entry.layout.starts(key)).transpose()?.unwrap_or_default();
         let lookup_fields = shard_key.as_ref().map(|key| LookupFields::new(&entry, key)).unwrap_or_default();
         let parsed = |Generation { definition, phase, .. }: &Generation| {
             let spec = entry.spec_of(definition.index).ok_or_else(|| malformed("generations"))?;
-            Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::parse(trusted(&spec))? })
+            Ok(GlobalRoute { definition: definition.clone(), phase: *phase, spec: IndexSpec::stored(&spec, &filters)? })
         };
         let global_indexes = entry.generations.iter().map(parsed).collect::<Result<_>>()?;
         Ok(Self {
@@ -63,6 +70,7 @@ impl Route {
             entry,
             shard_key,
             starts,
+            filters,
             constraints: OnceLock::new(),
         })
     }
@@ -87,9 +95,10 @@ impl Route {
     /// Absent while the collection is being sharded.
     pub fn constraints(&self) -> Option<&Constraints> {
         let parse = || {
-            let indexes = self.entry.indexes.iter().map(|index| IndexSpec::parse(trusted(&index.spec)).ok());
-            let validator = Validator::parse(trusted(&self.entry.options)).ok()?;
-            Some(Constraints { indexes: indexes.collect::<Option<_>>()?, validator })
+            let indexes = self.entry.indexes.iter().map(|index| IndexSpec::stored(&index.spec, &self.filters).ok());
+            let validator = Validator::stored(&self.entry.options, &self.filters).ok()?;
+            let has_cheap_indexes = self.entry.has_cheap_indexes();
+            Some(Constraints { indexes: indexes.collect::<Option<_>>()?, has_cheap_indexes, validator })
         };
         self.constraints.get_or_init(parse).as_ref().filter(|_| self.entry.coming_shard_key.is_none())
     }

@@ -31,7 +31,7 @@ mod work;
 
 pub use error::{Code, Error, Result};
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
-pub use filter::Filter;
+pub use filter::{Filter, FilterCache, KeptFilter};
 pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};
 pub use pipeline::PARSED_GROWTH;

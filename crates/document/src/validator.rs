@@ -3,13 +3,16 @@
 use std::borrow::Cow;
 
 use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, cstr, rawdoc};
+use bytes::Bytes;
 
-use crate::{Error, Filter, Result, UpdateContext, Variables, field, value::Value, work};
+use crate::{
+    Error, Filter, FilterCache, KeptFilter, Result, UpdateContext, Variables, field, trusted, value::Value, work,
+};
 
 #[derive(Clone, Debug)]
 pub struct Validator {
-    rule: RawDocumentBuf,
-    filter: Filter,
+    rule: KeptFilter,
+    is_off: bool,
     /// `validationLevel: "moderate"`: a document that breaks the rule already may go on doing so.
     moderate: bool,
     /// `validationAction: "warn"`.
@@ -23,7 +26,24 @@ impl Validator {
 
     /// From a collection's options. There is none if they check nothing.
     pub fn parse(options: &RawDocument) -> Result<Option<Self>> {
-        let options = Value::from(options);
+        let Some(validator) = Self::read(&Bytes::copy_from_slice(options.as_bytes()), &FilterCache::default())? else {
+            return Ok(None);
+        };
+        validator.rule.compiled()?;
+        Ok(Some(validator).filter(Self::checks_anything))
+    }
+
+    /// From options that `parse` has accepted. The rule is compiled only when it is needed.
+    pub fn stored(options: &Bytes, cache: &FilterCache) -> Result<Option<Self>> {
+        Ok(Self::read(options, cache)?.filter(Self::checks_anything))
+    }
+
+    fn checks_anything(&self) -> bool {
+        !self.is_off && !self.rule.source().is_empty()
+    }
+
+    fn read(bytes: &Bytes, cache: &FilterCache) -> Result<Option<Self>> {
+        let options = Value::from(trusted(bytes));
         let choice = |name: &str, legal: &[&'static str]| {
             let Some(value) = options.get(name).present() else { return Ok(legal[0]) };
             let given = value.str().ok_or_else(|| error!(TypeMismatch, "'{name}' must be a string"))?;
@@ -35,10 +55,13 @@ impl Validator {
         let only_warns = choice("validationAction", &["error", "warn"])? == "warn";
         let Some(rule) = options.get("validator").present() else { return Ok(None) };
         let rule = rule.document().ok_or_else(|| error!(TypeMismatch, "'validator' must be an object"))?;
-        let (filter, moderate) = (Filter::parse(rule)?, level == "moderate");
         let may_name_now = rule.as_bytes().windows(5).any(|text| text == b"$$NOW");
-        let validator = || Self { rule: rule.to_owned(), filter, moderate, only_warns, may_name_now };
-        Ok((level != "off" && !rule.is_empty()).then(validator))
+        let rule = KeptFilter::new(bytes.slice_ref(rule.as_bytes()), cache);
+        Ok(Some(Self { rule, is_off: level == "off", moderate: level == "moderate", only_warns, may_name_now }))
+    }
+
+    pub fn kept_filter(&self) -> &KeptFilter {
+        &self.rule
     }
 
     /// The same rule with `$$NOW` given its value. Without one, a rule that names it cannot be evaluated.
@@ -46,8 +69,11 @@ impl Validator {
         if !self.may_name_now {
             return Ok(Cow::Borrowed(self));
         }
-        let rule = Variables::new(None, time)?.bind_filter(&self.rule)?.unwrap_or_else(|| self.rule.clone());
-        Ok(Cow::Owned(Self { filter: Filter::parse(&rule)?, rule, may_name_now: false, ..*self }))
+        let Some(rule) = Variables::new(None, time)?.bind_filter(self.rule.source())? else {
+            return Ok(Cow::Borrowed(self));
+        };
+        let rule = KeptFilter::new(rule.into_bytes().into(), &FilterCache::default());
+        Ok(Cow::Owned(Self { rule, may_name_now: false, ..*self }))
     }
 
     pub fn only_warns(&self) -> bool {
@@ -56,11 +82,14 @@ impl Validator {
 
     /// As in MongoDB, a rule that cannot be evaluated is broken. One that is too much work is an error.
     pub fn accepts(&self, document: &RawDocument) -> Result<bool> {
-        work::bounded(|| Ok(self.filter.matches(document) == Ok(true)))
+        let filter = self.rule.compiled()?;
+        work::bounded(|| Ok(filter.matches(document) == Ok(true)))
     }
 
     /// Whether a write that puts `new` in place of `old` is within the rule.
     pub fn allows(&self, old: Option<&RawDocument>, new: &RawDocument) -> Result<bool> {
+        // On a budget of its own, or whether a write is too much work would depend on the cache.
+        self.rule.compiled()?;
         work::bounded(|| Ok(self.accepts(new)? || self.moderate && !old.map_or(Ok(true), |old| self.accepts(old))?))
     }
 
@@ -75,8 +104,8 @@ impl Validator {
     }
 
     fn broken_parts(&self, document: &RawDocument) -> RawDocumentBuf {
-        let mut broken = clauses(&self.rule).enumerate().filter(|(_, clause)| !holds(clause, document));
-        if Value::from(&self.rule).len() == 1 {
+        let mut broken = clauses(self.rule.source()).enumerate().filter(|(_, clause)| !holds(clause, document));
+        if Value::from(self.rule.source()).len() == 1 {
             broken.next().map_or_else(RawDocumentBuf::new, |(_, clause)| explain(&clause, document))
         } else {
             let broken = broken.map(|(index, clause)| {

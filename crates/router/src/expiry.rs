@@ -117,7 +117,7 @@ impl Worker {
         let Some(route) = route else { return Ok(()) };
         self.resume_index_builds(route.entry());
         for index in route.entry().indexes.iter().filter(|index| !index.building) {
-            if let Some(filter) = expired(&IndexSpec::parse(trusted(&index.spec))?, now)? {
+            if let Some(filter) = expired(&index.parsed()?, now)? {
                 let query = Query { filter: filter.into_bytes().into(), sort: None, hint: None };
                 Fault::unless_moved(self.delete_gently(&route, query).await)?;
             }

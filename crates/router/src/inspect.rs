@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
-use waybill_document::{Code, Filter, IndexSpec, Sort, Validator, trusted};
+use waybill_document::{Code, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
 use waybill_protocol::{Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Tally, Timestamp, Yield};
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -182,8 +182,8 @@ impl Operation {
 
     async fn check_all(&mut self, route: Arc<Route>, tries_validator: bool) -> Result<Validation, Fault> {
         let built = route.entry().indexes.iter().filter(|index| !index.building);
-        let specs = built.map(|index| IndexSpec::parse(trusted(&index.spec))).collect::<Result<Vec<_>, _>>()?;
-        let validator = Validator::parse(trusted(&route.entry().options))?.filter(|_| tries_validator);
+        let specs = built.map(|index| index.parsed()).collect::<Result<Vec<_>, _>>()?;
+        let validator = Validator::stored(&route.entry().options, &FilterCache::default())?.filter(|_| tries_validator);
         let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
         let mut scan = Scan::open(self, route.clone(), ScanPlan::whole(everything.clone(), Yield::Documents)).await?;
         let _pin = self.worker.process().pins.pin(self.read_time);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{Code, Error, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
+use waybill_document::{Code, Error, FilterCache, IndexSpec, KeyPattern, Validator, WorkMeter, trusted};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Failure, GlobalIndex, GroupId, IndexId, NameFilter, NameHash, SessionId,
     Survivors, Timestamp,
@@ -28,6 +28,7 @@ pub(crate) struct Collections {
     /// Shared, so that a request can hold one while it changes the rest of the shard.
     by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
     dropped: Dropped,
+    pub(crate) filters: FilterCache,
     pub(crate) lingering: Lingering,
 }
 
@@ -81,14 +82,14 @@ impl Index {
 }
 
 impl CollectionState {
-    pub(crate) fn new(definition: Collection, states: Vec<IndexState>) -> Result<Self, Error> {
+    pub(crate) fn new(definition: Collection, states: Vec<IndexState>, filters: &FilterCache) -> Result<Self, Error> {
         let parse = |key: &Option<Bytes>| key.as_ref().map(|key| KeyPattern::parse(trusted(key))).transpose();
         let (shard_key, coming_shard_key) = (parse(&definition.shard_key)?, parse(&definition.coming_shard_key)?);
         let index = |(index, state): (&waybill_protocol::Index, IndexState)| {
-            Ok(Index { id: index.id, spec: IndexSpec::parse(trusted(&index.spec))?.into(), state })
+            Ok(Index { id: index.id, spec: IndexSpec::stored(&index.spec, filters)?.into(), state })
         };
         let indexes = definition.indexes.iter().zip(states).map(index).collect::<Result<_, Error>>()?;
-        let validator = Validator::parse(trusted(&definition.options))?.map(Arc::new);
+        let validator = Validator::stored(&definition.options, filters)?.map(Arc::new);
         Ok(Self {
             name: NameHash::of(&definition.namespace),
             definition,
@@ -123,6 +124,22 @@ impl CollectionState {
         self.definition.global_indexes.iter().find(|global| global.stored_as == id)
     }
 
+    /// Compiles the partial indexes' filters, and the validator if it is wanted. Each may take a whole budget, so this
+    /// gives up once `meter` shows a step's work. The caller must then give way, and ask again.
+    pub(crate) fn compile(&self, with_validator: bool, meter: &WorkMeter) -> bool {
+        let validator = self.validator.iter().filter(|_| with_validator).map(|it| it.kept_filter());
+        let filters = self.indexes.iter().filter_map(|index| index.spec.kept_filter()).chain(validator);
+        // From the start each time, since the cache may have let one go to make room for another.
+        while let Some(filter) = filters.clone().find(|filter| !filter.is_ready()) {
+            if meter.read() >= STEP_WORK_MAX {
+                return false;
+            }
+            // A failure is kept too, for whoever needs the filter.
+            filter.compiled().ok();
+        }
+        true
+    }
+
     pub(crate) fn maintained_indexes(&self) -> impl Iterator<Item = &Index> {
         self.indexes.iter().filter(|index| !matches!(index.state.build, Build::Failed(_)))
     }
@@ -130,9 +147,10 @@ impl CollectionState {
 
 /// The definitions that a new primary has read so far.
 ///
-/// Clients choose how many there are and what each costs to parse, so they are read a turn at a time. A primary that
-/// fell silent for all of it would be deposed, and so would each of its successors.
+/// Clients choose how many there are, so they are read a turn at a time. A primary that fell silent for all of it would
+/// be deposed, and so would each of its successors. Their filters are not compiled.
 pub struct Definitions {
+    filters: FilterCache,
     by_id: BTreeMap<CollectionId, Arc<CollectionState>>,
     /// The key of the first that is unread, if any is.
     next: Option<Vec<u8>>,
@@ -140,7 +158,7 @@ pub struct Definitions {
 
 impl Default for Definitions {
     fn default() -> Self {
-        Self { by_id: BTreeMap::new(), next: Some(keys::COLLECTIONS[0].to_vec()) }
+        Self { filters: FilterCache::default(), by_id: BTreeMap::new(), next: Some(keys::COLLECTIONS[0].to_vec()) }
     }
 }
 
@@ -162,7 +180,7 @@ impl Definitions {
             }
             bytes += rows.value().len();
             let (definition, states) = decode_row(rows.value())?;
-            let mut state = CollectionState::new(definition, states).map_err(damaged)?;
+            let mut state = CollectionState::new(definition, states, &self.filters).map_err(damaged)?;
             if let Some(custody) = store.get(Table::Records, &keys::custody(state.id()))? {
                 state.custody = decode_row(&custody)?;
             }
@@ -177,7 +195,8 @@ impl Collections {
         while !definitions.are_complete() {
             definitions.read_more(store)?;
         }
-        Ok(Self { group, by_id: definitions.by_id, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
+        let Definitions { by_id, filters, .. } = definitions;
+        Ok(Self { group, by_id, filters, dropped: Dropped::load(store)?, lingering: Lingering::load(store)? })
     }
 
     pub(crate) fn was_dropped(&self, id: CollectionId) -> bool {
@@ -238,7 +257,7 @@ impl Collections {
             placed_at: Timestamp::ZERO,
             dropped: false,
         };
-        CollectionState::new(definition, Vec::new()).map(Arc::new)
+        CollectionState::new(definition, Vec::new(), &self.filters).map(Arc::new)
     }
 
     /// The collection that a request names, if its router and this group agree on the version.

@@ -98,7 +98,7 @@ impl Shard {
         let unbuilt = IndexState { multikey: false, build };
         let states = definition.indexes.iter().map(|index| held_index(index.id).map_or(&unbuilt, |held| &held.state));
         let states = states.cloned().collect();
-        let mut state = CollectionState::new(definition, states)?;
+        let mut state = CollectionState::new(definition, states, &self.collections.filters)?;
         self.end_moves(&state);
         state.custody = self.collections.known(id).map(|held| held.custody.clone()).unwrap_or_default();
 

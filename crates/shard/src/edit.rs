@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{EntryBytes, Error, IndexKeys, trusted};
+use waybill_document::{EntryBytes, Error, IndexKeys, KeptFilter, trusted};
 use waybill_protocol::{Document, Timestamp};
 use waybill_storage::{IndexEntry, StoreError, Table, VersionKind, version_key};
 
@@ -123,6 +123,8 @@ impl Shard {
         let meter = waybill_document::WorkMeter::start();
         for index in collection.maintained_indexes() {
             meter.check()?;
+            // Or a deletion would take the failure for a document that has no entries.
+            index.spec.kept_filter().map(KeptFilter::compiled).transpose()?;
             let keys_of = |document: &Option<Document>| document.as_ref().map(|body| index_keys(index, &key, body));
             let new = keys_of(&after).transpose()?;
             new.iter().try_for_each(|keys| entry_bytes.add(keys))?;

@@ -51,6 +51,17 @@ impl Shard {
         outcome
     }
 
+    /// Compiles the filters that the request may use. False if it must give way first, and then ask again.
+    pub(crate) fn compile_for(&self, request: &Request) -> bool {
+        let (collection, with_validator) = match request {
+            Request::Read(read) => (read.collection, false),
+            Request::Write(write) => (write.collection, !write.unvalidated),
+            // Routers defer no write to a collection whose indexes are costly to compile.
+            _ => return true,
+        };
+        self.collections.live(collection.id).is_none_or(|held| held.compile(with_validator, &WorkMeter::start()))
+    }
+
     /// Votes and decisions wait for a break only once it is overdue: others are waiting for their locks.
     pub(crate) fn run_or_defer(&mut self, store: &dyn Store, task: Task) -> Result<(), StoreError> {
         let waits = match task.request {

@@ -81,7 +81,8 @@ impl Shard {
             // Transactions prepared before the index was defined will write no entries for it.
             let drained = self.sealed.edits_in(collection.id()).all(|(_, prepared_at)| prepared_at > *since)
                 && !self.escrow.pools_in(collection.id()).any(|(_, pool)| pool.was_prepared_by(*since));
-            let build = match if drained { self.advance_build(store, &collection, index) } else { Ok(None) } {
+            let may_step = drained && collection.compile(false, &meter);
+            let build = match if may_step { self.advance_build(store, &collection, index) } else { Ok(None) } {
                 Err(StoreError::Undecodable(what)) => Some(Build::Failed(undecodable_row(&what))),
                 build => build?,
             };

@@ -457,6 +457,9 @@ impl Shard {
 
     /// Returns the reply, and what it must wait for. `cached` may miss, so it is only for work that can stop at any read.
     fn serve(&mut self, store: &dyn Store, cached: &dyn Store, task: &mut Task) -> Result<(Reply, Gate)> {
+        if !self.compile_for(&task.request) {
+            return Err(Wait::Until(self.now.instant).into());
+        }
         let progress = &mut task.progress;
         Ok(match &task.request {
             Request::Undecodable => {

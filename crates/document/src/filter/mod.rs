@@ -3,6 +3,7 @@
 //! A path can lead to many values, since it fans out at each array, and a test holds if any of them passes. Negation
 //! applies to that whole answer, which is why `$ne` is "not `$eq`" and no test of its own.
 
+mod kept;
 mod operators;
 mod parse;
 mod position;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use bson::{RawBsonRef, RawDocument};
 
+pub use self::kept::{FilterCache, KeptFilter};
 use self::test::Tally;
 pub(crate) use self::{
     parse::Parser,
@@ -46,6 +48,11 @@ pub(crate) enum Condition {
 impl Filter {
     pub fn parse(filter: &RawDocument) -> Result<Self> {
         work::bounded(|| Ok(Self { root: Parser::TOP_LEVEL.filter(filter.into())? }))
+    }
+
+    /// Whether these can all be parsed in about a millisecond. Finding out takes no longer.
+    pub fn are_cheap<'a>(mut filters: impl Iterator<Item = &'a RawDocument>) -> bool {
+        work::within(work::WORK_MAX / 256, || filters.try_for_each(|filter| Self::parse(filter).map(drop))).is_ok()
     }
 
     pub fn matches(&self, document: &RawDocument) -> Result<bool> {

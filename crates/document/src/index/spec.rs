@@ -3,13 +3,14 @@
 use std::{sync::LazyLock, time::Duration};
 
 use bson::{RawDocument, RawDocumentBuf, rawdoc};
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{KeyPattern, bounds, for_each_tuple, implication::implies};
 use crate::{
-    Error, Filter, Result,
+    Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
-    key,
+    key, trusted,
     value::{Kind, Value, ValueBuf, Writer},
     work,
 };
@@ -26,7 +27,7 @@ pub struct IndexSpec {
     /// It changes nothing, since every index is built in the background, but tools compare what they asked for.
     background: Option<bool>,
     expire_after_seconds: Option<i32>,
-    partial: Option<(RawDocumentBuf, Filter)>,
+    partial: Option<KeptFilter>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,7 +52,21 @@ const KEY_BYTES_MAX: usize = 64 << 20;
 impl IndexSpec {
     /// From an entry of `createIndexes`.
     pub fn parse(spec: &RawDocument) -> Result<Self> {
-        let spec = Value::from(spec);
+        let index = Self::stored(&Bytes::copy_from_slice(spec.as_bytes()), &FilterCache::default())?;
+        if let Some(filter) = &index.partial {
+            ensure!(
+                suits_partial_index(&filter.compiled()?.root),
+                CannotCreateIndex,
+                "Expression not supported in partial index: {}",
+                Value::from(filter.source())
+            );
+        }
+        Ok(index)
+    }
+
+    /// From a specification that `parse` has accepted. Its filter is compiled only when it is needed.
+    pub fn stored(bytes: &Bytes, cache: &FilterCache) -> Result<Self> {
+        let spec = Value::from(trusted(bytes));
         let key = spec.get("key");
         ensure!(!key.is_missing(), FailedToParse, "The 'key' field is a required property of an index specification");
         let key = key.document().ok_or_else(|| error!(TypeMismatch, "The field 'key' must be an object"))?;
@@ -61,7 +76,13 @@ impl IndexSpec {
         let mut index =
             Self { name, pattern, unique, sparse, hidden, global, background, expire_after_seconds, partial };
         for (option, value) in spec.fields() {
-            index.set(option, value)?;
+            if option == "partialFilterExpression" {
+                let filter =
+                    value.document().ok_or_else(|| error!(TypeMismatch, "The field '{option}' must be an object"))?;
+                index.partial = Some(KeptFilter::new(bytes.slice_ref(filter.as_bytes()), cache));
+            } else {
+                index.set(option, value)?;
+            }
         }
         ensure!(
             !(index.unique && index.pattern.is_hashed()),
@@ -120,17 +141,6 @@ impl IndexSpec {
                 self.expire_after_seconds = seconds;
             }
             "v" => ensure!(matches!(value.integer(), Some(1 | 2)), CannotCreateIndex, "Invalid index version: {value}"),
-            "partialFilterExpression" => {
-                let document =
-                    value.document().ok_or_else(|| error!(TypeMismatch, "The field '{option}' must be an object"))?;
-                let filter = Filter::parse(document)?;
-                ensure!(
-                    suits_partial_index(&filter.root),
-                    CannotCreateIndex,
-                    "Expression not supported in partial index: {value}"
-                );
-                self.partial = Some((document.to_owned(), filter));
-            }
             "collation" if value.len() == 1 && value.get("locale").str() == Some("simple") => {}
             "collation"
             | "storageEngine"
@@ -195,7 +205,24 @@ impl IndexSpec {
     }
 
     pub fn partial_filter(&self) -> Option<&RawDocument> {
-        self.partial.as_ref().map(|(document, _)| &**document)
+        self.partial.as_ref().map(KeptFilter::source)
+    }
+
+    pub fn kept_filter(&self) -> Option<&KeptFilter> {
+        self.partial.as_ref()
+    }
+
+    /// Whether the two have the same entries, and refuse the same documents.
+    pub fn is_equivalent(&self, other: &Self) -> Result<bool> {
+        let same = |a: &RawDocument, b: &RawDocument| a == b || Value::from(a).compare(b.into()).is_eq();
+        work::bounded(|| {
+            Ok((self.unique, self.sparse) == (other.unique, other.sparse)
+                && same(self.pattern.as_document(), other.pattern.as_document())
+                && match (self.partial_filter(), other.partial_filter()) {
+                    (Some(a), Some(b)) => same(a, b),
+                    (a, b) => a.is_none() && b.is_none(),
+                })
+        })
     }
 
     /// The form that `listIndexes` shows, which `parse` reads back.
@@ -217,19 +244,21 @@ impl IndexSpec {
         if let Some(seconds) = self.expire_after_seconds {
             spec.field("expireAfterSeconds", ValueBuf::from(seconds).view());
         }
-        if let Some((document, _)) = &self.partial {
+        if let Some(document) = self.partial_filter() {
             spec.field("partialFilterExpression", document.into());
         }
         spec.finish()
     }
 
     pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
+        // Before the meter starts, since what it reads must not depend on the cache.
+        let partial = self.partial.as_ref().map(KeptFilter::compiled).transpose()?;
         let meter = work::WorkMeter::start();
         work::bounded(|| {
             if self.partial.is_some() {
                 crate::faults::strike_if_marked(document.into());
             }
-            if let Some((_, filter)) = &self.partial
+            if let Some(filter) = &partial
                 && !filter.matches(document)?
             {
                 return Ok(IndexKeys { work: meter.read(), ..IndexKeys::default() });
@@ -292,7 +321,7 @@ impl IndexSpec {
         };
         let holds_present = || !(multikey && self.would_seek_absent_key(condition));
         (!self.sparse || self.pattern.paths().any(is_present) && holds_present())
-            && self.partial.as_ref().is_none_or(|(_, filter)| implies(condition, &filter.root))
+            && self.partial.as_ref().is_none_or(|it| it.compiled().is_ok_and(|filter| implies(condition, &filter.root)))
     }
 
     /// Whether a scan would count on the key of an array's item that has none of the fields. A sparse index leaves that key
@@ -307,7 +336,7 @@ impl IndexSpec {
 
 impl PartialEq for IndexSpec {
     fn eq(&self, other: &Self) -> bool {
-        let partial = |index: &Self| index.partial.as_ref().map(|(document, _)| key::of(document.into()));
+        let partial = |index: &Self| index.partial_filter().map(|document| key::of(document.into()));
         (&self.name, &self.pattern, self.unique, self.sparse, partial(self))
             == (&other.name, &other.pattern, other.unique, other.sparse, partial(other))
     }

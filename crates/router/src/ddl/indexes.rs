@@ -12,6 +12,9 @@ use crate::global::Builder;
 use crate::worker::Chore;
 use crate::{Operation, Result, Worker};
 
+/// Far more than a collection may have. An index that exists may be listed again, and each is compared with all.
+const LISTED_MAX: usize = 1000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct IndexesCreated {
     pub created_collection: bool,
@@ -68,6 +71,9 @@ impl Worker {
     }
 
     async fn create_indexes(&self, namespace: &str, specs: &[Document]) -> Result<IndexesCreated, Cause> {
+        if specs.len() > LISTED_MAX {
+            return Err(Cause::new(Code::CannotCreateIndex, format!("one command may list {LISTED_MAX} indexes")));
+        }
         let meter = waybill_document::WorkMeter::start();
         let specs = specs
             .iter()

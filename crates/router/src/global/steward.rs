@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{Circumstances, CollectionEntry, Phase, SystemCollection, Withdrawal};
-use waybill_document::{IndexSpec, trusted};
+use waybill_document::trusted;
 use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, Reply, Request};
 
 use super::Builder;
@@ -63,9 +63,7 @@ impl Steward {
             for index in &entry.indexes {
                 let (key, now) = ((entry.id, index.id), worker.now().instant);
                 let is_global = entry.generations_of(index.id).next().is_some();
-                if !is_global && index.withdrawal.is_none()
-                    || IndexSpec::parse(trusted(&index.spec))?.pinned_global().is_some()
-                {
+                if !is_global && index.withdrawal.is_none() || index.parsed()?.pinned_global().is_some() {
                     continue;
                 }
                 let account = self.accounts.entry(key).or_insert(accounts.remove(&key).unwrap_or(Account::new(now)));

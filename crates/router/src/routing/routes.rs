@@ -8,7 +8,7 @@ use bson::{RawDocument, rawdoc};
 use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, FilterCache, trusted};
 use waybill_protocol::Timestamp;
 
 use crate::ddl::check_not_view;
@@ -27,6 +27,7 @@ pub(crate) const OR_MOVED_TOO_OFTEN: &str = "or has since had more moves than it
 
 pub(crate) struct Routes {
     cache: RwLock<Cache>,
+    filters: FilterCache,
     system: [Arc<Route>; SystemCollection::ALL.len()],
 }
 
@@ -45,7 +46,11 @@ pub(crate) struct Loading<'a>(&'a Worker, &'a str);
 
 impl Routes {
     pub(crate) fn new() -> Self {
-        Self { cache: RwLock::default(), system: SystemCollection::ALL.map(|system| Arc::new(system.route())) }
+        Self {
+            cache: RwLock::default(),
+            filters: FilterCache::default(),
+            system: SystemCollection::ALL.map(|system| Arc::new(system.route())),
+        }
     }
 
     pub(crate) fn system(&self, collection: SystemCollection) -> Arc<Route> {
@@ -246,7 +251,7 @@ impl Worker {
     }
 
     pub(super) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
-        let route = Arc::new(Route::new(entry)?);
+        let route = Arc::new(Route::sharing(entry, self.process().routes.filters.clone())?);
         self.find_groups(&[route.groups(), &route.entry().layout.receipt_groups].concat()).await?;
         self.process().routes.put(route.clone());
         Ok(route)

@@ -52,6 +52,10 @@ impl Operation {
 
     fn is_sure_to_succeed(&self, route: &Route, old: &[u8], new: &[u8]) -> Option<bool> {
         let (old, new, constraints) = (trusted(old), trusted(new), route.constraints()?);
+        // A group cannot give way among deferred writes, and may have to compile the filters of each one's indexes.
+        if !constraints.has_cheap_indexes {
+            return Some(false);
+        }
         check_stored(new, route.shard_key()).ok()?;
         if let Some(key) = route.shard_key()
             && key.shard_key(old).ok()? != key.shard_key(new).ok()?

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bson::RawDocumentBuf;
 use bson::oid::ObjectId;
 use waybill_catalog::{CollectionEntry, Route};
-use waybill_document::{Code, Destination, IndexSpec, Merge, Unmatched, field, storable, trusted};
+use waybill_document::{Code, Destination, Merge, Unmatched, field, storable, trusted};
 use waybill_protocol::{Document, Query};
 
 use crate::error::Cause;
@@ -208,7 +208,7 @@ fn identifying_fields(route: Option<&Route>, asked: Option<&[String]>) -> Result
     let default = sorted(shard_key.chain(["_id"]).map(str::to_owned).collect());
     let Some(asked) = asked.filter(|asked| **asked != default) else { return Ok(default) };
     for index in route.iter().flat_map(|route| &route.entry().indexes).filter(|index| !index.building) {
-        let spec = IndexSpec::parse(trusted(&index.spec))?;
+        let spec = index.parsed()?;
         let paths = sorted(spec.pattern().paths().map(str::to_owned).collect());
         if spec.is_unique() && spec.partial_filter().is_none() && paths == asked {
             return Ok(paths);

@@ -69,7 +69,9 @@ impl Shard {
         if sequence == inbound.parcels {
             if self.disk_full {
                 return Err(fail(Code::OutOfDiskSpace, "the recipient's disks are nearly full"));
-            } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4 {
+            } else if self.overlay.bytes() > self.config.overlay_bytes_max / 4
+                || !held.compile(false, &WorkMeter::start())
+            {
                 return Err(Wait::Until(self.now.instant + RETRY_PAUSE).into());
             }
             let bytes_before = size(self).bytes;

@@ -71,6 +71,9 @@ impl Shard {
     /// Returns what is left, if anything is.
     fn sweep_step(&mut self, store: &dyn Store, collection: &CollectionState, sweep: &Sweep) -> Result<Option<Walk>> {
         let walk = &sweep.rest;
+        if !collection.compile(false, &WorkMeter::start()) {
+            return Ok(Some(walk.clone()));
+        }
         let rows = self.rows_per_step(false, Duration::ZERO).min(self.config.rows_per_turn as usize / 4);
         let stretch = self.stretch(store, walk, Limits { rows, bytes: STEP_BYTES_MAX }, |_| true)?;
         let meter = WorkMeter::start();

@@ -1,0 +1,81 @@
+//! What clients define costs a primary little until it is used, and then a turn at a time.
+
+use bson::{RawArrayBuf, RawBson, RawDocumentBuf, rawdoc};
+use waybill_document::{Code, Filter, WorkMeter};
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::primary::*;
+
+/// It matches where `a` is 1.5. Also returns the work of compiling it.
+fn costly_filter() -> (RawDocumentBuf, usize) {
+    let tiny = |n: u32| match n * 7919 % 1000 {
+        digits if n % 2 == 0 => RawBson::Double(f64::from(1000 + digits) * 1e-303),
+        digits => RawBson::Decimal128(format!("{}E-303", 1000 + digits).parse().unwrap()),
+    };
+    let filter = rawdoc! { "a": { "$in": (0..120).map(tiny).chain([1.5.into()]).collect::<RawArrayBuf>() } };
+    let meter = WorkMeter::start();
+    Filter::parse(&filter).unwrap();
+    assert!(meter.read() > 20_000_000, "{}", meter.read());
+    (filter, meter.read())
+}
+
+fn code(result: StatementResult) -> Option<Code> {
+    if let StatementResult::Failed(error) = result { Some(error.code) } else { None }
+}
+
+fn insert(document: RawDocumentBuf) -> Change {
+    Change::Insert(bytes(document))
+}
+
+#[test]
+fn filters_are_compiled_one_a_turn_when_they_are_used_and_none_is_skipped() {
+    let (mut primary, (filter, work)) = (Primary::new(ShardConfig::default()), costly_filter());
+    primary.collection.options = bytes(rawdoc! { "validator": filter.clone() });
+    let meter = WorkMeter::start();
+    primary.collection.version += 1;
+    primary.install();
+    assert!(meter.read() < work);
+    for name in ["b", "c", "d", "e"] {
+        let key: RawDocumentBuf = [(<&bson::raw::CStr>::try_from(name).unwrap(), 1)].into_iter().collect();
+        let built =
+            primary.add_index(rawdoc! { "key": key, "unique": true, "partialFilterExpression": filter.clone() });
+        primary.call(built).unwrap();
+    }
+    assert_eq!(code(primary.write(insert(rawdoc! { "_id": 1, "a": 1.5, "b": 1, "c": 1, "d": 1, "e": 1 }))), None);
+
+    let clash = rawdoc! { "_id": 2, "a": 1.5, "b": 2, "c": 2, "d": 2, "e": 1 };
+    for (document, refusal) in [(clash, Code::DuplicateKey), (rawdoc! { "_id": 3 }, Code::DocumentValidationFailure)] {
+        let meter = WorkMeter::start();
+        primary.fail_over();
+        assert!(meter.read() < work);
+        let request = primary.alone(insert(document));
+        let id = primary.send(request);
+        assert!(meter.read() < 2 * work);
+        assert_eq!(code(result(primary.await_answer(id))), Some(refusal));
+    }
+}
+
+#[test]
+fn a_filter_that_no_longer_compiles_fails_the_writes_that_need_it_and_nothing_else() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let built = primary.add_index(rawdoc! { "key": { "a": 1 }, "partialFilterExpression": { "a": { "$gt": 0 } } });
+    primary.call(built).unwrap();
+    primary.write(insert(rawdoc! { "_id": 1, "a": 1 }));
+    let (sound, broken) = (primary.collection.indexes.clone(), rawdoc! { "a": { "$withdrawn": 0 } });
+
+    primary.collection.indexes[0].spec =
+        bytes(rawdoc! { "key": { "a": 1 }, "partialFilterExpression": broken.clone() });
+    primary.collection.version += 1;
+    primary.install();
+    primary.fail_over();
+    assert_eq!(code(primary.write(insert(rawdoc! { "_id": 2, "a": 1 }))), Some(Code::BadValue));
+    assert_eq!(code(primary.write(delete(rawdoc! { "_id": 1 }))), Some(Code::BadValue));
+    let read = primary.read_request(query(rawdoc! { "a": 1 }), ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+    assert_eq!(primary.read(read).0.len(), 1);
+
+    (primary.collection.indexes, primary.collection.options) = (sound, bytes(rawdoc! { "validator": broken }));
+    primary.collection.version += 1;
+    primary.install();
+    assert_eq!(code(primary.write(insert(rawdoc! { "_id": 2, "a": 1 }))), Some(Code::BadValue));
+}
