@@ -179,7 +179,12 @@ impl Definitions {
                 break;
             }
             bytes += rows.value().len();
-            let (definition, states) = decode_row(rows.value())?;
+            let definition: Collection = decode_row(rows.value())?;
+            let state_of = |index: &waybill_protocol::Index| {
+                let row = store.get(Table::Records, &keys::index_state(definition.id, index.id))?;
+                decode_row(&row.ok_or_else(|| damaged(format_args!("the state of index {:?}", index.id)))?)
+            };
+            let states = definition.indexes.iter().map(state_of).collect::<Result<_, _>>()?;
             let mut state = CollectionState::new(definition, states, &self.filters).map_err(damaged)?;
             if let Some(custody) = store.get(Table::Records, &keys::custody(state.id()))? {
                 state.custody = decode_row(&custody)?;
@@ -275,20 +280,21 @@ impl Collections {
         }
     }
 
-    pub(crate) fn save(&mut self, overlay: &mut Overlay, state: CollectionState) {
-        if state.definition.dropped {
-            self.by_id.remove(&state.id());
-            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::collection(state.id()) });
-            return self.dropped.insert(overlay, state.id());
+    pub(crate) fn save(&mut self, overlay: &mut Overlay, mut state: CollectionState) {
+        let (id, held) = (state.id(), self.by_id.remove(&state.id()));
+        for gone in held.iter().flat_map(|held| &held.indexes).filter(|index| state.index(index.id).is_none()) {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::index_state(id, gone.id) });
         }
-        self.log(overlay, state).written_in = overlay.latest();
-    }
-
-    fn log(&mut self, overlay: &mut Overlay, mut state: CollectionState) -> &mut CollectionState {
-        let states: Vec<_> = state.indexes.iter().map(|index| &index.state).collect();
-        overlay.log_record(&keys::collection(state.id()), &(&state.definition, states));
-        state.revision = self.known(state.id()).map_or(0, |held| held.revision + 1);
-        Arc::make_mut(self.by_id.entry(state.id()).insert_entry(Arc::new(state)).into_mut())
+        if state.definition.dropped {
+            overlay.log(Mutation::Delete { table: Table::Records, key: &keys::collection(id) });
+            return self.dropped.insert(overlay, id);
+        }
+        for new in state.indexes.iter().filter(|index| held.as_ref().is_none_or(|it| it.index(index.id).is_none())) {
+            overlay.log_record(&keys::index_state(id, new.id), &new.state);
+        }
+        overlay.log_record(&keys::collection(id), &state.definition);
+        (state.revision, state.written_in) = (held.map_or(0, |held| held.revision + 1), overlay.latest());
+        self.by_id.insert(id, Arc::new(state));
     }
 
     pub(crate) fn condense_dropped(&mut self, overlay: &mut Overlay, survivors: &Survivors) {
@@ -306,6 +312,7 @@ impl Collections {
         }
     }
 
+    /// Each state has a row of its own, since one write may change them all, and a definition may take megabytes.
     pub(crate) fn change_index(
         &mut self,
         overlay: &mut Overlay,
@@ -313,14 +320,14 @@ impl Collections {
         index: IndexId,
         change: impl FnOnce(&mut IndexState),
     ) {
-        let mut state = CollectionState::clone(&self.by_id[&collection]);
-        let index = &mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state;
-        change(index);
+        let state = Arc::make_mut(self.by_id.get_mut(&collection).expect("the caller found it"));
+        let changed = &mut state.indexes.iter_mut().find(|held| held.id == index).expect("the caller found it").state;
+        change(changed);
+        overlay.log_record(&keys::index_state(collection, index), changed);
+        state.revision += 1;
         // No plan uses an index until its build has ended, so replies need not wait for the steps before.
-        if matches!(index.build, Build::Running { .. }) {
-            self.log(overlay, state);
-        } else {
-            self.save(overlay, state);
+        if !matches!(changed.build, Build::Running { .. }) {
+            state.written_in = overlay.latest();
         }
     }
 

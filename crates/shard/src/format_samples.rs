@@ -13,6 +13,7 @@ pub fn format_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("document's key", document.bytes().to_vec()),
         ("twin's key", document.numbered_place(9).bytes().to_vec()),
         ("index entry's key", EntryKey::new(IndexId(7), b"key", &document).bytes().to_vec()),
+        ("index state's key", keys::index_state(collection, IndexId(7))),
         ("claim's key", keys::claim(Seat::bucket_of(SessionId(*b"session of a van"))[1], session)),
         ("collection's key", keys::collection(collection)),
         ("custody's key", keys::custody(collection)),

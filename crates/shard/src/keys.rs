@@ -7,11 +7,12 @@
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
 //! Records    a                                        which of the older collections have not been dropped
 //!            b, block                                 which of 128 collections have been dropped
-//!            c, collection                            its definition, and the state of its indexes
+//!            c, collection                            its definition
 //!            d, time, document                        a deletion whose versions await removal
 //!            e, collection                            when it was dropped, while its documents await removal
 //!            g                                        the cluster that has enrolled the group
 //!            h                                        the horizon
+//!            i, collection, index                     how far the index is built, and whether it has met an array
 //!            k, collection, generation                what a keeper knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
@@ -210,6 +211,10 @@ impl std::borrow::Borrow<[u8]> for EntryKey {
 
 pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
     [b"c".as_slice(), &id.0.to_be_bytes()].concat()
+}
+
+pub(crate) fn index_state(collection: CollectionId, index: IndexId) -> Vec<u8> {
+    [b"i".as_slice(), &index_prefix(collection, index)].concat()
 }
 
 pub(crate) fn dropped(block: u32) -> Vec<u8> {

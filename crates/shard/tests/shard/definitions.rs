@@ -79,3 +79,31 @@ fn a_filter_that_no_longer_compiles_fails_the_writes_that_need_it_and_nothing_el
     primary.install();
     assert_eq!(code(primary.write(insert(rawdoc! { "_id": 2, "a": 1 }))), Some(Code::BadValue));
 }
+
+#[test]
+fn a_change_to_an_indexs_state_does_not_log_the_definition_and_outlasts_an_election() {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.collection.options = bytes(rawdoc! { "validator": { "a": { "$ne": "x".repeat(1 << 20) } } });
+    for key in [rawdoc! { "a": 1 }, rawdoc! { "b": 1 }, rawdoc! { "c": 1 }] {
+        let built = primary.add_index(rawdoc! { "key": key });
+        primary.call(built).unwrap();
+    }
+    let request = primary.alone(insert(rawdoc! { "_id": 1, "a": [1, 9], "b": [1, 9], "c": [1, 9] }));
+    let id = primary.send(request);
+    let (number, entry) = primary.shard.take_entry(primary.now).unwrap();
+    assert!(entry.len() < 4096, "{}", entry.len());
+    primary.store.apply_entry(&entry).unwrap();
+    primary.shard.handle_committed(number);
+    primary.shard.handle_applied(number);
+    assert_eq!(code(result(primary.await_answer(id))), None);
+
+    primary.collection.indexes.remove(1);
+    primary.collection.version += 1;
+    primary.install();
+    primary.fail_over();
+    // Only a plan that knows of the arrays finds it.
+    let filter = query(rawdoc! { "c": { "$gt": 5, "$lt": 3 } });
+    let read = primary.read_request(filter, ReadTime::Fresh { floor: Timestamp::ZERO }, None);
+    let found = page(primary.call(Request::Read(read)));
+    assert_eq!((found.documents.len(), found.index), (1, Some(primary.collection.indexes[1].id)));
+}
