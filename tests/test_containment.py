@@ -206,6 +206,12 @@ def test_a_new_primary_serves_once_it_has_read_every_definition(lone):
                 lone.db[f"c{number}"].insert_one({"kind": "b"})
 
 
+def test_a_list_of_indexes_is_bounded(db):
+    db.command("createIndexes", "things", indexes=[{"key": {"a": 1}}] * 1000)
+    with fails(67, mentioning="1000 indexes"):
+        db.command("createIndexes", "things", indexes=[{"key": {"a": 1}}] * 1001)
+
+
 def test_a_panic_in_evaluation_fails_its_request_alone(cluster, client, db):
     def processes():
         return [(process["pid"], process.get("term")) for process in cluster.processes()]

@@ -259,3 +259,16 @@ fn planning_is_bounded() {
     let filter = Filter::parse(&raw(&doc! { "a": { "$in": numbers(900_000) } })).unwrap();
     assert_eq!(spec.pattern().ranges(&filter), [KeyRange::full()]);
 }
+
+#[test]
+fn a_repeated_partial_filter_is_compiled_once() {
+    let work = |times| {
+        let mut spec = raw(&doc! { "key": { "a": 1 } });
+        let filter = raw(&doc! { "a": { "$in": (0..1000).collect::<Vec<i32>>() } });
+        (0..times).for_each(|_| spec.append(bson::cstr!("partialFilterExpression"), filter.clone()));
+        let meter = waybill_document::WorkMeter::start();
+        IndexSpec::parse(&spec).unwrap();
+        meter.read()
+    };
+    assert!(work(20) < 2 * work(1));
+}
