@@ -10,7 +10,7 @@ use crate::primary::*;
 /// It matches where `a` is 1.5. Also returns the work of compiling it.
 fn costly_filter() -> (RawDocumentBuf, usize) {
     let tiny = |n: u32| match n * 7919 % 1000 {
-        digits if n % 2 == 0 => RawBson::Double(f64::from(1000 + digits) * 1e-303),
+        digits if n.is_multiple_of(2) => RawBson::Double(f64::from(1000 + digits) * 1e-303),
         digits => RawBson::Decimal128(format!("{}E-303", 1000 + digits).parse().unwrap()),
     };
     let filter = rawdoc! { "a": { "$in": (0..120).map(tiny).chain([1.5.into()]).collect::<RawArrayBuf>() } };
