@@ -68,6 +68,7 @@ pub(crate) enum Chore {
     Settle(Attempt),
     Release(GroupId, Attempt),
     BuildIndexes(CollectionId),
+    Shard(CollectionId),
     ReviewGlobalIndexes(CollectionId),
     FillGlobalIndex(CollectionId, IndexId),
     StartExpiry,

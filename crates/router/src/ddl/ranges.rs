@@ -1,6 +1,7 @@
 //! Sharding a collection, and splitting and locating its ranges.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use waybill_catalog::{CollectionEntry, ComingKey, GroupEntry, Layout, RangeChoice, Route};
@@ -11,11 +12,13 @@ use super::unfinished;
 use crate::error::{Cause, is_outage};
 use crate::operation::perform;
 use crate::reshape::MOVES_PER_GROUP;
+use crate::worker::Chore;
 use crate::{Operation, Result, Worker};
 
 /// A move that fails with one of these takes nothing from the success of the sharding that wanted it.
 const OVERTAKEN: [Code; 5] =
     [Code::BadValue, Code::NamespaceNotFound, Code::NamespaceNotSharded, Code::IllegalOperation, Code::ShardNotFound];
+const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Sharder {
@@ -74,7 +77,18 @@ impl Worker {
         let check = |new: CollectionEntry| new.index_for_shard_key(&pattern, wanted.unique).map(|_| new);
         let (first, _) = self.create_with(namespace, &check).await?;
         let (first, groups) = (first.entry(), self.active_groups().await?);
-        match self.shard_or_withdraw(first, wanted, &groups, Sharder::Command).await? {
+        let sharded = self.shard_or_withdraw(first, wanted, &groups, Sharder::Command).await;
+        if sharded.as_ref().is_err_and(|cause| is_outage(cause.code)) {
+            // The balancer would leave the index without its key for a while.
+            let (entry, coming) = (first.clone(), wanted.clone());
+            self.start_chore(Chore::Shard(first.id), async move |worker| {
+                while worker.resume_sharding(&entry, &coming).await.is_err() {
+                    worker.sleep(OUTAGE_PAUSE).await;
+                }
+                Ok(())
+            });
+        }
+        match sharded? {
             Some(sharded) if sharded.groups().len() == 1 => self.spread(sharded.entry(), &groups).await,
             _ => Ok(()),
         }
@@ -90,7 +104,7 @@ impl Worker {
     }
 
     /// As `give_shard_key`, but a key that is refused is withdrawn. One whose index has been begun never is, since the
-    /// index would outlive it. So an outage leaves the key announced, for the balancer to go on with.
+    /// index would outlive it. So an outage leaves the key announced, for any router to go on with.
     async fn shard_or_withdraw(
         &self,
         first: &CollectionEntry,

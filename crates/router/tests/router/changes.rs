@@ -638,8 +638,10 @@ async fn shard_a_uniquely(operation: &mut Operation) -> Result<()> {
 
 #[test]
 fn sharding_that_meets_an_outage_ends_with_both_its_key_and_its_index_or_neither() {
+    // So that the outage is shorter than ten of them.
+    const PERIOD: Duration = Duration::from_secs(5);
     for steps in 0.. {
-        let mut cluster = Cluster::with_balancer(1, Some(BALANCER_PERIOD));
+        let mut cluster = Cluster::with_balancer(1, Some(PERIOD));
         put(&mut cluster, 2, A, rawdoc! { "port": 1 }).unwrap();
         let sharding = cluster.start(1, async |client| shard_a_uniquely(&mut client.begin().await?).await);
         cluster.pass(steps);
@@ -649,9 +651,12 @@ fn sharding_that_meets_an_outage_ends_with_both_its_key_and_its_index_or_neither
         cluster.lose_primary(G0);
         cluster.finish(sharding).ok();
         cluster.elect(G0);
-        cluster.pass(20 * BALANCER_PERIOD.as_millis() as u64);
-        let listed = listing(&mut cluster).remove(0);
-        assert_eq!(listed.indexes.len() == 2, listed.shard_key.is_some(), "after {steps} steps");
+        // Before the balancer would take the key for abandoned, and after.
+        for periods in [2, 6] {
+            cluster.pass(periods * PERIOD.as_millis() as u64);
+            let listed = listing(&mut cluster).remove(0);
+            assert_eq!(listed.indexes.len() == 2, listed.shard_key.is_some(), "after {steps} steps");
+        }
     }
 }
 
