@@ -16,9 +16,7 @@ which fences nothing). If that is somebody else, `hostManager` gets their status
 had only read. Groups now count the sessions in their [seats' rows](one-fate.md) too, and namesakes share a bucket, so that takes five
 more short scans (`test_another_users_first_transaction_is_not_called_aborted_before_it_writes`). This part has had no second check.
 
-**What is left.** An ordinary user who asks about another's session before the cluster has heard of it at all is told `aborted`. Nothing
-can tell that from the user's own transaction whose first statement was lost, and that question must have its answer.
-`tests/bugs/status_of_an_unheard_session_says_aborted.py` shows it.
+**Before the cluster has heard of it at all** was [mended later](bug-status_of_an_unheard_session_says_aborted.md).
 
 **Tests.** `test_another_users_commit_is_never_called_aborted` and `test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off`.
 `test_a_transaction_belongs_to_its_user` had expected the wrong answer. It now expects the refusal, and still `aborted`

@@ -371,6 +371,24 @@ def test_another_users_first_transaction_is_not_called_aborted_before_it_writes(
     assert status(alice, identity) == "committed"
 
 
+@pytest.mark.parametrize("in_transaction", [True, False])
+def test_an_id_that_is_called_aborted_before_its_session_is_heard_of_is_nobodys_to_use(db, user, in_transaction):
+    alice, bob = user("readWrite"), user("readWrite")
+    invoices = alice[db.name].create_collection("invoices")
+    with alice.start_session() as session:
+
+        def bill(number):
+            with session.start_transaction() if in_transaction else contextlib.nullcontext():
+                invoices.insert_one({"_id": number}, session=session)
+
+        assert status(bob, {"sessionId": session.session_id, "transactionNumber": Int64(2)}) == "aborted"
+        bill(1)
+        with fails(251, TRANSIENT) if in_transaction else fails(225):
+            bill(2)
+        bill(3)
+    assert [invoice["_id"] for invoice in invoices.find(sort=[("_id", 1)])] == [1, 3]
+
+
 def test_a_commit_keeps_its_status_when_logins_are_turned_on_and_off(db):
     def restart(auth):
         cluster.run("down")

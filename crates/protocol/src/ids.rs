@@ -90,6 +90,11 @@ impl SessionId {
         [id & !tags, id | tags].map(|id| Self(id.to_be_bytes()))
     }
 
+    /// The namesake that is no user's. A number that is refused to it is refused to them all.
+    pub fn anyones(self) -> Self {
+        self.with_tag(Self::TAG_MAX)
+    }
+
     pub fn is_namesake_of(self, other: Self) -> bool {
         self.with_tag(0) == other.with_tag(0)
     }

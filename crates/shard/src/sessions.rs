@@ -4,8 +4,10 @@
 //! numbers in blocks, and the block in use shares a row with the latest receipts, so that a write updates one row.
 //!
 //! A number beneath the session's highest, and not committed, is refused: a driver uses its numbers in order. That says
-//! nothing of a transaction that is prepared, so callers look for one of those first.
+//! nothing of a transaction that is prepared, so callers look for one of those first. So is a number that has been refused
+//! to `SessionId::anyones`, which is how a session is fenced before anyone knows whose it will be.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,8 @@ pub(crate) struct Session {
     earlier_bytes: ReceiptBytes,
     /// Its number or its receipts have changed since it was taken out.
     is_changed: bool,
+    /// Whether its `anyones` has a row, and the count of `Sessions::common_changes` at which that was so.
+    has_common_row: Option<(bool, u64)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -110,6 +114,8 @@ pub(crate) struct Sessions {
     /// Those with a long batch's receipts. In a small cache they would push out all the others and then themselves,
     /// and be read again at each of the batch's turns.
     large: Cache<SessionId, Session>,
+    /// Counts changes to any session's `anyones`, so that the others need not look for that row at every write.
+    common_changes: u64,
     pub(crate) passed_on: PassedOn,
 }
 
@@ -118,28 +124,16 @@ impl Sessions {
         Self {
             cache: Cache::new(cache_bytes),
             large: Cache::new(LARGE_SESSIONS_BYTES_MAX),
+            common_changes: 0,
             passed_on: PassedOn::default(),
         }
     }
 
     pub(crate) fn take(&mut self, view: View<'_>, id: SessionId) -> Result<Session, StoreError> {
-        if let Some(session) = self.cache.take(&id).or_else(|| self.large.take(&id)) {
-            return Ok(session);
-        }
-        let head: Head = match view.record(&keys::session(id))? {
-            Some(head) => head,
-            None => view.record(&keys::idle_session(id))?.unwrap_or_default(),
-        };
-        let mut session = Session {
-            id,
-            head,
-            earlier_receipts: BTreeMap::new(),
-            earlier_bytes: ReceiptBytes::default(),
-            is_changed: false,
-        };
-        for row in 0..session.head.earlier_receipt_rows {
-            session
-                .keep_earlier(view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"))?);
+        let cached = self.cache.take(&id).or_else(|| self.large.take(&id));
+        let mut session = cached.map_or_else(|| Session::load(view, id), Ok)?;
+        if session.has_common_row.is_none_or(|(_, changes)| changes != self.common_changes) {
+            session.has_common_row = Some((stored_head(view, id.anyones())?.is_some(), self.common_changes));
         }
         Ok(session)
     }
@@ -147,6 +141,7 @@ impl Sessions {
     pub(crate) fn put_back(&mut self, mut session: Session) {
         if std::mem::take(&mut session.is_changed) {
             self.passed_on.note_change(session.id);
+            self.common_changes += u64::from(session.id == session.id.anyones());
         }
         let bytes = session.bytes();
         let cache = if bytes > LARGE_SESSION_BYTES { &mut self.large } else { &mut self.cache };
@@ -196,20 +191,43 @@ impl Sessions {
 }
 
 impl Session {
-    pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
-        let stored;
-        let block = if self.heads(number) {
-            &self.head.block
-        } else {
-            stored = self.stored_block(view, number)?;
-            &stored
+    fn load(view: View<'_>, id: SessionId) -> Result<Self, StoreError> {
+        let mut session = Self {
+            id,
+            head: stored_head(view, id)?.unwrap_or_default(),
+            earlier_receipts: BTreeMap::new(),
+            earlier_bytes: ReceiptBytes::default(),
+            is_changed: false,
+            has_common_row: None,
         };
+        for row in 0..session.head.earlier_receipt_rows {
+            session
+                .keep_earlier(view.record(&keys::receipts(id, row))?.ok_or_else(|| damaged("a session's receipts"))?);
+        }
+        Ok(session)
+    }
+
+    pub(crate) fn fate(&self, view: View<'_>, number: u64) -> Result<Fate, StoreError> {
+        let block = self.block(view, number)?;
         Ok(if block.committed.contains(number) {
             Fate::Committed
-        } else if block.refused.contains(number) || self.has_passed(number) {
+        } else if block.refused.contains(number) || self.has_passed(number) || self.is_refused_to_all(view, number)? {
             Fate::Refused
         } else {
             Fate::Undecided
+        })
+    }
+
+    fn is_refused_to_all(&self, view: View<'_>, number: u64) -> Result<bool, StoreError> {
+        let Some((true, _)) = self.has_common_row else { return Ok(false) };
+        Ok(Self::load(view, self.id.anyones())?.block(view, number)?.refused.contains(number))
+    }
+
+    fn block(&self, view: View<'_>, number: u64) -> Result<Cow<'_, Block>, StoreError> {
+        Ok(if self.heads(number) {
+            Cow::Borrowed(&self.head.block)
+        } else {
+            Cow::Owned(self.stored_block(view, number)?)
         })
     }
 
@@ -507,6 +525,10 @@ impl Session {
         self.earlier_bytes = self.earlier_bytes.and(results(&receipts));
         self.earlier_receipts.extend(receipts);
     }
+}
+
+fn stored_head(view: View<'_>, id: SessionId) -> Result<Option<Head>, StoreError> {
+    view.record(&keys::session(id))?.map_or_else(|| view.record(&keys::idle_session(id)), |head| Ok(Some(head)))
 }
 
 /// Those that have committed a number here. A refusal does not count, since anyone who asks for a status leaves one.

@@ -67,22 +67,32 @@ impl Worker {
         if status != Status::Aborted || is_proven_own {
             return Ok(status);
         }
-        let Some(used) = self.unless_electing(self.used_as(given.session)).await? else {
+        let Some(used) = self.unless_electing(self.users_of(asker, given)).await? else {
             return Ok(Status::Pending);
         };
-        let is_own = match used[..] {
-            [only] if only != own && asker.may_ask_of_others => return self.transaction_status(id(only), None).await,
-            // It may be another user's first transaction, which has yet to reach a router. An operator is likely to mean that.
-            [] if asker.may_ask_of_others && asker.owner.is_some() => self.read_users(rawdoc! {}).await?.len() <= 1,
-            [] => true,
-            _ => used == [own],
-        };
-        if is_own {
-            return Ok(Status::Aborted);
+        match used.as_deref() {
+            Some(&[only]) if only != own && asker.may_ask_of_others => {
+                return self.transaction_status(id(only), None).await;
+            }
+            Some(used) if used.iter().all(|&session| session == own) => return Ok(Status::Aborted),
+            _ => {}
         }
         let message = "this session may be another user's, or be from when logins were off. Say whose it is, with \
                        `user: {user, db}`, or with `asStored: true` for one that had no user";
         Err(Cause::new(Code::Unauthorized, message).into())
+    }
+
+    /// As `used_as`. If there are none, the ID's first statement may yet come from any user, so it is fenced for them all.
+    /// But an operator is likely to mean another user's work, and must not stop it by a guess: that gives `None`.
+    async fn users_of(&self, asker: Asker, given: TransactionId) -> Result<Option<Vec<SessionId>>, Cause> {
+        let used = self.used_as(given.session).await?;
+        let Some(owner) = asker.owner.filter(|_| used.is_empty()) else { return Ok(Some(used)) };
+        if asker.may_ask_of_others && self.read_users(rawdoc! {}).await?.len() > 1 {
+            return Ok(None);
+        }
+        self.inquire(TransactionId { session: owner.session(given.session).anyones(), ..given }, None).await?;
+        // One that came before its group's fence may have committed.
+        self.used_as(given.session).await.map(Some)
     }
 
     /// The sessions that clients have written or begun a transaction in under this ID, as any user or as none.

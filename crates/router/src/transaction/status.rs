@@ -73,7 +73,7 @@ impl Worker {
     }
 
     /// Whether it committed. If not, it never will.
-    pub(super) async fn inquire(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
+    pub(crate) async fn inquire(&self, id: TransactionId, token: Option<RecoveryToken>) -> Result<bool, Cause> {
         self.load_key().await?;
         if let Some(token) = token.filter(|token| !token.groups.is_empty() && token.proves(self, id))
             && self.find_groups(&token.groups).await?

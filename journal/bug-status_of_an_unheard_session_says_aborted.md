@@ -1,0 +1,17 @@
+# A session that nobody had heard of was `aborted`, and then committed
+
+**How it showed.** With logins on, a user asked about another's transaction before its first statement had arrived, and was told
+`aborted`. It then committed.
+
+**Cause.** The question was taken to be about the asker's own session, and only that one was fenced.
+
+**Fix.** Refusing the question would leave a user whose own first statement was lost without an answer. So the answer is made true
+instead. If nobody has used the session, the router also fences the number for a namesake that is no user's (`SessionId::anyones`), and
+each group refuses that number to every namesake, in a transaction or a retryable write. The router then looks again for users of the
+session, since one may have come before the fence. It is an ordinary fence, so groups that are added later are given it too.
+
+**Test.** `test_an_id_that_is_called_aborted_before_its_session_is_heard_of_is_nobodys_to_use`.
+
+**Cost.** Such a question takes about twice the rounds, and leaves two records in place of one. A group looks for two more rows when
+it loads a session, and once more after any such question. A user who knows another's session ID before its first write or transaction
+can make chosen numbers of it fail, and can do nothing once it is in use. Not measured.
