@@ -78,8 +78,8 @@ pub enum Request {
     /// The receipts of statements `first..end` of a write, once no prepared transaction carries one. Answered with
     /// `Receipts`, by a primary that has made sure of its lead.
     ListReceipts { id: TransactionId, first: u32, end: u32 },
-    /// The sessions that have written here lately, or whose receipts have expired, from this one on. With `name`, those
-    /// that have not written to it may be left out. Answered with `Sessions`.
+    /// The sessions that have written here lately, or whose expired writes are not yet published, from this one on. With
+    /// `name`, those that have not written to it may be left out. Answered with `Sessions`.
     ListSessions { from: SessionCursor, name: Option<NameHash> },
     /// Takes in what another group listed. Answered with `Done`.
     AdoptSessions(Vec<LiveSession>),
@@ -114,6 +114,13 @@ pub enum Request {
     TakeIndexTraffic,
     /// Answered with `Rulings`, once they are majority-committed. Unless it insists, it may be declined with `Done`.
     Claim(Claim),
+    /// The last writes of idle sessions, whose receipts have expired: those that this group has yet to publish, or all
+    /// that it knows of. Answered with `Expired`.
+    ListExpired { from: SessionId, only_unpublished: bool },
+    /// No repeat of these writes may run here. Answered with `Done`.
+    BarExpired(Vec<TransactionId>),
+    /// Every group has barred these. Answered with `Done`.
+    NotePublished(Vec<TransactionId>),
 }
 
 impl Request {
@@ -231,6 +238,10 @@ pub enum Reply {
     IndexTraffic(Vec<(CollectionId, IndexId, IndexTraffic)>),
     /// For each seat of the bucket that is open here.
     Rulings([Option<Ruling>; SEATS_PER_BUCKET]),
+    Expired {
+        ids: Vec<TransactionId>,
+        next: Option<SessionId>,
+    },
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

@@ -60,7 +60,7 @@ impl NameFilter {
 /// A place in a listing of sessions, which may be part-way through one's receipts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SessionCursor {
-    /// The listing has passed the live sessions, and is among the idle ones.
+    /// The listing has passed the live sessions, and is among the idle ones that are not yet published.
     pub is_idle: bool,
     pub session: SessionId,
     /// The receipts before `statement` have been listed, unless the session has since moved on from `number`.

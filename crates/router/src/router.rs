@@ -126,6 +126,7 @@ pub(crate) struct Process {
     /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
+    pub(crate) publication_due: Mutex<Option<Instant>>,
     pub(crate) stopped_expiry: crate::expiry::StoppedExpiry,
     workers: Counter,
     attempts: Counter,
@@ -199,6 +200,7 @@ impl Router {
             not_narrowed: Counter::default(),
             read_again: Counter::default(),
             housekeeping_due: Mutex::default(),
+            publication_due: Mutex::default(),
             expiry_due: Mutex::default(),
             stopped_expiry: Default::default(),
             workers: Counter::default(),

@@ -63,6 +63,7 @@ pub(crate) enum Chore {
     MoveSeats,
     RestateSeats(GroupId),
     ForgetDropped,
+    PublishExpired,
     RefreshAccounts,
     RecordRoster(GroupId),
     Settle(Attempt),
@@ -316,6 +317,7 @@ impl Worker {
         process.clock.age_leads(self.now());
         self.expire_sessions();
         self.forget_dropped_if_due();
+        self.publish_expired_if_due();
         self.spread_primaries();
         self.tend_seats();
         process.cursors.expire(now, &process.config);

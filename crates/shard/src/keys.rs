@@ -26,6 +26,7 @@
 //!            t                                        the ceiling
 //!            u, seat, session                         who has claimed its highest number; see `seats`
 //!            v                                        the seats that have moved here, or away
+//!            w, session                               a copy of its `x` row, until every group bars its expired write
 //!            x, session                               what is left of an `s` row once its session is idle
 //!            y                                        the group has closed, to leave the cluster
 //!            z, collection                            its size
@@ -52,6 +53,7 @@ pub(crate) const LINGERING: [&[u8]; 2] = [b"e", b"f"];
 pub(crate) const OUTBOUND: [&[u8]; 2] = [b"n", b"o"];
 pub(crate) const OUTBOUND_BYTES: usize = 1 + COLLECTION_BYTES + 8;
 pub(crate) const SESSIONS_END: &[u8] = b"t";
+pub(crate) const UNPUBLISHED_END: &[u8] = b"x";
 pub(crate) const IDLE_SESSIONS_END: &[u8] = b"y";
 pub(crate) const SEALED_END: &[u8] = b"q";
 
@@ -268,6 +270,10 @@ pub(crate) fn session_of(key: &[u8]) -> Option<SessionId> {
 
 pub(crate) fn idle_session(session: SessionId) -> Vec<u8> {
     [b"x".as_slice(), &session.0].concat()
+}
+
+pub(crate) fn unpublished(session: SessionId) -> Vec<u8> {
+    [b"w".as_slice(), &session.0].concat()
 }
 
 pub(crate) fn ledger(session: SessionId, block: u64) -> Vec<u8> {

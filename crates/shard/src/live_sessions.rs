@@ -4,19 +4,21 @@
 //! `Marks::sessions_complete_from`. That rests on a driver retrying within `ShardConfig::session_timeout`. Idleness is
 //! judged by this primary's own stopwatch, so a clock that jumps retires nobody early.
 //!
-//! A client that was frozen can still retry its last write later than that, with a fresh time. So an idle session whose
-//! receipts expired is listed too, after the live ones, and its number is refused wherever the write could run.
+//! A client that was frozen can still retry its last write later than that, with a fresh time. So its number must be refused
+//! wherever the write could ever run. A router *publishes* it to every group, and until then its session is listed too,
+//! after the live ones.
 
 use std::collections::VecDeque;
 
 use waybill_protocol::{
-    Instant, LiveSession, NameFilter, NameHash, Receipt, SessionCursor, SessionId, SessionPage, Timestamp,
+    GroupId, Instant, LiveSession, NameFilter, NameHash, Receipt, Reply, SessionCursor, SessionId, SessionPage,
+    Timestamp, TransactionId,
 };
 use waybill_storage::{Scan, Store, StoreError, Table};
 
-use crate::halt::{Result, damaged};
+use crate::halt::{Result, damaged, disk_full};
 use crate::keys;
-use crate::sessions::{Usage, usage};
+use crate::sessions::{Usage, stored_usage, usage};
 use crate::shard::{Progress, Shard};
 use crate::waiting::Wait;
 
@@ -60,9 +62,7 @@ impl Shard {
         from: SessionCursor,
         name: Option<NameHash>,
     ) -> Result<SessionPage, StoreError> {
-        let wanted = |place: SessionCursor, usage: Usage| {
-            (!place.is_idle || usage.receipts_expired) && is_for(name, place.session, usage.names)
-        };
+        let wanted = |session, usage: Usage| is_for(name, session, usage.names);
         let (mut places, mut next) = self.sessions_from(store, from, wanted)?;
         if next.is_none() && !from.is_idle {
             let idle;
@@ -99,6 +99,45 @@ impl Shard {
         Ok(())
     }
 
+    pub(crate) fn list_expired(&mut self, store: &dyn Store, from: SessionId, only_unpublished: bool) -> Result<Reply> {
+        let (start, end) = match only_unpublished {
+            true => (keys::unpublished(from), keys::UNPUBLISHED_END),
+            false => (keys::idle_session(from), keys::IDLE_SESSIONS_END),
+        };
+        let scan = Scan { table: Table::Records, start: &start, end, reverse: false, one_document: false };
+        let (mut rows, mut ids, mut examined) = (self.overlay.view(store).scan(scan), Vec::new(), 0);
+        while rows.advance()? {
+            let session = keys::session_of(rows.key()).ok_or_else(|| damaged("a session's key"))?;
+            if ids.len() == SESSIONS_PER_TURN || examined == ROWS_PER_TURN {
+                return Ok(Reply::Expired { ids, next: Some(session) });
+            }
+            examined += 1;
+            ids.extend(usage(rows.value())?.expired.map(|number| TransactionId { session, number }));
+        }
+        Ok(Reply::Expired { ids, next: None })
+    }
+
+    pub(crate) fn bar_expired(&mut self, store: &dyn Store, ids: &[TransactionId]) -> Result<()> {
+        if self.disk_full {
+            return Err(disk_full());
+        }
+        for id in ids {
+            self.sessions.take(self.overlay.view(store), id.session)?.bar(store, &mut self.overlay, id.number)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn note_published(&mut self, store: &dyn Store, ids: &[TransactionId]) -> Result<(), StoreError> {
+        for id in ids {
+            let key = keys::unpublished(id.session);
+            // A later write may have expired since it was listed.
+            if stored_usage(self.overlay.view(store), &key)?.is_some_and(|usage| usage.expired == Some(id.number)) {
+                self.overlay.delete_record(key);
+            }
+        }
+        Ok(())
+    }
+
     /// A session goes after two timeouts: one in which its driver may retry, and one for idle clients to catch up.
     pub(crate) fn retire_idle_sessions(&mut self, store: &dyn Store) -> Result<(), StoreError> {
         if self.now.instant >= self.retirement.mark_due && self.retirement.sweep.is_none() {
@@ -119,7 +158,9 @@ impl Shard {
         let Some((from, idle_since)) = self.retirement.sweep.filter(|_| !self.disk_full) else { return Ok(()) };
         let (places, next) = self.sessions_from(store, from, |_, usage| usage.used_at < idle_since)?;
         for place in places {
-            self.sessions.take(self.overlay.view(store), place.session)?.retire(&mut self.overlay);
+            // The catalog's group runs no client's writes.
+            let publishes = self.group != GroupId::CATALOG;
+            self.sessions.take(self.overlay.view(store), place.session)?.retire(&mut self.overlay, publishes);
         }
         self.retirement.sweep = next.map(|next| (next, idle_since));
         if self.now.instant >= self.retirement.mark_due {
@@ -128,16 +169,16 @@ impl Shard {
         Ok(())
     }
 
-    /// A turn's worth of the live sessions that are `wanted`, or of the idle ones, and where to go on from.
+    /// A turn's worth of the live sessions that are `wanted`, or of the unpublished ones, and where to go on from.
     fn sessions_from(
         &self,
         store: &dyn Store,
         from: SessionCursor,
-        wanted: impl Fn(SessionCursor, Usage) -> bool,
+        wanted: impl Fn(SessionId, Usage) -> bool,
     ) -> Result<(Vec<SessionCursor>, Option<SessionCursor>), StoreError> {
         let (start, end) = match from.is_idle {
             false => (keys::session(from.session), keys::SESSIONS_END),
-            true => (keys::idle_session(from.session), keys::IDLE_SESSIONS_END),
+            true => (keys::unpublished(from.session), keys::UNPUBLISHED_END),
         };
         let scan = Scan { table: Table::Records, start: &start, end, reverse: false, one_document: false };
         let (mut rows, mut places, mut examined) = (self.overlay.view(store).scan(scan), Vec::new(), 0);
@@ -148,7 +189,7 @@ impl Shard {
                 return Ok((places, Some(place)));
             }
             examined += 1;
-            places.extend(wanted(place, usage(rows.value())?).then_some(place));
+            places.extend(wanted(id, usage(rows.value())?).then_some(place));
         }
         Ok((places, None))
     }

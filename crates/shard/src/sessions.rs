@@ -405,8 +405,7 @@ impl Session {
         self.record(store, overlay, number, news, other.used_at)?;
         if other.has_expired {
             // Any that are here are of the same write, whose other statements can no longer be answered.
-            self.drop_receipts(overlay);
-            self.head.receipts_expired = true;
+            self.expire_receipts(overlay);
         }
         self.change_block(store, overlay, number, |block| {
             if committed {
@@ -417,14 +416,32 @@ impl Session {
     }
 
     /// Lets the receipts go, and takes the session off the list of live ones. Every number keeps its fate.
-    pub(crate) fn retire(mut self, overlay: &mut Overlay) {
+    pub(crate) fn retire(mut self, overlay: &mut Overlay, publishes: bool) {
         self.head.receipts_expired |= !self.head.receipts.is_empty() || self.head.earlier_receipt_rows > 0;
         self.drop_receipts(overlay);
         if !self.head.receipts_expired {
             self.head.names = NameFilter::default();
+        } else if publishes {
+            overlay.put_record(keys::unpublished(self.id), &self.head);
         }
         overlay.put_record(keys::idle_session(self.id), &self.head);
         overlay.delete_record(keys::session(self.id));
+    }
+
+    /// For a write whose receipts have expired in another group. A session that is not live stays so.
+    pub(crate) fn bar(mut self, store: &dyn Store, overlay: &mut Overlay, number: u64) -> Result<(), StoreError> {
+        if !self.has_passed(number) {
+            let is_live = overlay.view(store).record::<Head>(&keys::session(self.id))?.is_some();
+            self.record(store, overlay, number, Receipts::new(), Timestamp::ZERO)?;
+            self.expire_receipts(overlay);
+            overlay.put_record(if is_live { keys::session(self.id) } else { keys::idle_session(self.id) }, &self.head);
+        }
+        Ok(())
+    }
+
+    fn expire_receipts(&mut self, overlay: &mut Overlay) {
+        self.drop_receipts(overlay);
+        self.head.receipts_expired = true;
     }
 
     /// The row that `retire` would leave.
@@ -565,12 +582,23 @@ pub(crate) fn committed_in_row(key: &[u8], row: &[u8]) -> Result<Outcomes, Store
 pub(crate) struct Usage {
     pub(crate) used_at: Timestamp,
     pub(crate) names: NameFilter,
-    pub(crate) receipts_expired: bool,
+    /// The number of its last write, if that one's receipts have expired.
+    pub(crate) expired: Option<u64>,
 }
 
 /// Of the session whose row this is.
 pub(crate) fn usage(row: &[u8]) -> Result<Usage, StoreError> {
-    decode_row(row).map(|Head { used_at, names, receipts_expired, .. }| Usage { used_at, names, receipts_expired })
+    decode_row(row).map(Head::usage)
+}
+
+pub(crate) fn stored_usage(view: View<'_>, key: &[u8]) -> Result<Option<Usage>, StoreError> {
+    Ok(view.record(key)?.map(Head::usage))
+}
+
+impl Head {
+    fn usage(self) -> Usage {
+        Usage { used_at: self.used_at, names: self.names, expired: self.receipts_expired.then_some(self.highest) }
+    }
 }
 
 fn any_applied(receipts: &Receipts) -> bool {

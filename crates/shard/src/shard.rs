@@ -550,6 +550,17 @@ impl Shard {
                 self.adopt_sessions(store, sessions)?;
                 (Reply::Done, self.gate_on_all())
             }
+            Request::ListExpired { from, only_unpublished } => {
+                (self.list_expired(store, *from, *only_unpublished)?, self.confirmed_if(true, self.gate_on_all()))
+            }
+            Request::BarExpired(ids) => {
+                self.bar_expired(store, ids)?;
+                (Reply::Done, self.gate_on_all())
+            }
+            Request::NotePublished(ids) => {
+                self.note_published(store, ids)?;
+                (Reply::Done, self.gate_on_all())
+            }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
             Request::Enrol(cluster) => {
                 self.enrolment.enrol(&mut self.overlay, *cluster)?;

@@ -3,6 +3,7 @@
 //! Invariant: a name's next entry starts above its last in revision, in the earliest time that can be read, and in the
 //! age of the retries that it accepts, whether or not the last is still there. `Forgotten` is raised before an entry is
 //! deleted; and it is read for a name only once a claim on that name is stored, which is after any such deletion.
+//! The entry also says which groups have the name's receipts, so those are first given to every group.
 //!
 //! Groups are then told which of the older ids are still in use, so that they too can let go. A collection is stored
 //! over an entry that was read before its id was drawn. Once every such entry has changed or gone, no old id can come back.
@@ -12,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Forgotten, Route, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, Instant, Request, Survivors, Timestamp};
+use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Timestamp};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -35,12 +36,18 @@ struct Steps {
 
 #[derive(Default)]
 struct Batch {
-    revisions: Vec<(String, u64)>,
+    entries: Vec<Dropped>,
     bound: Forgotten,
     /// The last id that had been drawn before the entries were listed.
     last_id: CollectionId,
     /// One that is still there two steps later is taken to have lost its router.
     tickets: Vec<i64>,
+}
+
+struct Dropped {
+    namespace: String,
+    revision: u64,
+    holders: Vec<GroupId>,
 }
 
 impl Worker {
@@ -95,7 +102,8 @@ impl Worker {
         let add = async |document: waybill_protocol::Document| {
             let entry = CollectionEntry::from_document(trusted(&document))?;
             batch.bound = batch.bound.and(&entry);
-            batch.revisions.push((entry.namespace, entry.revision));
+            let holders = entry.layout.receipt_holders();
+            batch.entries.push(Dropped { namespace: entry.namespace, revision: entry.revision, holders });
             Ok(())
         };
         let unused = rawdoc! { "stage": "dropped", "options.viewOn": { "$exists": false } };
@@ -108,12 +116,14 @@ impl Worker {
         for ticket in batch.tickets {
             self.remove_ticket(ticket).await?;
         }
-        if batch.revisions.is_empty() {
+        if batch.entries.is_empty() {
             return Ok(());
         }
+        let names: Vec<_> = batch.entries.iter().map(|it| (it.namespace.as_str(), &it.holders[..])).collect();
+        self.publish_receipts(&names).await?;
         let filter = rawdoc! { "_id": Forgotten::ID };
         self.upsert_in_catalog(SystemCollection::Counters, filter, batch.bound.raise()).await?;
-        for (namespace, revision) in batch.revisions {
+        for Dropped { namespace, revision, .. } in batch.entries {
             let filter = rawdoc! { "_id": namespace, "revision": revision as i64, "stage": "dropped" };
             self.delete_from_catalog(SystemCollection::Collections, filter).await?;
         }

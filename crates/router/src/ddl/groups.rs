@@ -107,10 +107,9 @@ impl Worker {
         self.write_off(id, true).await?;
         self.pass_on_fences(id).await?;
         self.seat_group(id).await?;
-        // Every group keeps the receipts of writes that found no collection, so any one can pass those on.
+        // Any group has what every group must: the receipts of writes that found no collection, and all that is published.
         if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
-            let nothing = self.process().routes.system(SystemCollection::Nothing);
-            self.pass_on_receipts(Some(&nothing.entry().namespace), &[elder.id], &[id]).await?;
+            self.pass_on_all_sessions(elder.id, id).await?;
         }
         let (filter, joined) = (rawdoc! { "_id": i64::from(id.0) }, rawdoc! { "$set": { "joining": false } });
         self.replace_in_catalog(groups, filter, joined).await.map(drop)

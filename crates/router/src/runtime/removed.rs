@@ -34,9 +34,12 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::Post(_)
         | Request::LookUp(_)
         | Request::Tally(_) => Err(Failure::StaleRouting),
-        Request::Decide { .. } | Request::Release { .. } | Request::AwaitIndex { .. } | Request::AdoptSessions(_) => {
-            Ok(Reply::Done)
-        }
+        Request::Decide { .. }
+        | Request::Release { .. }
+        | Request::AwaitIndex { .. }
+        | Request::AdoptSessions(_)
+        | Request::BarExpired(_)
+        | Request::NotePublished(_) => Ok(Reply::Done),
         Request::Install(install) => {
             let collection = install.collection.clone();
             Ok(Reply::Placement(Placement { collection, sessions_complete_from: Timestamp::ZERO }))

@@ -3,14 +3,21 @@
 //! Invariant: before a group serves keys that another served, it knows the other's live sessions that have
 //! written under that name. So it answers a repeat of their latest writes, and refuses late copies of earlier ones.
 //! It refuses an idle session's last write too, and copies of that session's others are stopped by their age.
+//!
+//! Those last writes only ever grow in number, so no move may have to carry them all. They are *published* in the
+//! background: a group passes one on until every group bars it, and a group that joins is given all of an elder's.
 
 use futures::future::try_join_all;
 use waybill_catalog::Route;
 use waybill_document::Code;
-use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, Timestamp};
+use waybill_protocol::{GroupId, NameHash, Reply, Request, SessionCursor, Timestamp, TransactionId};
 
 use crate::error::{Cause, unexpected_reply};
+use crate::runtime::lock;
+use crate::worker::Chore;
 use crate::{Operation, Worker};
+
+const PUBLICATIONS_PER_WINDOW: u32 = 8;
 
 impl Worker {
     /// Call it once `from` have stopped taking the writes in question, and before `to` start. It may be repeated. The
@@ -47,6 +54,82 @@ impl Worker {
             (next, retries_after) = (page.next, retries_after.max(page.complete_from));
         }
         Ok(retries_after)
+    }
+
+    /// For when nothing will say any longer which groups have served the name.
+    pub(crate) async fn publish_receipts(&self, names: &[(&str, &[GroupId])]) -> Result<(), Cause> {
+        self.tell_every_group(async |groups| {
+            for (namespace, holders) in names {
+                self.pass_on_receipts(Some(namespace), holders, groups).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(crate) fn publish_expired_if_due(&self) {
+        let (now, period) = (self.now().instant, self.process().config.retry_window / PUBLICATIONS_PER_WINDOW);
+        let mut due = lock(&self.process().publication_due);
+        if now >= *due.get_or_insert(now + period) {
+            *due = Some(now + period);
+            self.start_chore(Chore::PublishExpired, async |worker| worker.publish_expired().await);
+        }
+    }
+
+    async fn publish_expired(&self) -> Result<(), Cause> {
+        for donor in self.listed_groups().await? {
+            let publish = async |ids: Vec<TransactionId>| {
+                let bar =
+                    async |groups: &[GroupId]| self.call_each(groups, |_| Request::BarExpired(ids.clone())).all().await;
+                self.tell_every_group(bar).await?;
+                self.call(donor, Request::NotePublished(ids), None).await.reply().map(drop)
+            };
+            self.walk_expired(donor, true, publish).await?;
+        }
+        Ok(())
+    }
+
+    /// For a group that is listed, and takes no data yet. A session passes from live to idle, so the live go first.
+    pub(crate) async fn pass_on_all_sessions(&self, elder: GroupId, newcomer: GroupId) -> Result<(), Cause> {
+        self.pass_on_receipts(None, &[elder], &[newcomer]).await?;
+        let bar = async |ids| self.call(newcomer, Request::BarExpired(ids), None).await.reply().map(drop);
+        self.walk_expired(elder, false, bar).await
+    }
+
+    /// A group that is listed too late to be told will be given what its elder was told.
+    async fn tell_every_group(&self, tell: impl AsyncFn(&[GroupId]) -> Result<(), Cause>) -> Result<(), Cause> {
+        let mut told = Vec::new();
+        loop {
+            let mut groups = self.listed_groups().await?;
+            groups.retain(|group| !told.contains(group));
+            if groups.is_empty() {
+                return Ok(());
+            }
+            tell(&groups).await?;
+            told.extend(groups);
+        }
+    }
+
+    async fn listed_groups(&self) -> Result<Vec<GroupId>, Cause> {
+        Ok(self.load_groups().await?.iter().map(|group| group.id).collect())
+    }
+
+    async fn walk_expired(
+        &self,
+        group: GroupId,
+        only_unpublished: bool,
+        visit: impl AsyncFn(Vec<TransactionId>) -> Result<(), Cause>,
+    ) -> Result<(), Cause> {
+        let mut rest = Some(SessionCursor::FIRST.session);
+        while let Some(from) = rest {
+            let listing = self.call(group, Request::ListExpired { from, only_unpublished }, None).await.reply()?;
+            let Reply::Expired { ids, next } = listing else { return Err(unexpected_reply()) };
+            if !ids.is_empty() {
+                visit(ids).await?;
+            }
+            rest = next;
+        }
+        Ok(())
     }
 }
 

@@ -51,6 +51,19 @@ fn empty_and_move(cluster: &mut Cluster, site: i32, to: &'static str) {
     });
 }
 
+fn sessions_carried(cluster: &mut Cluster, site: i32, to: &'static str) -> usize {
+    cluster.requests.clear();
+    empty_and_move(cluster, site, to);
+    let sessions = |(_, request): &(_, Request)| match request {
+        Request::Transfer(transfer) => match &**transfer {
+            Transfer::Import { parcel, .. } => parcel.sessions.len(),
+            _ => 0,
+        },
+        _ => 0,
+    };
+    cluster.requests.iter().map(sessions).sum()
+}
+
 fn timeouts(cluster: &mut Cluster, count: u32) {
     cluster.pass((SESSION_TIMEOUT * count).as_millis() as u64);
 }
@@ -211,18 +224,6 @@ fn a_later_move_to_the_same_group_carries_only_the_sessions_that_are_news_there(
     let write = |cluster: &mut Cluster, session: u32, site: i32| {
         let sent = Sent::new(cluster, id(session), insert(rawdoc! { "site": site, "count": 1 }));
         sent.deliver(cluster).map(|_| sent).unwrap()
-    };
-    let sessions_carried = |cluster: &mut Cluster, site, to| {
-        cluster.requests.clear();
-        empty_and_move(cluster, site, to);
-        let sessions = |(_, request): &(_, Request)| match request {
-            Request::Transfer(transfer) => match &**transfer {
-                Transfer::Import { parcel, .. } => parcel.sessions.len(),
-                _ => 0,
-            },
-            _ => 0,
-        };
-        cluster.requests.iter().map(sessions).sum::<usize>()
     };
     for site in [3, 4] {
         let middle = bytes(rawdoc! { "site": site });
@@ -399,6 +400,63 @@ fn a_retry_with_a_fresh_time_is_refused_wherever_its_expired_write_would_now_run
         timeouts(&mut cluster, 4);
         change(&mut cluster);
         (1..500).for_each(|n| assert_eq!(send(&mut cluster, n).unwrap_err().cause.code, Code::TransactionTooOld));
+        assert!(cluster.counts().is_empty());
+    }
+}
+
+fn send_afresh(cluster: &mut Cluster, session: u32) -> Result<Applied> {
+    Sent::new(cluster, id(session), insert(rawdoc! { "site": 1, "count": 1 })).deliver(cluster)
+}
+
+#[test]
+fn a_move_carries_no_session_that_expired_long_ago_and_its_recipient_still_refuses_them() {
+    let mut cluster = Cluster::with_sites();
+    (1..500).for_each(|n| drop(send_afresh(&mut cluster, n).unwrap()));
+    timeouts(&mut cluster, 4);
+    cluster.add_group(3);
+    for to in ["g2", "g3"] {
+        assert!(sessions_carried(&mut cluster, 1, to) < 10);
+        (1..500)
+            .for_each(|n| assert_eq!(send_afresh(&mut cluster, n).unwrap_err().cause.code, Code::TransactionTooOld));
+    }
+    assert!(cluster.counts().is_empty());
+    assert_eq!(cluster.status(2, id(1)), Status::Committed);
+}
+
+#[test]
+fn a_move_carries_the_expired_sessions_that_some_group_has_not_been_told_of() {
+    let mut cluster = Cluster::with_sites();
+    (1..500).for_each(|n| drop(send_afresh(&mut cluster, n).unwrap()));
+    cluster.lose(
+        |to, request| if to == G2 && matches!(request, Request::BarExpired(_)) { Lose::Request } else { Lose::Nothing },
+    );
+    timeouts(&mut cluster, 4);
+    cluster.elect(G1);
+    empty_and_move(&mut cluster, 1, "g2");
+    (1..500).for_each(|n| assert_eq!(send_afresh(&mut cluster, n).unwrap_err().cause.code, Code::TransactionTooOld));
+}
+
+#[test]
+fn a_retry_with_a_fresh_time_does_not_run_again_once_its_name_is_forgotten() {
+    // Each election starts the wait afresh, so the sessions are then still live when the name goes.
+    for (has_elections, others) in [false, true].into_iter().flat_map(|it| (0..4).map(move |others| (it, others))) {
+        let mut cluster = Cluster::with_sites();
+        let send =
+            |cluster: &mut Cluster, site| Sent::new(cluster, id(site as u32 + 1), stock_site(site)).deliver(cluster);
+        (0..3).for_each(|site| drop(send(&mut cluster, site).unwrap()));
+        drop_stock(&mut cluster);
+        for _ in 0..4 {
+            [G0, G1, G2].into_iter().filter(|_| has_elections).for_each(|group| cluster.elect(group));
+            timeouts(&mut cluster, 1);
+        }
+        cluster.add_group(3);
+        // New collections are dealt to the groups in turn.
+        for name in (0..others).map(|n| format!("freight.other{n}")).chain([STOCK.to_owned()]) {
+            cluster.run(0, async move |client| client.begin().await?.create_collection(&name).await).unwrap();
+        }
+        for error in (0..3).filter_map(|site| send(&mut cluster, site).err()) {
+            assert_eq!(error.cause.code, Code::TransactionTooOld);
+        }
         assert!(cluster.counts().is_empty());
     }
 }
