@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from itertools import product
 
 import pytest
-from bson import Code, Int64, MinKey
+from bson import Code, Decimal128, Int64, MinKey
 from harness import Cluster, eventually, fails, locate, shard
 from pymongo import MongoClient, UpdateOne
 from pymongo.errors import BulkWriteError, WriteError
@@ -86,6 +86,20 @@ def test_upserted_ids_beyond_a_reply_are_refused_and_not_written(db):
     )
     assert reply["cursor"]["firstBatch"][0]["code"] == 10334
     assert reply["nUpserted"] == db.long.count_documents({}) == 280
+
+
+def test_no_command_makes_keys_without_a_budget(db):
+    tiny, things = [Decimal128("1.1E-300")] * 60_000, shard(db.things, {"key": 1})
+    things.insert_one({"_id": 1, "key": 1, "list": tiny})
+    for request in [
+        lambda: things.distinct("list"),
+        lambda: db.plain.insert_one({"_id": {"a": tiny}}),
+        lambda: things.insert_one({"key": {"a": tiny}}),
+        lambda: locate(things, [{"key": {"a": tiny}}]),
+        lambda: db.command("find", "things", hint={"_id": 1}, min={"_id": {"a": tiny}}),
+    ]:
+        with fails(146):
+            request()
 
 
 FAULT = {"$_testFault": "$fault"}

@@ -353,5 +353,5 @@ impl CollectionEntry {
 
 /// `{a: 1}` and `{a: 1.0}` are the same pattern.
 pub(crate) fn same_pattern(a: &KeyPattern, b: &KeyPattern) -> bool {
-    waybill_document::compare(a.as_document().into(), b.as_document().into()).is_eq()
+    waybill_document::compare(a.as_document().into(), b.as_document().into()).is_ok_and(|order| order.is_eq())
 }

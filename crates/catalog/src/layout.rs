@@ -54,7 +54,7 @@ impl Layout {
         let pattern = KeyPattern::parse(key)?;
         for element in key {
             let (path, kind) = element?;
-            if kind.as_str() != Some("hashed") && compare(kind, RawBsonRef::Int32(1)).is_ne() {
+            if kind.as_str() != Some("hashed") && compare(kind, RawBsonRef::Int32(1))?.is_ne() {
                 return Err(Error::new(Code::BadValue, format!("shard key field `{path}` must be 1 or \"hashed\"")));
             }
         }

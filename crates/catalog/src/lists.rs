@@ -12,11 +12,12 @@ type ByGroup<T> = BTreeMap<GroupId, T>;
 
 impl Route {
     /// If the filter lists values of the shard key: for each group that owns any, a filter that lists only those. It
-    /// matches the same documents there, at `time` or later.
+    /// matches the same documents there, at `time` or later. Nothing if that is too much work.
     pub fn split_list(&self, filter: &RawDocument, time: Timestamp) -> Option<ByGroup<RawDocumentBuf>> {
         let is_current = time >= self.entry().moved_at() || !Rule::SplitOnlyCurrentLists.holds();
         let key = self.shard_key().filter(|key| key.paths().count() == 1 && is_current)?;
-        self.split_filter(filter, key.paths().next().filter(|path| !path.contains('.'))?)
+        let path = key.paths().next().filter(|path| !path.contains('.'))?;
+        waybill_document::bounded(|| Ok(self.split_filter(filter, path))).ok()?
     }
 
     fn split_filter(&self, filter: &RawDocument, path: &str) -> Option<ByGroup<RawDocumentBuf>> {

@@ -1,7 +1,7 @@
 //! The fields by which one document can be looked up without its shard key, and which group keeps each sighting.
 
 use bson::{RawBsonRef, RawDocument};
-use waybill_document::{Filter, KeyPattern, field, key, trusted};
+use waybill_document::{Filter, KeyPattern, WorkMeter, field, key, trusted};
 use waybill_protocol::{GroupId, IndexId, SightingKey};
 
 use crate::CollectionEntry;
@@ -23,17 +23,19 @@ impl LookupFields {
             let mut paths = field(trusted(&index.spec), "key")?.as_document()?.iter().flatten().map(|(path, _)| path);
             paths.next().filter(|_| paths.next().is_none()).map(|path| (index.id, path.as_str()))
         });
-        let salt = |index: IndexId| key::hash(RawBsonRef::Int64((entry.id.0 as i64) << 16 ^ i64::from(index.0))) as u64;
+        let salt =
+            |index: IndexId| key::hash_scalar(RawBsonRef::Int64((entry.id.0 as i64) << 16 ^ i64::from(index.0))) as u64;
         let fields = indexed.filter(|&(_, path)| path != "_id" && !shard_key.paths().eq([path]));
         Self(fields.map(|(index, path)| LookupField { path: path.to_owned(), salt: salt(index) }).collect())
     }
 
     pub fn keys_of<'a>(&'a self, document: &'a RawDocument) -> impl Iterator<Item = SightingKey> + 'a {
-        self.0.iter().filter_map(move |lookup| {
+        let meter = WorkMeter::start();
+        self.0.iter().take_while(move |_| meter.check().is_ok()).filter_map(move |lookup| {
             let mut names = lookup.path.split('.');
             let value = names.try_fold(RawBsonRef::from(document), |value, name| field(value.as_document()?, name))?;
             // An array is found by its elements, and those are sighted when they are first looked up.
-            value.as_array().is_none().then(|| lookup.key(value))
+            value.as_array().is_none().then(|| lookup.key(value))?
         })
     }
 
@@ -42,13 +44,14 @@ impl LookupFields {
         if filter.equality("_id").is_some() {
             return None;
         }
-        self.0.iter().find_map(|lookup| Some(lookup.key(filter.equality(&lookup.path)?)))
+        let (lookup, value) = self.0.iter().find_map(|lookup| Some((lookup, filter.equality(&lookup.path)?)))?;
+        lookup.key(value)
     }
 }
 
 impl LookupField {
-    fn key(&self, value: RawBsonRef) -> SightingKey {
-        SightingKey(key::hash(value) as u64 ^ self.salt)
+    fn key(&self, value: RawBsonRef) -> Option<SightingKey> {
+        Some(SightingKey(key::hash(value).ok()? as u64 ^ self.salt))
     }
 }
 

@@ -24,7 +24,8 @@ impl CollectionEntry {
     /// Whether `create` with these options would have made this collection.
     pub fn has_options(&self, options: &RawDocument) -> bool {
         let effective = |options| overlaid(&defaults(), options);
-        compare((&effective(options)).into(), (&effective(trusted(&self.options))).into()).is_eq()
+        compare((&effective(options)).into(), (&effective(trusted(&self.options))).into())
+            .is_ok_and(|order| order.is_eq())
     }
 
     /// The next entry, and the specification that the chosen index had before.

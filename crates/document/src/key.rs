@@ -7,18 +7,27 @@
 use bson::RawBsonRef;
 
 use crate::{
+    Result,
     value::{Kind, Number, Scientific, Value, ValueBuf},
     work,
 };
 
 /// Appends the value's key to `out`.
-pub fn encode(value: RawBsonRef, out: &mut Vec<u8>) {
-    append(ValueBuf::from(value).view(), out);
+pub fn encode(value: RawBsonRef, out: &mut Vec<u8>) -> Result<()> {
+    work::bounded(|| {
+        append(ValueBuf::from(value).view(), out);
+        Ok(())
+    })
 }
 
 /// The hash that a hashed index or shard key uses. Equal values hash alike.
-pub fn hash(value: RawBsonRef) -> i64 {
-    hash_encoded(&of(ValueBuf::from(value).view()))
+pub fn hash(value: RawBsonRef) -> Result<i64> {
+    work::bounded(|| Ok(hash_encoded(&of(ValueBuf::from(value).view()))))
+}
+
+/// As `hash`, for a value that holds no others.
+pub fn hash_scalar(value: RawBsonRef) -> i64 {
+    hash(value).expect("one number or string is well within a budget")
 }
 
 pub(crate) fn hash_encoded(key: &[u8]) -> i64 {
@@ -33,6 +42,7 @@ pub(crate) fn of(value: Value) -> Vec<u8> {
 }
 
 pub(crate) fn append(value: Value, out: &mut Vec<u8>) {
+    work::insist_on_budget();
     work::charge(8 + if value.is_container() { 0 } else { value.bytes.len() / 2 });
     if let Some(number) = value.number() {
         return append_number(number, out);

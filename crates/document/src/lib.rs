@@ -48,4 +48,4 @@ pub use validate::{DOCUMENT_BYTES_MAX, fill_timestamps, is_deeper_than, is_well_
 pub use validator::Validator;
 pub use value::{compare, field, show};
 pub use variables::Variables;
-pub use work::{WORK_MAX, WorkMeter};
+pub use work::{WORK_MAX, WorkMeter, bounded};

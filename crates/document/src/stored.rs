@@ -32,7 +32,7 @@ pub fn check_stored(document: &RawDocument, shard_key: Option<&KeyPattern>) -> R
 /// The `_id` as a group's rows hold it. Equal values give equal bytes.
 pub fn encode_id(id: bson::RawBsonRef<'_>) -> Result<Vec<u8>> {
     let mut encoded = Vec::with_capacity(32);
-    crate::key::encode(id, &mut encoded);
+    crate::key::encode(id, &mut encoded)?;
     ensure!(encoded.len() <= ID_BYTES_MAX, InvalidIdField, "an _id may be at most 64 KiB long");
     Ok(encoded)
 }

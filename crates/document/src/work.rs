@@ -5,6 +5,10 @@
 //! (stepping to an element, comparing, copying, making a key) each `charge` for themselves, so a new operator is bounded
 //! without its author's care. Only a loop that touches no value must charge by hand.
 //!
+//! A charge stops nothing unless a budget is open. So the costliest primitives, making a key and finding a double's exact
+//! digits, `insist_on_budget`, and any test that reaches one without fails. A caller that loops over a client's values
+//! either makes the whole loop `bounded`, or gives way by a `WorkMeter`.
+//!
 //! A charge that overdraws the budget unwinds to the entry point that opened it, as cancellation does in Salsa. So
 //! iterators and sorts need no `Result`, and nothing on the way can mistake the failure for "no match". No panic hook
 //! runs. Whatever the abandoned work was changing must be thrown away.
@@ -75,6 +79,11 @@ pub(crate) fn charge(work: usize) {
     }
 }
 
+#[inline]
+pub(crate) fn insist_on_budget() {
+    debug_assert!(remaining() <= WORK_MAX, "no budget is open, so nothing would stop this work");
+}
+
 /// For copying into memory that may be fresh.
 #[inline]
 pub(crate) fn charge_copy(bytes: usize) {
@@ -104,9 +113,10 @@ fn stop() -> ! {
     panic::resume_unwind(Box::new(Overdrawn))
 }
 
-/// Runs `task` on the budget that is open, or else on a new one. Every entry point of the crate calls this.
+/// Runs `task` on the budget that is open, or else on a new one. Every entry point of the crate calls this, and
+/// so may a caller that makes many calls with no chance to pause. The task must change nothing that outlives its failure.
 #[inline]
-pub(crate) fn bounded<T>(task: impl FnOnce() -> Result<T>) -> Result<T> {
+pub fn bounded<T>(task: impl FnOnce() -> Result<T>) -> Result<T> {
     within(WORK_MAX, task)
 }
 

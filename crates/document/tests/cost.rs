@@ -272,3 +272,38 @@ fn a_repeated_partial_filter_is_compiled_once() {
     };
     assert!(work(20) < 2 * work(1));
 }
+
+fn tiny_decimals(count: usize) -> Vec<Decimal128> {
+    vec!["1.1E-300".parse().unwrap(); count]
+}
+
+#[test]
+fn no_way_to_make_a_key_escapes_the_budget() {
+    let document = raw(&doc! { "a": { "b": tiny_decimals(60_000) } });
+    let (value, pattern) = (field(&document, "a").unwrap(), KeyPattern::parse(&raw(&doc! { "a": 1 })).unwrap());
+    assert_eq!(measured(|| encode_id(value)).err(), Some(BUDGET));
+    assert_eq!(measured(|| pattern.shard_key(&document)).err(), Some(BUDGET));
+    assert_eq!(measured(|| pattern.bound_of(&document)).err(), Some(BUDGET));
+    assert_eq!(measured(|| Plan::of_id(Vec::new()).confine(&pattern, Some(&document), None)).err(), Some(BUDGET));
+
+    // The longest `_id` that may be stored is well within it.
+    let longest = raw(&doc! { "a": { "b": tiny_decimals(2400) } });
+    assert!(measured(|| encode_id(field(&longest, "a").unwrap())).is_ok());
+}
+
+#[test]
+fn joins_and_groups_make_their_keys_within_the_budget() {
+    let run = |stage: Document, input: &[RawDocumentBuf], stage_bytes_max| {
+        let stages = raw(&doc! { "stages": [stage] });
+        measured(|| memory_host::aggregate(stages.get_array("stages")?, input, stage_bytes_max)).err()
+    };
+    let input = [raw(&doc! { "_id": 1, "a": tiny_decimals(60_000), "b": 1 })];
+    for start in ["$a", "$b"] {
+        let walk = doc! { "from": "c", "startWith": start, "connectFromField": "a", "connectToField": "b", "as": "x" };
+        assert_eq!(run(doc! { "$graphLookup": walk }, &input, 1 << 30), Some(BUDGET));
+    }
+    let mut sums = fields(5000, doc! { "$sum": "$a" });
+    sums.insert("_id", Bson::Null);
+    let input = [raw(&doc! { "a": 1.1e-300 }), raw(&doc! { "a": tiny_decimals(1)[0] })];
+    assert_eq!(run(doc! { "$group": sums }, &input, 1 << 30), Some(BUDGET));
+}

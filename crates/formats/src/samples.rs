@@ -19,9 +19,9 @@ pub(crate) fn describe() -> Result<String> {
 
     for value in values()? {
         let (mut encoded, value) = (Vec::new(), value.as_raw_bson_ref());
-        key::encode(value, &mut encoded);
+        key::encode(value, &mut encoded)?;
         samples.push((format!("key of {:?}", value.element_type()), encoded));
-        samples.push((format!("hash of {:?}", value.element_type()), key::hash(value).to_be_bytes().into()));
+        samples.push((format!("hash of {:?}", value.element_type()), key::hash(value)?.to_be_bytes().into()));
     }
     let document = rawdoc! { "a": 1, "b": "oslo", "list": [2, { "c": 3 }], "empty": [] };
     for pattern in [rawdoc! { "a": 1, "b": -1 }, rawdoc! { "b": "hashed" }, rawdoc! { "missing": 1 }] {

@@ -35,7 +35,7 @@ pub struct NameFilter(u128);
 
 impl NameHash {
     pub fn of(namespace: &str) -> Self {
-        Self(waybill_document::key::hash(RawBsonRef::String(namespace)) as u64)
+        Self(waybill_document::key::hash_scalar(RawBsonRef::String(namespace)) as u64)
     }
 }
 

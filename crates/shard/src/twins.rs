@@ -58,7 +58,8 @@ impl TwinnedIds {
 }
 
 fn hash(bytes: &[u8]) -> u32 {
-    waybill_document::key::hash(RawBsonRef::Binary(RawBinaryRef { subtype: BinarySubtype::Generic, bytes })) as u32
+    waybill_document::key::hash_scalar(RawBsonRef::Binary(RawBinaryRef { subtype: BinarySubtype::Generic, bytes }))
+        as u32
 }
 
 /// The numbered places that hold this shard key, or held it at a time that can still be read.

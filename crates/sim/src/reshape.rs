@@ -174,7 +174,7 @@ fn find_second_copy(world: &World) -> Option<SecondCopy> {
     // Twins in different groups rightly have the same key, so they are counted instead.
     let mut twins = 0;
     let (mut keepers, mut twin_id, mut copies) = (BTreeMap::new(), Vec::new(), Vec::new());
-    waybill_document::key::encode(TWIN_ID.into(), &mut twin_id);
+    waybill_document::key::encode(TWIN_ID.into(), &mut twin_id).expect("a short key");
     for group in world.groups().filter(|group| group[0].group != GroupId::CATALOG) {
         let Some(host) = group.iter().find(|host| host.status().is_some_and(|it| it.shard.is_some())) else { continue };
         let Some(store) = host.store() else { continue };

@@ -1,6 +1,7 @@
 //! Key patterns, such as `{site: 1, due: -1}`, which both indexes and shard keys have.
 
 use bson::{RawDocument, RawDocumentBuf};
+use smallvec::SmallVec;
 
 use super::{KeyRange, bounds, for_each_tuple};
 use crate::{
@@ -78,13 +79,18 @@ impl KeyPattern {
 
     /// The document's one key. A missing field counts as null, and an array is an error.
     pub fn shard_key(&self, document: &RawDocument) -> Result<Vec<u8>> {
-        let mut key = Vec::with_capacity(32);
+        let mut values = SmallVec::<[Value; 4]>::new();
         for field in &self.fields {
             let (value, _) = path::descend(document.into(), &field.path);
             ensure!(!value.is_array(), ShardKeyNotFound, "Shard key cannot contain array values or array descendants.");
-            field.append(value, &mut key);
+            values.push(value);
         }
-        Ok(key)
+        // Finding the values is left out, so that no document's size can cost it its key.
+        work::bounded(|| {
+            let mut key = Vec::with_capacity(32);
+            self.fields.iter().zip(values).for_each(|(field, value)| field.append(value, &mut key));
+            Ok(key)
+        })
     }
 
     /// The bound of a range that would start at this document.
@@ -94,7 +100,10 @@ impl KeyPattern {
         for field in &self.fields {
             let value = path::descend(document.into(), &field.path).0.or_null();
             match field.order {
-                Order::Hashed => bound.field(&*field.path, ValueBuf::from(key::hash_encoded(&key::of(value))).view()),
+                Order::Hashed => {
+                    let hash = work::bounded(|| Ok(key::hash_encoded(&key::of(value))))?;
+                    bound.field(&*field.path, ValueBuf::from(hash).view());
+                }
                 Order::Ascending | Order::Descending => bound.field(&*field.path, value),
             }
         }
@@ -107,15 +116,17 @@ impl KeyPattern {
         let fits = bound.len() == self.fields.len()
             && self.paths().map(|path| bound.get(path)).all(|value| !value.is_missing() && !value.is_array());
         ensure!(fits, BadValue, "{bound} is not a value of the shard key {}", Value::from(&self.document));
-        let mut key = Vec::new();
-        for field in &self.fields {
-            let start = key.len();
-            key::append(bound.get(&*field.path), &mut key);
-            if field.order == Order::Descending {
-                key::invert(&mut key[start..]);
+        work::bounded(|| {
+            let mut key = Vec::new();
+            for field in &self.fields {
+                let start = key.len();
+                key::append(bound.get(&*field.path), &mut key);
+                if field.order == Order::Descending {
+                    key::invert(&mut key[start..]);
+                }
             }
-        }
-        Ok(key)
+            Ok(key)
+        })
     }
 
     /// Sorted, disjoint ranges that hold the shard key of every document that matches. That is all keys, if
@@ -141,10 +152,14 @@ impl KeyPattern {
     /// Every document that matches has one of these among its `leading_values_of`, even if it holds arrays. Absent
     /// unless the filter lists the first field's values, and null is not one of them.
     pub fn leading_values_in(&self, filter: &Filter) -> Option<Vec<Vec<u8>>> {
-        let scan = work::bounded(|| Ok(bounds::Scan::new(&self.fields[..1], &filter.root, true))).ok()?;
-        let values: Vec<_> = scan.ranges.into_iter().map(|range| range.start).collect();
-        let has_null = [Value::NULL, Value::UNDEFINED].iter().any(|&null| values.contains(&self.fields[0].part(null)));
-        (scan.listed == 1 && !has_null).then_some(values)
+        let list = || {
+            let scan = bounds::Scan::new(&self.fields[..1], &filter.root, true);
+            let values: Vec<_> = scan.ranges.into_iter().map(|range| range.start).collect();
+            let has_null =
+                [Value::NULL, Value::UNDEFINED].iter().any(|&null| values.contains(&self.fields[0].part(null)));
+            Ok((scan.listed == 1 && !has_null).then_some(values))
+        };
+        work::bounded(list).ok()?
     }
 }
 

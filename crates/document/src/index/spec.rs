@@ -214,12 +214,11 @@ impl IndexSpec {
 
     /// Whether the two have the same entries, and refuse the same documents.
     pub fn is_equivalent(&self, other: &Self) -> Result<bool> {
-        let same = |a: &RawDocument, b: &RawDocument| a == b || Value::from(a).compare(b.into()).is_eq();
         work::bounded(|| {
             Ok((self.unique, self.sparse) == (other.unique, other.sparse)
-                && same(self.pattern.as_document(), other.pattern.as_document())
+                && are_same(self.pattern.as_document(), other.pattern.as_document())
                 && match (self.partial_filter(), other.partial_filter()) {
-                    (Some(a), Some(b)) => same(a, b),
+                    (Some(a), Some(b)) => are_same(a, b),
                     (a, b) => a.is_none() && b.is_none(),
                 })
         })
@@ -336,9 +335,13 @@ impl IndexSpec {
 
 impl PartialEq for IndexSpec {
     fn eq(&self, other: &Self) -> bool {
-        let partial = |index: &Self| index.partial_filter().map(|document| key::of(document.into()));
-        (&self.name, &self.pattern, self.unique, self.sparse, partial(self))
-            == (&other.name, &other.pattern, other.unique, other.sparse, partial(other))
+        let have_one_filter = || match (self.partial_filter(), other.partial_filter()) {
+            (Some(a), Some(b)) => are_same(a, b),
+            (a, b) => a.is_none() && b.is_none(),
+        };
+        (&self.name, &self.pattern, self.unique, self.sparse)
+            == (&other.name, &other.pattern, other.unique, other.sparse)
+            && have_one_filter()
     }
 }
 
@@ -361,4 +364,9 @@ fn suits_partial_index(condition: &Condition) -> bool {
         Condition::Path(_, test) => matches!(test, Test::Compare(..) | Test::All(_) | Test::Exists | Test::Type(_)),
         _ => false,
     }
+}
+
+/// Filters that are too much work to compare count as different.
+fn are_same(a: &RawDocument, b: &RawDocument) -> bool {
+    a == b || crate::compare(a.into(), b.into()).is_ok_and(|order| order.is_eq())
 }

@@ -90,7 +90,10 @@ impl GraphLookup {
     async fn walk(&self, start: Value<'_>, host: &mut dyn Host) -> Result<ValueBuf> {
         let (mut walk, mut memory) = (Walk::default(), self.context.reserve());
         let (mut visited, mut results) = (BTreeSet::new(), ArrayWriter::new());
-        start.items_or_self().filter_map(Value::present).for_each(|value| walk.reach(value));
+        work::bounded(|| {
+            start.items_or_self().filter_map(Value::present).for_each(|value| walk.reach(value));
+            Ok(())
+        })?;
         for depth in 0..=self.depth_max {
             let level = std::mem::take(&mut walk.frontier);
             if level.is_empty() {
@@ -104,10 +107,13 @@ impl GraphLookup {
                 let mut search = self.context.find(&self.from, filter.view())?;
                 while let Some(found) = search.pull(host).await? {
                     let (found, depth) = (Value::from(&found), ValueBuf::from(depth));
-                    if !visited.insert(identity(found)) {
+                    if !visited.insert(work::bounded(|| Ok(identity(found)))?) {
                         continue;
                     }
-                    path::each_value(found, Some(&self.connect_from), &mut |value| walk.reach(value));
+                    work::bounded(|| {
+                        path::each_value(found, Some(&self.connect_from), &mut |value| walk.reach(value));
+                        Ok(())
+                    })?;
                     let marked = self.depth_field.as_ref().map(|field| path::with(found, field, depth.view()));
                     results.push(marked.as_ref().map_or(found, Value::from));
                     let size = results.size() + walk.bytes + visited.len() * ENTRY_BYTES;

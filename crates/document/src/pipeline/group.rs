@@ -19,6 +19,7 @@ use crate::{
     key,
     memory::RESULT_BYTES_MAX,
     value::{ArrayWriter, Value, ValueBuf, Writer},
+    work,
 };
 
 pub(super) struct Group {
@@ -141,9 +142,12 @@ impl Group {
         let Some((_, group)) = self.take_first()? else { return Ok(Step::End) };
         let mut document = Writer::new();
         document.field("_id", group.id.view());
-        for (output, state) in self.outputs.iter().zip(group.states) {
-            document.field(&output.name, state.finish().view().or_null());
-        }
+        work::bounded(|| {
+            for (output, state) in self.outputs.iter().zip(group.states) {
+                document.field(&output.name, state.finish().view().or_null());
+            }
+            Ok(())
+        })?;
         super::bounded(document.finish()).map(Step::Document)
     }
 }
@@ -227,7 +231,7 @@ impl Stage for Group {
             Phase::Gathering => self.phase = Phase::Merging,
             Phase::Merging if self.groups.len() > 1 => return self.finish_first(),
             Phase::Merging => match self.spilled.pop()? {
-                Some((_, partial)) => self.merge(RawDocumentBuf::from_bytes(partial)?)?,
+                Some((_, partial)) => work::bounded(|| self.merge(RawDocumentBuf::from_bytes(partial)?))?,
                 None => return self.finish_first(),
             },
         }

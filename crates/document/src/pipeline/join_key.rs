@@ -65,7 +65,7 @@ impl JoinKey {
         values.iter().all(is_plain).then_some(values)
     }
 
-    /// Nothing if there are too many to hold.
+    /// Nothing if there are too many to hold, or their keys are too much work.
     pub(super) async fn fetch(
         &self,
         values: &[ValueBuf],
@@ -75,13 +75,18 @@ impl JoinKey {
     ) -> Result<Option<Candidates>> {
         let filter = all_of([any_of(&self.foreign, values).view(), self.common.view()]);
         let is_null = Parser::path(&self.foreign, Value::NULL)?;
-        let mut places: BTreeMap<_, _> = values.iter().map(|value| (key::of(value.view()), Vec::new())).collect();
+        let Ok(keys) = keys_of(values) else { return Ok(None) };
+        let mut places: BTreeMap<_, _> = keys.into_iter().map(|key| (key, Vec::new())).collect();
         let (mut search, mut memory) = (context.find(namespace, filter.view())?, context.reserve());
         let mut documents = Vec::new();
         while let Some(document) = search.pull(host).await? {
-            let mut keys =
-                Vec::from_iter(work::bounded(|| is_null.matches((&document).into()))?.then(|| key::of(Value::NULL)));
-            path::each_value((&document).into(), Some(&self.foreign), &mut |value| keys.push(key::of(value)));
+            let is_null = work::bounded(|| is_null.matches((&document).into()))?;
+            let keys = work::bounded(|| {
+                let mut keys = Vec::from_iter(is_null.then(|| key::of(Value::NULL)));
+                path::each_value((&document).into(), Some(&self.foreign), &mut |value| keys.push(key::of(value)));
+                Ok(keys)
+            });
+            let Ok(keys) = keys else { return Ok(None) };
             let size = document.as_bytes().len() + ENTRY_BYTES + keys.len() * size_of::<usize>();
             if memory.bytes() > CANDIDATE_BYTES_MAX || memory.grow(size as isize).is_err() {
                 return Ok(None);
@@ -97,15 +102,19 @@ impl JoinKey {
 
 impl Candidates {
     /// The places of those that have any of these values, in order.
-    pub(super) fn having(&self, values: &[ValueBuf]) -> Vec<usize> {
-        let mut keys: Vec<_> = values.iter().map(|value| key::of(value.view())).collect();
+    pub(super) fn having(&self, values: &[ValueBuf]) -> Result<Vec<usize>> {
+        let mut keys = keys_of(values)?;
         keys.sort_unstable();
         keys.dedup();
         let mut places: Vec<_> = keys.iter().filter_map(|key| self.places.get(key)).flatten().copied().collect();
         places.sort_unstable();
         places.dedup();
-        places
+        Ok(places)
     }
+}
+
+fn keys_of(values: &[ValueBuf]) -> Result<Vec<Vec<u8>>> {
+    work::bounded(|| Ok(values.iter().map(|value| key::of(value.view())).collect()))
 }
 
 fn in_filter(filter: Value) -> Option<(String, Local)> {

@@ -126,7 +126,7 @@ impl Lookup {
         let mut specs = stages::split(bound.view())?;
         if let (Some(candidates), Some(values)) = (&self.candidates, &waiting.values) {
             let documents = candidates.documents.clone();
-            let pipeline = Pipeline::on_documents(candidates.having(values), documents, &specs, &self.context)?;
+            let pipeline = Pipeline::on_documents(candidates.having(values)?, documents, &specs, &self.context)?;
             return Ok(gather(pipeline, self.context.reserve(), host).await?.0);
         }
         let local =

@@ -56,7 +56,7 @@ impl Decimal {
         if double.fract() == 0.0 && double.abs() < 1e34 {
             return Self::finite(double.is_sign_negative(), double.abs() as u128, 0);
         }
-        work::charge(exact_work(double));
+        charge_exact(double);
         let exact = format!("{double:.1074}");
         Self::parse(if double.abs() < 1e34 { exact.trim_end_matches('0') } else { &exact }).unwrap_or(Self(NAN))
     }
@@ -195,8 +195,9 @@ impl Decimal {
 }
 
 /// Writing out every digit of a double, of which there are more the further it is from one.
-fn exact_work(double: f64) -> usize {
-    2_000 + 80 * (double.to_bits() >> 52 & 0x7FF).abs_diff(1023) as usize
+fn charge_exact(double: f64) {
+    work::insist_on_budget();
+    work::charge(2_000 + 80 * (double.to_bits() >> 52 & 0x7FF).abs_diff(1023) as usize);
 }
 
 fn context() -> Context<Unpacked> {
@@ -243,7 +244,7 @@ impl Scientific {
         if double == 0.0 {
             return Self::ZERO;
         }
-        work::charge(exact_work(double));
+        charge_exact(double);
         // No double has more than 767 significant digits, so this is exact.
         let text = format!("{:.766e}", double.abs());
         let Some((mantissa, exponent)) = text.split_once('e') else { return Self::INFINITY };

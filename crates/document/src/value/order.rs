@@ -5,10 +5,10 @@ use std::cmp::Ordering;
 use bson::RawBsonRef;
 
 use super::{Kind, Value, ValueBuf};
-use crate::work;
+use crate::{Result, work};
 
-pub fn compare(a: RawBsonRef, b: RawBsonRef) -> Ordering {
-    ValueBuf::from(a).view().compare(ValueBuf::from(b).view())
+pub fn compare(a: RawBsonRef, b: RawBsonRef) -> Result<Ordering> {
+    work::bounded(|| Ok(ValueBuf::from(a).view().compare(ValueBuf::from(b).view())))
 }
 
 impl Value<'_> {

@@ -22,8 +22,8 @@ fn use_in_every_way(spec: &RawDocument, document: &RawDocument) {
     let _ = (filter.matches(document), plan(&filter, None, None, &[]));
     let _ = Sort::parse(spec).map(|sort| sort.key(document));
     let _ = IndexSpec::parse(spec).map(|index| (index.keys(document), index.duplicate_key_error("n", document)));
-    key::encode(spec.into(), &mut Vec::new());
-    compare(spec.into(), document.into());
+    key::encode(spec.into(), &mut Vec::new()).unwrap();
+    compare(spec.into(), document.into()).unwrap();
     let update = Update::parse(spec);
     let produced = [
         storable(spec, || ObjectId::from_bytes([0; 12])).map(|stored| stored.into_owned()),

@@ -10,7 +10,7 @@ use crate::random;
 
 fn encode(value: &RawBson) -> Vec<u8> {
     let mut key = Vec::new();
-    key::encode(value.as_raw_bson_ref(), &mut key);
+    key::encode(value.as_raw_bson_ref(), &mut key).unwrap();
     key
 }
 
@@ -20,7 +20,7 @@ fn check_every_pair(values: Vec<Bson>) {
     for (a, a_key) in values.iter().zip(&keys) {
         assert!(!matches!(a_key[0], 0x00 | 0xFF), "{a:?}");
         for (b, b_key) in values.iter().zip(&keys) {
-            let order = compare(a.as_raw_bson_ref(), b.as_raw_bson_ref());
+            let order = compare(a.as_raw_bson_ref(), b.as_raw_bson_ref()).unwrap();
             assert_eq!(a_key.cmp(b_key), order, "{a:?} and {b:?}");
             assert_eq!(a_key.starts_with(b_key), order.is_eq(), "{a:?} and {b:?}");
         }
@@ -70,9 +70,12 @@ fn numbers_compare_exactly_across_types() {
     for (a_rank, a) in &ranked {
         for (b_rank, b) in &ranked {
             let expected: Ordering = a_rank.cmp(b_rank);
-            assert_eq!(compare(a.as_raw_bson_ref(), b.as_raw_bson_ref()), expected, "{a:?} and {b:?}");
+            assert_eq!(compare(a.as_raw_bson_ref(), b.as_raw_bson_ref()).unwrap(), expected, "{a:?} and {b:?}");
             assert_eq!(encode(a).cmp(&encode(b)), expected, "{a:?} and {b:?}");
-            assert_eq!(key::hash(a.as_raw_bson_ref()) == key::hash(b.as_raw_bson_ref()), expected.is_eq());
+            assert_eq!(
+                key::hash(a.as_raw_bson_ref()).unwrap() == key::hash(b.as_raw_bson_ref()).unwrap(),
+                expected.is_eq()
+            );
         }
     }
 }
@@ -87,5 +90,5 @@ fn the_encoding_is_fixed() {
     let expected = "503031022ffd3202583105800800000000000031017f733333333333337fff00314dc6448d9338c15b0a000000\
         0040626300186801485062005000007080000000000000016007070707070707070707070700";
     assert_eq!(hex, expected);
-    assert_eq!(key::hash(sample.as_raw_bson_ref()), -8257388510905707053);
+    assert_eq!(key::hash(sample.as_raw_bson_ref()).unwrap(), -8257388510905707053);
 }

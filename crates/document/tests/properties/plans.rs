@@ -10,7 +10,7 @@ use crate::random::{self, raw};
 
 fn id_key(document: &RawDocumentBuf) -> Vec<u8> {
     let mut key = Vec::new();
-    key::encode(document.get("_id").unwrap().unwrap(), &mut key);
+    key::encode(document.get("_id").unwrap().unwrap(), &mut key).unwrap();
     key
 }
 
@@ -175,7 +175,7 @@ fn plans_are_selective() {
 fn a_hashed_shard_key_routes_equalities_to_their_hash() {
     let pattern = KeyPattern::parse(&rawdoc! { "a.b": "hashed" }).unwrap();
     let key = pattern.shard_key(&rawdoc! { "a": { "b": 5 } }).unwrap();
-    assert_eq!(pattern.encode_bound(&rawdoc! { "a.b": key::hash(5.into()) }).unwrap(), key);
+    assert_eq!(pattern.encode_bound(&rawdoc! { "a.b": key::hash(5.into()).unwrap() }).unwrap(), key);
     let ranges = |filter: RawDocumentBuf| pattern.ranges(&Filter::parse(&filter).unwrap());
     assert_eq!(ranges(rawdoc! { "a.b": 5.0 }), [KeyRange::prefixed(key)]);
     assert_eq!(ranges(rawdoc! { "a.b": { "$gt": 5 } }), [KeyRange::full()]);

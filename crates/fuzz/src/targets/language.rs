@@ -27,12 +27,13 @@ pub(super) fn bytes(input: &[u8]) {
     let values: Vec<_> = documents.iter().flat_map(|document| document.iter().flatten()).take(24).collect();
     let encoded = |value| {
         let mut bytes = Vec::new();
-        key::encode(value, &mut bytes);
-        bytes
+        key::encode(value, &mut bytes).map(|()| bytes)
     };
     for pair in values.windows(2) {
         let (a, b) = (pair[0].1, pair[1].1);
-        assert_eq!(encoded(a).cmp(&encoded(b)), compare(a, b), "keys and values differ in order");
+        if let (Ok(a_key), Ok(b_key), Ok(order)) = (encoded(a), encoded(b), compare(a, b)) {
+            assert_eq!(a_key.cmp(&b_key), order, "keys and values differ in order");
+        }
     }
 }
 

@@ -60,7 +60,12 @@ impl Operation {
     pub async fn locate(&mut self, namespace: &str, keys: &[Document]) -> Result<Vec<String>> {
         perform!(self, async {
             let route = self.worker.load_existing(namespace).await?;
-            keys.iter().map(|key| route.owner(trusted(key)).map(GroupEntry::name_of)).collect()
+            let (mut owners, mut pacer) = (Vec::new(), self.worker.pacer());
+            for key in keys {
+                pacer.pause_if_due().await;
+                owners.push(GroupEntry::name_of(route.owner(trusted(key))?));
+            }
+            Ok(owners)
         })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bson::raw::CStr;
 use bson::{RawArrayBuf, RawBson, RawBsonRef, RawDocumentBuf, cstr};
 use waybill_document::{
-    Code, DOCUMENT_BYTES_MAX, Filter, PARSED_GROWTH, PatternMeter, Projection, Sort, field, key, trusted,
+    Code, DOCUMENT_BYTES_MAX, Filter, PARSED_GROWTH, PatternMeter, Projection, Sort, bounded, field, key, trusted,
 };
 use waybill_protocol::{Document, Query, Yield};
 
@@ -60,10 +60,12 @@ impl Operation {
             let path: Vec<_> = path.split('.').collect();
             let plan = ScanPlan::whole(Query { sort: None, ..query.clone() }, only_field(path[0])?);
             let mut values = Distinct::default();
-            let mut gather = |document: &Document| values.gather(trusted(document).into(), &path);
+            let mut gather = |document: &Document| bounded(|| values.gather(trusted(document).into(), &path));
             match self.scan(namespace, plan).await {
                 Ok(Some(mut scan)) => {
+                    let mut pacer = self.worker.pacer();
                     while let Some((_, document)) = scan.next(self).await? {
+                        pacer.pause_if_due().await;
                         gather(&document)?;
                     }
                 }
@@ -187,7 +189,7 @@ impl Distinct {
 
     fn add(&mut self, value: RawBsonRef) -> Result<(), Cause> {
         let mut encoded = Vec::new();
-        key::encode(value, &mut encoded);
+        key::encode(value, &mut encoded)?;
         if !self.by_key.contains_key(&encoded) {
             self.bytes += encoded.len() + 10;
             self.by_key.insert(encoded, value.into());

@@ -97,7 +97,7 @@ impl Operation {
             let owner =
                 |document: &Document| route.owner(trusted(document)).unwrap_or(route.entry().layout.ranges[0].group);
             let (mut gathered, mut bytes) = (SnapshotPage { documents: Vec::new(), resume }, 0);
-            let mut pages = 0;
+            let (mut pages, mut pacer) = (0, self.worker.pacer());
             while pages < REPLY_PAGES_MAX && bytes < REPLY_BYTES {
                 let (resume, yields) = (gathered.resume.clone(), Yield::Stored);
                 let read = Read { resume, yields, ..whole(route.reference(group), ReadTime::At(time)) };
@@ -116,7 +116,10 @@ impl Operation {
                     break;
                 }
                 (pages, bytes, gathered.resume) = (pages + 1, bytes + size, page.resume);
-                gathered.documents.extend(page.documents.into_iter().filter(|document| owner(document) == group));
+                for document in page.documents {
+                    pacer.pause_if_due().await;
+                    gathered.documents.extend(Some(document).filter(|document| owner(document) == group));
+                }
                 if gathered.resume.is_none() {
                     break;
                 }

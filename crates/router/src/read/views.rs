@@ -73,8 +73,16 @@ impl Operation {
     ) -> Result<(), Cause> {
         let stages = stages_of(query, 0, None);
         let mut batch = self.aggregate_view(namespace, &stages, query.hint.clone(), Batching::default()).await?;
+        let mut pacer = self.worker.pacer();
         loop {
-            let visited = batch.documents.iter().try_for_each(&mut visit);
+            let visit_all = async {
+                for document in &batch.documents {
+                    pacer.pause_if_due().await;
+                    visit(document)?;
+                }
+                Ok(())
+            };
+            let visited = visit_all.await;
             let Some(cursor) = batch.cursor else { return visited };
             visited.inspect_err(|_| _ = self.worker.kill_cursor(cursor))?;
             batch = self.next_batch(namespace, cursor, None).await?;

@@ -44,6 +44,12 @@ impl Pacer {
         self.meter.read() >= SLICE_WORK
     }
 
+    pub(crate) async fn pause_if_due(&mut self) {
+        if self.is_due() {
+            Box::pin(self.pause()).await;
+        }
+    }
+
     /// Any sleep lasts until the next `Worker::run`, and so lets the thread see to its sockets.
     pub(crate) async fn pause(&mut self) {
         let (pace, mut span) = (&self.worker.0.pace, Duration::ZERO);

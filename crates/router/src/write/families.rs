@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waybill_document::{Code, field, key, trusted};
+use waybill_document::{Code, WorkMeter, field, key, trusted};
 use waybill_protocol::Document;
 
 use super::op::id_of;
@@ -26,14 +26,21 @@ struct Family {
 }
 
 impl Families {
-    pub(super) fn new(missed: &[Document], scanned: Vec<Document>, found: Vec<Document>) -> Self {
-        let mut families = BTreeMap::<_, Family>::new();
-        for name in missed.iter().map(name_of) {
+    /// Fails if their names are too much work. The other methods make each at most twice more.
+    pub(super) fn new(missed: &[Document], scanned: Vec<Document>, found: Vec<Document>) -> Result<Self, Cause> {
+        let (mut families, meter) = (BTreeMap::<_, Family>::new(), WorkMeter::start());
+        let name_of = |id: &Document| meter.check().map(|()| name_of(id));
+        for id in missed {
+            let name = name_of(id)?;
             families.entry(name.0.clone()).or_default().missed.insert(name);
         }
-        scanned.into_iter().for_each(|id| families.entry(name_of(&id).0).or_default().scanned.push(id));
-        found.into_iter().for_each(|id| families.entry(name_of(&id).0).or_default().found.push(id));
-        Self(families)
+        for id in scanned {
+            families.entry(name_of(&id)?.0).or_default().scanned.push(id);
+        }
+        for id in found {
+            families.entry(name_of(&id)?.0).or_default().found.push(id);
+        }
+        Ok(Self(families))
     }
 
     pub(super) fn scanned_twins(&self) -> Vec<Document> {
@@ -76,6 +83,6 @@ impl Family {
 
 pub(super) fn name_of(id: &Document) -> Name {
     let mut encoded = Vec::new();
-    field(trusted(id), "_id").into_iter().for_each(|id| key::encode(id, &mut encoded));
+    field(trusted(id), "_id").into_iter().for_each(|id| key::encode(id, &mut encoded).expect("a stored _id has a key"));
     (encoded, trusted(id).get_binary("key").map(|key| key.bytes.to_vec()).unwrap_or_default())
 }

@@ -206,7 +206,7 @@ impl ManyWrite<'_> {
         // Deleting a document twice does no harm.
         if matches!(self.write, WriteOp::Update { .. }) && !found.is_empty() {
             let (scanned, _) = self.find_by_id(&filter, &found, Some(self.scanned_at), Yield::Ids).await?;
-            let families = Families::new(missed, scanned, found);
+            let families = Families::new(missed, scanned, found)?;
             let stayed = self.stayed(families.scanned_twins(), found_at).await?;
             found = families.unwritten(&stayed)?;
         }

@@ -63,8 +63,9 @@ impl Operation {
         route: &Arc<Route>,
         documents: &BTreeMap<u32, (Document, bool)>,
     ) -> Result<SmallVec<[RunResult; 1]>, Cause> {
-        let mut round = Round::default();
+        let (mut round, mut pacer) = (Round::default(), self.worker.pacer());
         for (&number, (document, is_new)) in documents {
+            pacer.pause_if_due().await;
             let insert = if *is_new { Change::Insert } else { Change::InsertTwin };
             let statement = Statement { number, change: insert(document.clone()) };
             round.push(route.owner(trusted(document))?, statement, document.len());
