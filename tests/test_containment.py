@@ -220,6 +220,22 @@ def test_a_new_primary_serves_once_it_has_read_every_definition(lone):
                 lone.db[f"c{number}"].insert_one({"kind": "b"})
 
 
+def test_large_definitions_are_listed_whole_and_expire_documents(db):
+    rule = {"a": {"$ne": "x" * 3_000_000}}
+    for number in range(4):
+        db.create_collection(f"c{number}", validator=rule)
+        db.create_collection(f"v{number}", viewOn=f"c{number}", pipeline=[{"$match": rule}])
+    listed = [(it["name"], it["options"].get("validator") or it["options"]["pipeline"][0]["$match"]) for it in db.list_collections()]
+    assert listed == [(f"{kind}{number}", rule) for kind in "cv" for number in range(4)]
+    assert len(db.list_collection_names()) == 8
+    db.create_collection("above", viewOn="v0", pipeline=[])
+    with fails(5):
+        db.command("collMod", "v0", viewOn="above", pipeline=[])
+    db.c3.insert_one({"at": datetime(2000, 1, 1, tzinfo=UTC)})
+    db.c3.create_index("at", expireAfterSeconds=1)
+    eventually(lambda: db.c3.count_documents({}) == 0, "it has expired")
+
+
 def test_a_list_of_indexes_is_bounded(db):
     db.command("createIndexes", "things", indexes=[{"key": {"a": 1}}] * 1000)
     with fails(67, mentioning="1000 indexes"):

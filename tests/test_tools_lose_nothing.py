@@ -338,6 +338,16 @@ def test_definitions_of_any_depth_are_backed_up(own, client, tmp_path):
         sys.setrecursionlimit(limit)
 
 
+def test_large_definitions_are_backed_up_whole(own, client, tmp_path):
+    rule = {"a": {"$eq": "x" * 1_900_000}}
+    for number in range(2):
+        client.shop.create_collection(f"checked{number}", validator=rule).create_index("b", partialFilterExpression=rule)
+        client.shop.create_collection(f"view{number}", viewOn="a", pipeline=[{"$match": rule}])
+    round_trip(own, client, tmp_path)
+    assert client.shop.checked1.options()["validator"] == client.shop.view1.options()["pipeline"][0]["$match"] == rule
+    assert client.shop.checked1.index_information()["b_1"]["partialFilterExpression"] == rule
+
+
 def test_a_users_collection_is_kept_though_it_is_named_like_one_of_outs(own, client, tmp_path):
     old_name = f"tmp.agg_out.{bson.ObjectId.from_datetime(datetime.datetime(2020, 1, 1))}"
     client.shop[old_name].insert_one({})

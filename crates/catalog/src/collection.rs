@@ -4,7 +4,7 @@
 //! a group ahead of the entry also finds the intent, and can finish the change for a router that died.
 
 use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
-use waybill_document::{Code, Error, KeyPattern, Result, field};
+use waybill_document::{Code, Error, KeyPattern, Result, field, trusted};
 use waybill_protocol::{
     Collection, CollectionId, CollectionRef, Document, GroupId, Index, IndexId, Install, Ownership, Timestamp,
 };
@@ -18,6 +18,10 @@ const OPTIONS_BYTES_MAX: usize = 4 << 20;
 const INDEXES_BYTES_MAX: usize = 2 << 20;
 const RANGES_BYTES_MAX: usize = 7 << 20;
 const RANGE_OVERHEAD_BYTES: usize = 32;
+/// Of options and indexes together. Few collections have more.
+const ORDINARY_BYTES_MAX: usize = 8 << 10;
+/// Of a field that is kept when an entry is abridged. It is enough for a view's source.
+const ABRIDGED_FIELD_BYTES_MAX: usize = 320;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionEntry {
@@ -49,6 +53,8 @@ pub struct CollectionEntry {
     pub is_untold: bool,
     /// `$out` is filling it, or has abandoned it. Its name cannot tell, since a user may choose any.
     pub is_temporary: bool,
+    /// It lacks the long fields of its options and indexes, so it must never be stored or installed.
+    pub is_abridged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,11 +109,33 @@ impl CollectionEntry {
             stage: Stage::Ready,
             is_untold: false,
             is_temporary: false,
+            is_abridged: false,
         }
+    }
+
+    /// The size of its options and indexes, if that is more than a router should hold for every collection at once.
+    pub fn large_bytes(&self) -> Option<usize> {
+        let bytes = self.options.len() + self.indexes.iter().map(|index| index.spec.len()).sum::<usize>();
+        (bytes > ORDINARY_BYTES_MAX).then_some(bytes)
+    }
+
+    /// For a list of collections. An ordinary entry stays whole.
+    pub fn abridged(mut self) -> Self {
+        if self.large_bytes().is_some() {
+            for document in self.indexes.iter_mut().map(|index| &mut index.spec).chain([&mut self.options]) {
+                let short =
+                    trusted(document).iter_elements().flatten().filter(|it| it.size() <= ABRIDGED_FIELD_BYTES_MAX);
+                *document =
+                    shared(&short.filter_map(|it| Some((it.key(), it.value().ok()?))).collect::<RawDocumentBuf>());
+            }
+            self.is_abridged = true;
+        }
+        self
     }
 
     /// What groups are told.
     pub fn definition(&self) -> Collection {
+        assert!(!self.is_abridged, "an abridged entry of {} would be installed", self.namespace);
         Collection {
             id: self.id,
             version: self.version,
@@ -265,6 +293,7 @@ impl CollectionEntry {
     }
 
     pub fn to_document(&self) -> RawDocumentBuf {
+        assert!(!self.is_abridged, "an abridged entry of {} would be stored", self.namespace);
         let stage = match self.stage {
             Stage::Ready => "ready",
             Stage::Relocating(_) => "relocating",
@@ -347,6 +376,7 @@ impl CollectionEntry {
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,
+            is_abridged: false,
         })
     }
 }

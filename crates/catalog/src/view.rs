@@ -86,8 +86,14 @@ impl View {
 }
 
 impl CollectionEntry {
+    /// Absent if the entry is abridged, too.
     pub fn view(&self) -> Option<View> {
-        (self.stage == Stage::Dropped).then(|| View::from_options(trusted(&self.options)).ok())?
+        (self.stage == Stage::Dropped && !self.is_abridged).then(|| View::from_options(trusted(&self.options)).ok())?
+    }
+
+    /// What its view is on. Even an abridged entry has this.
+    pub fn view_source(&self) -> Option<&str> {
+        trusted(&self.options).get_str("viewOn").ok().filter(|_| self.stage == Stage::Dropped)
     }
 
     /// Defines or changes the view of an entry that is `Dropped`. Each new view has a new version.

@@ -7,6 +7,7 @@
 //! whichever is ahead of it.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,8 +15,9 @@ use std::time::Duration;
 use bson::raw::CStr;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::future::join_all;
-use waybill_catalog::{CollectionEntry, Route, SystemCollection};
-use waybill_document::{Code, IndexSpec, trusted};
+use rustc_hash::FxBuildHasher;
+use waybill_catalog::{CollectionEntry, Route, database_of};
+use waybill_document::{Code, IndexSpec};
 use waybill_protocol::{
     Change, CollectionId, Document, GroupId, Instant, Query, Reply, Request, Rule, Statement, StatementResult, Target,
     Timestamp, Yield,
@@ -43,6 +45,9 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 /// A pass reads one snapshot, which keeps old versions.
 const PASS_MAX: Duration = Duration::from_secs(30);
+
+/// How many times as long as a pass over a costly collection took, its database then rests.
+const COSTLY_REST_RATIO: u32 = 4;
 
 /// After a pass that failed on some document, which the next would meet again.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(60);
@@ -74,28 +79,44 @@ impl StoppedExpiry {
 }
 
 impl Worker {
-    /// Starts a pass over each collection that has a TTL index.
+    /// Starts a pass over each collection that has a TTL index. Those whose definitions are large or costly take turns
+    /// within their database, since each pass holds the definition, and has its groups parse the indexes' filters.
     pub(crate) async fn start_expiry(&self) -> Result<(), Cause> {
         let with_lifetime = rawdoc! { "indexes.spec.expireAfterSeconds": { "$exists": true } };
-        let entries = self.read_catalog(SystemCollection::Collections, with_lifetime).await?;
+        let entries = self.read_entries(None, with_lifetime).await?;
         if entries.is_empty() {
             return Ok(());
         }
-        let now = self.agreed_time().await?;
+        let (now, mut pacer, mut costly) = (self.agreed_time().await?, self.pacer(), BTreeMap::<_, Vec<_>>::new());
         for entry in entries {
-            let entry = CollectionEntry::from_document(trusted(&entry))?;
+            if pacer.is_due() {
+                pacer.pause().await;
+            }
             if self.process().stopped_expiry.includes(&entry, self.now().instant) {
                 continue;
+            } else if entry.is_abridged || !entry.has_cheap_indexes() {
+                costly.entry(FxBuildHasher.hash_one(database_of(&entry.namespace))).or_default().push(entry);
+            } else {
+                self.start_chore(Chore::Expire(entry.id), async move |worker| worker.make_pass(&entry, now).await);
             }
-            self.start_chore(Chore::Expire(entry.id), async move |worker| {
-                let stopped = &worker.process().stopped_expiry;
-                worker
-                    .expire(&entry, now)
-                    .await
-                    .inspect_err(|it| stopped.note_failure(&entry, it, worker.now().instant))
+        }
+        for (database, entries) in costly {
+            self.start_chore(Chore::ExpireCostly(database), async move |worker| {
+                for entry in entries {
+                    let began = worker.now().instant;
+                    // A failure has been noted, and must not hold up the others.
+                    worker.make_pass(&entry, worker.agreed_time().await?).await.ok();
+                    worker.sleep((COSTLY_REST_RATIO * (worker.now().instant - began)).min(EXPIRY_INTERVAL)).await;
+                }
+                Ok(())
             });
         }
         Ok(())
+    }
+
+    async fn make_pass(&self, entry: &CollectionEntry, now: Timestamp) -> Result<(), Cause> {
+        let stopped = &self.process().stopped_expiry;
+        self.expire(entry, now).await.inspect_err(|cause| stopped.note_failure(entry, cause, self.now().instant))
     }
 
     /// A time that this router's wall clock has passed, and those of two of the catalog's members. Those are on

@@ -34,7 +34,7 @@ pub use inspect::{GroupPlan, GroupSize, Validation};
 pub use memory::{ReplyMemory, Tenant};
 pub use operation::{Context, Mode, Operation};
 pub use outcomes::Inquiry;
-pub use read::{Batch, Batching, CursorId, Find, NO_COLLECTION, SnapshotListing, SnapshotPage};
+pub use read::{Batch, Batching, CursorId, Find, Listing, NO_COLLECTION, SnapshotListing, SnapshotPage};
 pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share, Sparing};
 pub use router::{Config, Router, Stats};
 pub use routing::Permit;

@@ -74,6 +74,9 @@ pub(crate) enum Chore {
     FillGlobalIndex(CollectionId, IndexId),
     StartExpiry,
     Expire(CollectionId),
+    /// For the databases whose names have this hash.
+    ExpireCostly(u64),
+    TellLaggard(GroupId),
 }
 
 impl Worker {

@@ -194,8 +194,10 @@ impl Worker {
 
     /// Comes before a client is shown the entry's options or indexes, or is told anything that rests on them.
     pub(crate) async fn tell_rules(&self, entry: &CollectionEntry) -> Result<(), Cause> {
-        if entry.is_untold {
-            self.install_everywhere(entry).await?;
+        if entry.is_untold
+            && let Some(entry) = self.whole_or_later(entry).await?
+        {
+            self.install_everywhere(&entry).await?;
             if entry.stage == Stage::Ready {
                 // If this is not stored, the groups are merely told again.
                 self.store_entry(&entry.told()).await.ok();

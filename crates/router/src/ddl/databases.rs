@@ -72,7 +72,8 @@ impl Worker {
             left.sort_by_key(|entry| {
                 !matches!(entry.stage, Stage::Ready | Stage::Dropped) || !entry.moves.running.is_empty()
             });
-            for entry in left {
+            for listed in left {
+                let Some(entry) = self.whole(&listed).await? else { continue };
                 match entry.stage {
                     Stage::Ready => drop(self.store_entry(&entry.begin_drop()).await?),
                     Stage::Dropped => drop(self.store_entry(&entry.without_view(self.tick())).await?),

@@ -9,7 +9,7 @@ use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, IndexId, Timestamp};
 
 use crate::error::Cause;
-use crate::operation::perform;
+use crate::operation::{Scope, perform};
 use crate::{Operation, Result, Worker};
 
 /// How many drops and renames a listing helps along at once.
@@ -32,6 +32,8 @@ pub struct CollectionInfo {
     pub ranges: Vec<RangeInfo>,
     /// When each of its recent moves ended, and the donor's name.
     pub moves: Vec<(Timestamp, String)>,
+    /// In a list, large options and indexes lack their long fields.
+    pub is_abridged: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +59,7 @@ impl CollectionInfo {
             indexes: index_ids.iter().filter_map(|&id| entry.spec_of(id)).collect(),
             global_states: index_ids.iter().map(|&id| entry.global_state(id)).collect(),
             index_ids,
+            is_abridged: entry.is_abridged,
             groups: entry.layout.groups(),
             moves: entry.moves.past.iter().map(|moved| (moved.time, GroupEntry::name_of(moved.from))).collect(),
             ranges: ranges.collect::<Result<_, Cause>>()?,
@@ -94,7 +97,7 @@ impl Operation {
         perform!(self, async {
             let entries = self.worker.list_entries(None).await?;
             let views = self.worker.list_views(None).await?;
-            let namespaces = entries.iter().map(|entry| &entry.namespace).chain(views.keys());
+            let namespaces = entries.iter().chain(&views).map(|entry| &entry.namespace);
             let names = namespaces.filter_map(|namespace| namespace.split('.').next());
             let mut names: Vec<_> = names.map(str::to_owned).collect();
             names.sort();
@@ -106,7 +109,7 @@ impl Operation {
 
 impl Worker {
     /// The collections of one moment, each once, however many are being renamed. One whose rename was under way at that
-    /// moment is not `Ready`, and has its old name unless the rename had been decided.
+    /// moment is not `Ready`, and has its old name unless the rename had been decided. Large ones are abridged.
     pub(crate) async fn list_entries(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
         let mut entries = self.read_and_continue(database).await?;
         if entries.iter().any(is_changing_name) {
@@ -127,15 +130,16 @@ impl Worker {
     async fn read_and_continue(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
         let entries = self.read_entries(database, rawdoc! { "stage": { "$ne": "dropped" } }).await?;
         let continue_change = async |entry: &CollectionEntry| {
+            let Some(entry) = self.whole_or_later(entry).await? else { return Ok(()) };
             self.find_groups(&entry.holders()).await?;
-            self.continue_change(entry).await
+            self.continue_change(&entry).await
         };
         let changing = entries.iter().filter(|entry| is_changing_name(entry));
         stream::iter(changing).map(Ok).try_for_each_concurrent(CHANGES_AT_ONCE, &continue_change).await?;
         Ok(entries)
     }
 
-    /// Those of one database, or of all, that match.
+    /// Those of one database, or of all, that match. Large ones are abridged, since nothing limits their number.
     pub(crate) async fn read_entries(
         &self,
         database: Option<&str>,
@@ -145,8 +149,22 @@ impl Worker {
             // A slash is the character after a dot.
             filter.append(bson::cstr!("_id"), rawdoc! { "$gt": format!("{name}."), "$lt": format!("{name}/") });
         }
-        let documents = self.read_catalog(SystemCollection::Collections, filter).await?;
-        documents.iter().map(|document| CollectionEntry::from_document(trusted(document))).collect()
+        self.read_entries_in(Scope::Plain, filter).await
+    }
+
+    /// The entry with nothing left out, unless it was abridged and has changed since.
+    pub(crate) async fn whole(&self, listed: &CollectionEntry) -> Result<Option<CollectionEntry>, Cause> {
+        Ok(self.whole_or_later(listed).await?.filter(|entry| entry.revision == listed.revision))
+    }
+
+    /// As `whole`, but a later entry of the same collection under that name will do.
+    pub(crate) async fn whole_or_later(&self, listed: &CollectionEntry) -> Result<Option<CollectionEntry>, Cause> {
+        if !listed.is_abridged {
+            return Ok(Some(listed.clone()));
+        }
+        let filter = rawdoc! { "_id": listed.namespace.as_str(), "id": i64::from(listed.id.0) };
+        let found = self.read_catalog(SystemCollection::Collections, filter).await?;
+        found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()
     }
 }
 

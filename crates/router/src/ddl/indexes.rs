@@ -62,6 +62,7 @@ impl Worker {
         if !builds.is_empty() {
             let entry = entry.clone();
             self.start_chore(Chore::BuildIndexes(entry.id), async move |worker| {
+                let Some(entry) = worker.whole(&entry).await? else { return Ok(()) };
                 for build in builds {
                     worker.finish_build(&entry, &build).await?.ok();
                 }

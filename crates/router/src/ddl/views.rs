@@ -56,8 +56,16 @@ impl Operation {
     }
 
     /// Of one database, or of all, by namespace.
-    pub async fn list_views(&mut self, database: Option<&str>) -> Result<BTreeMap<String, View>> {
-        perform!(self, self.worker.list_views(database))
+    pub async fn list_views(&mut self, database: Option<&str>) -> Result<BTreeMap<String, Option<View>>> {
+        perform!(self, async {
+            let entries = self.worker.list_views(database).await?;
+            Ok(entries.into_iter().map(|entry| (entry.namespace.clone(), entry.view())).collect())
+        })
+    }
+
+    /// For one that is too large to have its definition in a list.
+    pub async fn describe_view(&mut self, namespace: &str) -> Result<Option<View>> {
+        perform!(self, async { Ok(self.worker.load_view(namespace).await?.and_then(|entry| entry.view())) })
     }
 }
 
@@ -67,7 +75,7 @@ impl Worker {
         let database = database_of(namespace);
         let views = self.list_views(Some(database)).await?;
         let mut sources: BTreeMap<&str, &str> =
-            views.iter().map(|(name, view)| (&name[database.len() + 1..], view.source.as_str())).collect();
+            views.iter().filter_map(|it| Some((&it.namespace[database.len() + 1..], it.view_source()?))).collect();
         let name = &namespace[database.len() + 1..];
         sources.insert(name, &view.source);
         let chain = |top| std::iter::successors(Some(top), |view| sources.get(view).copied()).take(DEPTH_MAX + 2);
@@ -110,9 +118,8 @@ impl Worker {
         Ok(())
     }
 
-    pub(super) async fn list_views(&self, database: Option<&str>) -> Result<BTreeMap<String, View>, Cause> {
-        let entries = self.read_entries(database, rawdoc! { "options.viewOn": { "$exists": true } }).await?;
-        Ok(entries.into_iter().filter_map(|entry| Some((entry.namespace.clone(), entry.view()?))).collect())
+    pub(super) async fn list_views(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        self.read_entries(database, rawdoc! { "stage": "dropped", "options.viewOn": { "$exists": true } }).await
     }
 
     async fn load_view(&self, namespace: &str) -> Result<Option<CollectionEntry>, Cause> {

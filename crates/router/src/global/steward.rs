@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_catalog::{Circumstances, CollectionEntry, Phase, SystemCollection, Withdrawal};
+use waybill_catalog::{Circumstances, CollectionEntry, Phase, Withdrawal};
 use waybill_document::trusted;
 use waybill_protocol::{CollectionId, GroupId, IndexId, IndexTraffic, Reply, Request};
 
@@ -54,11 +54,11 @@ impl Steward {
         } else {
             rawdoc! { "stage": "ready", "$or": [{ "indexes.spec.global": true }, { "generations.0": { "$exists": true } }] }
         };
-        let documents = worker.read_catalog(SystemCollection::Collections, filter).await?;
-        let mut traffic = if documents.is_empty() { BTreeMap::new() } else { self.take_traffic(&staying).await };
+        let entries = worker.read_entries(None, filter).await?;
+        let mut traffic = if entries.is_empty() { BTreeMap::new() } else { self.take_traffic(&staying).await };
         let mut accounts = std::mem::take(&mut self.accounts);
-        for document in documents {
-            let entry = CollectionEntry::from_document(trusted(&document))?;
+        for listed in entries {
+            let Some(entry) = worker.whole_or_later(&listed).await? else { continue };
             let mut verdict = None;
             for index in &entry.indexes {
                 let (key, now) = ((entry.id, index.id), worker.now().instant);

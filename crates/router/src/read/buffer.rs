@@ -60,6 +60,23 @@ impl Buffer {
         self.documents.push_front(document);
     }
 
+    /// Only before any has been popped.
+    pub(super) fn push(&mut self, document: Document) -> Result<(), Cause> {
+        match &mut self.spilled {
+            None => self.documents.push_back(document),
+            Some(spilled) => {
+                let failed = |error| Cause::new(Code::OutOfDiskSpace, format!("cannot write a cursor's file: {error}"));
+                spilled.file.append(&document).map_err(failed)?;
+                spilled.end += document.len();
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_spilled(&self) -> bool {
+        self.spilled.is_some()
+    }
+
     pub(super) fn memory_bytes(&self) -> usize {
         let documents: usize = self.documents.iter().map(|document| document.len() + size_of::<Document>()).sum();
         documents + self.spilled.as_ref().map_or(0, |_| FILE_BYTES)

@@ -130,7 +130,15 @@ impl Operation {
         if self.check_open().is_err() {
             return Ok(Batch { documents, cursor: None });
         }
-        let results = Results::of_list(documents);
+        self.cursor_over_results(namespace, Results::of_list(documents), batching).await
+    }
+
+    pub(super) async fn cursor_over_results(
+        &mut self,
+        namespace: &str,
+        results: Results,
+        batching: Batching,
+    ) -> Result<Batch> {
         if !self.is_noted {
             self.fix_snapshot();
         }

@@ -40,7 +40,7 @@ pub(super) struct Found {
 }
 
 impl Results {
-    pub(super) fn of_list(documents: Vec<Document>) -> Self {
+    pub(super) fn of_list(documents: impl Into<Buffer>) -> Self {
         Self { ready: documents.into(), ..Self::default() }
     }
 

@@ -31,7 +31,8 @@ const REPLY_PAGES_MAX: usize = 64;
 #[derive(Debug, Default)]
 pub struct SnapshotListing {
     pub collections: Vec<CollectionInfo>,
-    pub views: Vec<(String, View)>,
+    /// Those that are large have no definition here.
+    pub views: Vec<(String, Option<View>)>,
     pub users: Vec<User>,
 }
 
@@ -70,7 +71,7 @@ impl Operation {
                 match entry.stage {
                     Stage::Leaving(_) if renamed.contains(&entry.id) => {}
                     Stage::Dropping | Stage::Dropped => {
-                        listing.views.extend(entry.view().map(|view| (entry.namespace.clone(), view)));
+                        listing.views.extend(entry.view_source().map(|_| (entry.namespace.clone(), entry.view())));
                     }
                     _ => listing.collections.push(CollectionInfo::of(entry)?),
                 }
@@ -83,6 +84,17 @@ impl Operation {
         })
     }
 
+    /// All of a collection that the listing has abridged.
+    pub async fn describe_in_snapshot(&mut self, namespace: &str) -> Result<CollectionInfo> {
+        perform!(self, async { CollectionInfo::of(&self.entry_at(self.snapshot_time()?, namespace).await?) })
+    }
+
+    pub async fn view_in_snapshot(&mut self, namespace: &str) -> Result<View> {
+        perform!(self, async {
+            self.entry_at(self.snapshot_time()?, namespace).await?.view().ok_or_else(|| missing(namespace))
+        })
+    }
+
     /// The documents that the group then owned, of the collection that then had this name.
     pub async fn read_snapshot(&mut self, namespace: &str, group: &str, resume: Option<Bytes>) -> Result<SnapshotPage> {
         perform!(self, async {
@@ -90,8 +102,10 @@ impl Operation {
             if !self.worker.find_groups(&[group]).await? {
                 return Err(Cause::new(Code::ShardNotFound, "the cluster has no such group"));
             }
-            let entry = self.entries_at(time, rawdoc! { "_id": namespace }).await?.pop();
-            let entry = entry.filter(|entry| entry.stage != Stage::Dropped).ok_or_else(|| missing(namespace))?;
+            let entry = self.entry_at(time, namespace).await?;
+            if entry.stage == Stage::Dropped {
+                return Err(missing(namespace));
+            }
             let route = Route::new(entry)?;
             // A document with no valid key, which only an earlier release can have stored, counts as having the least.
             let owner =
@@ -139,6 +153,7 @@ impl Operation {
                     (_, Some(current)) => current.donor,
                     _ => continue,
                 };
+                let entry = if entry.is_abridged { self.entry_at(time, &entry.namespace).await? } else { entry };
                 // After this read, the donor can choose only a later time.
                 self.read_nothing(donor, ReadTime::At(time)).await?;
                 let held = self.worker.holding(donor, entry.id).await?;
@@ -158,8 +173,14 @@ impl Operation {
     }
 
     async fn entries_at(&self, time: Timestamp, filter: RawDocumentBuf) -> Result<Vec<CollectionEntry>, Cause> {
-        let documents = self.worker.read_catalog_at(SystemCollection::Collections, filter, time).await?;
-        documents.iter().map(|document| CollectionEntry::from_document(trusted(document))).collect()
+        self.worker.read_entries_in(Scope::Snapshot(Some(time)), filter).await
+    }
+
+    /// It is never abridged.
+    async fn entry_at(&self, time: Timestamp, namespace: &str) -> Result<CollectionEntry, Cause> {
+        let found =
+            self.worker.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
+        CollectionEntry::from_document(trusted(found.first().ok_or_else(|| missing(namespace))?))
     }
 
     pub(crate) async fn read_nothing(&self, group: GroupId, time: ReadTime) -> Result<(), Cause> {

@@ -22,6 +22,7 @@ use super::plan::Outlook;
 use super::survey::Survey;
 use crate::Worker;
 use crate::error::{Cause, is_outage};
+use crate::worker::Chore;
 
 /// How long a range that an operator has placed is left there, at least.
 const BY_HAND_SECONDS: u32 = 30;
@@ -124,8 +125,7 @@ impl Balancer {
                 let entry = entry.clone();
                 self.start(subject, async move |this| this.worker.tell_rules(&entry).await);
             } else if let Some(coming) = self.overdue_key(entry) {
-                let entry = entry.clone();
-                self.start(subject, async move |this| this.worker.resume_sharding(&entry, &coming).await);
+                self.start_on(entry, async move |this, entry| this.worker.resume_sharding(&entry, &coming).await);
             } else if !settings.stopped && census.is_current(entry) && !self.consider_moves(&census, entry)? {
                 self.consider_split(&census, entry, u64::from(settings.range_mib) << 20);
             }
@@ -162,7 +162,15 @@ impl Balancer {
         let entries: BTreeMap<_, _> = census.entries.iter().map(|entry| (entry.id, entry)).collect();
         for (group, held) in census.holdings.all() {
             let install = match entries.get(&held.collection.id) {
-                Some(entry) if lags(held, entry, entry.layout.ranges.iter().any(|it| it.group == group)) => {
+                Some(&entry) if lags(held, entry, entry.layout.ranges.iter().any(|it| it.group == group)) => {
+                    if entry.is_abridged {
+                        let listed = entry.clone();
+                        self.worker.start_chore(Chore::TellLaggard(group), async move |worker| {
+                            let Some(entry) = worker.whole_or_later(&listed).await? else { return Ok(()) };
+                            worker.call(group, Request::Install(entry.install()), None).await.reply().map(drop)
+                        });
+                        continue;
+                    }
                     entry.install()
                 }
                 None if held.moves().next().is_some() => CollectionEntry::gone(held.collection),
@@ -193,8 +201,7 @@ impl Balancer {
         let (subject, now, staying) = (Subject::Collection(entry.id), self.worker.now(), census.staying());
         let spared = self.memory.borrow().loads.to_spare(entry);
         if spared != entry.moves.spared {
-            let next = entry.sparing(spared);
-            self.start(subject, async move |this| this.change_spared(&next).await);
+            self.start_on(entry, async move |this, entry| this.change_spared(&entry.sparing(spared)).await);
             return Ok(true);
         }
         let outlook = census
@@ -204,8 +211,9 @@ impl Balancer {
             let is_moving = !entry.moves.running.is_empty();
             let is_newly_even = !is_moving && entry.layout.shard_key.is_some() && !entry.was_evened_over(&staying);
             if is_newly_even {
-                let next = entry.evened_over(&staying);
-                self.start(subject, async move |this| this.worker.store_entry(&next).await.map(drop));
+                self.start_on(entry, async move |this, entry| {
+                    this.worker.store_entry(&entry.evened_over(&staying)).await.map(drop)
+                });
             }
             return Ok(is_moving || is_newly_even);
         };
@@ -333,12 +341,11 @@ impl Balancer {
             }
         };
         let Some(group) = entry.layout.groups().into_iter().find(has_grown) else { return };
-        let (entry, bytes) = (entry.clone(), census.holdings.bytes(group, entry.id));
-        let subject = Subject::Collection(entry.id);
+        let (subject, bytes) = (Subject::Collection(entry.id), census.holdings.bytes(group, entry.id));
         if !self.jobs.borrow().has_room_in(group, false, subject) {
             return;
         }
-        self.start(subject, async move |this| {
+        self.start_on(entry, async move |this, entry| {
             this.jobs.borrow_mut().occupy(subject, vec![group]);
             let samples = Survey::new(&this.worker, entry.id, group, bytes).of_keys(&KeySpan::default()).await?;
             let points = entry.layout.split_points(group, &samples, bytes_max)?;
@@ -349,6 +356,19 @@ impl Balancer {
                 this.memory.borrow_mut().measured.insert((entry.id, group), (bytes, bytes_max));
             }
             Ok(())
+        });
+    }
+
+    /// For a job that stores or installs the entry, and so needs all of it.
+    fn start_on(
+        &self,
+        listed: &CollectionEntry,
+        job: impl AsyncFnOnce(&Self, CollectionEntry) -> Result<(), Cause> + 'static,
+    ) {
+        let listed = listed.clone();
+        self.start(Subject::Collection(listed.id), async move |this| match this.worker.whole(&listed).await? {
+            Some(entry) => job(this, entry).await,
+            None => Ok(()),
         });
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, GroupEntry, Stage, Standing, SystemCollection};
-use waybill_document::{Code, trusted};
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Transfer, Transferred};
 
 use super::census::Census;
@@ -210,8 +210,7 @@ impl Worker {
     /// collection in the group after it closed.
     pub(super) async fn replace_in_entries(&self, closed: GroupId) -> Result<(), Cause> {
         let mut namespaces = BTreeSet::new();
-        for document in self.read_catalog(SystemCollection::Collections, rawdoc! {}).await? {
-            let entry = CollectionEntry::from_document(trusted(&document))?;
+        for entry in self.read_entries(None, rawdoc! {}).await? {
             if entry.involves(closed) || !matches!(entry.stage, Stage::Ready | Stage::Dropped) {
                 namespaces.insert(entry.namespace);
             }

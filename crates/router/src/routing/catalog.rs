@@ -6,7 +6,7 @@ use bson::{RawDocumentBuf, rawdoc};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, SystemCollection};
-use waybill_document::Code;
+use waybill_document::{Code, trusted};
 use waybill_protocol::{Change, Document, GroupId, Image, Query, Statement, StatementResult, Target, Timestamp, Yield};
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -46,6 +46,21 @@ impl Worker {
         };
         Box::pin(self.walk_catalog_in(Scope::Snapshot(Some(time)), collection, filter, keep)).await?;
         Ok(documents)
+    }
+
+    /// Collections' entries, of which the large ones are abridged.
+    pub(crate) async fn read_entries_in(
+        &self,
+        scope: Scope,
+        filter: RawDocumentBuf,
+    ) -> Result<Vec<CollectionEntry>, Cause> {
+        let mut entries = Vec::new();
+        let keep = async |document: Document| {
+            entries.push(CollectionEntry::from_document(trusted(&document))?.abridged());
+            Ok(())
+        };
+        self.walk_catalog_in(scope, SystemCollection::Collections, filter, keep).boxed_local().await?;
+        Ok(entries)
     }
 
     /// The first few, by `_id`.

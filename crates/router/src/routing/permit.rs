@@ -44,7 +44,10 @@ impl Operation {
             let settled = rawdoc! { "stage": { "$in": ["ready", "dropped"] }, "revision": { "$gt": 0 } };
             let entries = worker.read_entries(Some(database), settled).await?;
             // If it is not stored, someone else has revised it.
-            let revise = async |entry: &CollectionEntry| worker.store_entry(&entry.revised()).await.map(drop);
+            let revise = async |entry: &CollectionEntry| match worker.whole(entry).await? {
+                Some(entry) => worker.store_entry(&entry.revised()).await.map(drop),
+                None => Ok(()),
+            };
             stream::iter(&entries).map(Ok).try_for_each_concurrent(REVISIONS_AT_ONCE, &revise).await
         })
         .await

@@ -1,5 +1,6 @@
 //! The cache of routes. "No such collection" is never taken from it: another router may have just made one.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
@@ -18,6 +19,8 @@ use crate::{Operation, Worker};
 
 /// Routes that have gone unused while this many new ones were cached, or half as many as there are, are let go.
 const ARRIVALS_PER_SWEEP: usize = 1024;
+/// Of the options and indexes of the routes that have large ones. Beyond it, the oldest of those routes are let go.
+const LARGE_BYTES_MAX: usize = 32 << 20;
 /// How long a move's own router is given to record a handover. Every router meets it at once, and if all helped, the
 /// catalog would be asked for as many writes of the whole entry.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(100);
@@ -36,6 +39,8 @@ struct Cache {
     /// Each with whether it has been used since the last sweep.
     by_namespace: FxHashMap<String, (Arc<Route>, AtomicBool)>,
     arrivals: usize,
+    /// The names of the large routes, from the oldest, and their sizes. Some may have been let go already.
+    large: VecDeque<(String, usize)>,
 }
 
 /// For each namespace that this worker is loading, the others that would rather use that load than start their own.
@@ -84,7 +89,7 @@ impl Routes {
     }
 
     fn put(&self, route: Arc<Route>) {
-        let Cache { by_namespace, arrivals } = &mut *self.cache.write().expect("another thread has panicked");
+        let Cache { by_namespace, arrivals, large } = &mut *self.cache.write().expect("another thread has panicked");
         let entry = route.entry();
         match by_namespace.get(&entry.namespace) {
             Some((cached, _)) if cached.entry().revision >= entry.revision => return,
@@ -94,6 +99,17 @@ impl Routes {
         if *arrivals > ARRIVALS_PER_SWEEP.max(by_namespace.len() / 2) {
             *arrivals = 0;
             by_namespace.retain(|_, (route, is_used)| std::mem::take(is_used.get_mut()) && is_served(route));
+        }
+        large.retain(|(namespace, _)| *namespace != entry.namespace);
+        if let Some(bytes) = entry.large_bytes() {
+            let mut total = bytes + large.iter().map(|(_, bytes)| bytes).sum::<usize>();
+            while total > LARGE_BYTES_MAX
+                && let Some((oldest, bytes)) = large.pop_front()
+            {
+                by_namespace.remove(&oldest);
+                total -= bytes;
+            }
+            large.push_back((entry.namespace.clone(), bytes));
         }
         by_namespace.insert(entry.namespace.clone(), (route, true.into()));
     }

@@ -8,6 +8,7 @@ mod claims;
 mod client;
 mod cluster;
 mod crossings;
+mod definitions;
 mod foundings;
 mod global;
 mod lookups;

@@ -25,15 +25,25 @@ pub(super) async fn list_snapshot(call: &mut Call<'_>, operation: &mut Operation
     let batching = listing_cursor_option(&mut call.arguments)?;
     call.finish_arguments()?;
     let listing = operation.list_snapshot().await?;
-    let views = listing.views.iter().map(|(name, view)| rawdoc! { "ns": name.as_str(), "options": view.to_options() });
-    let users = listing.users.iter().map(|user| {
+    let mut entries = operation.begin_listing();
+    for listed in listing.collections {
+        let whole = if listed.is_abridged { operation.describe_in_snapshot(&listed.namespace).await? } else { listed };
+        entries.push(describe(&whole))?;
+    }
+    for (name, listed) in listing.views {
+        let view = match listed {
+            Some(view) => view,
+            None => operation.view_in_snapshot(&name).await?,
+        };
+        entries.push(rawdoc! { "ns": name, "options": view.to_options() })?;
+    }
+    for user in listing.users {
         let mut described = user.describe();
         described.append(cstr!("credentials"), user.credentials());
-        described
-    });
-    let entries = listing.collections.iter().map(describe).chain(views).chain(users);
+        entries.push(described)?;
+    }
     let namespace = "admin.$cmd.listSnapshot";
-    let batch = operation.cursor_over(namespace, entries.map(|it| it.into_bytes().into()).collect(), batching).await?;
+    let batch = operation.cursor_over_listing(namespace, entries, batching).await?;
     reply::first_batch(call.reply, namespace, &batch, None);
     Ok(())
 }

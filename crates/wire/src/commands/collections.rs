@@ -3,9 +3,9 @@
 use bson::raw::{CStr, CString};
 use bson::{Binary, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_catalog::Action;
-use waybill_document::{Code, Error, Filter, IndexSpec, Validator, field, trusted};
+use waybill_document::{Code, Error, Filter, IndexSpec, Validator, WORK_MAX, WorkMeter, field, trusted};
 use waybill_protocol::Document;
-use waybill_router::{CollectionInfo, IndexChoice, Modification, Operation, Result, View, ViewChange};
+use waybill_router::{CollectionInfo, IndexChoice, Listing, Modification, Operation, Result, View, ViewChange};
 
 use super::reads::listing_cursor_option;
 use super::statistics::database_entry;
@@ -152,14 +152,52 @@ pub(super) async fn list_collections(call: &mut Call<'_>, operation: &mut Operat
     call.arguments.ignore::<bool>(&["authorizedCollections"])?;
     call.finish_arguments()?;
 
-    let collections = operation.list_collections(Some(call.database)).await?;
-    let views = operation.list_views(Some(call.database)).await?;
-    let views = views.iter().map(|(namespace, view)| describe_view(namespace, view, name_only));
-    let entries = matching(collections.iter().map(|collection| describe(collection, name_only)).chain(views), &filter)?;
+    let entries = loop {
+        if let Some(entries) = gather(operation, call.database, name_only, &filter).await? {
+            break entries;
+        }
+    };
     let namespace = format!("{}.$cmd.listCollections", call.database);
-    let batch = operation.cursor_over(&namespace, entries, batching).await?;
+    let batch = operation.cursor_over_listing(&namespace, entries, batching).await?;
     reply::first_batch(call.reply, &namespace, &batch, None);
     Ok(())
+}
+
+/// Large definitions are fetched one at a time. `None` if such a collection has left its name meanwhile.
+async fn gather(
+    operation: &mut Operation,
+    database: &str,
+    name_only: bool,
+    filter: &Filter,
+) -> Result<Option<Listing>> {
+    let (mut entries, mut work) = (operation.begin_listing(), 0);
+    let mut offer = |entry: RawDocumentBuf| {
+        let meter = WorkMeter::start();
+        let matches = filter.matches(&entry)?;
+        work += meter.read();
+        if work > WORK_MAX {
+            return Err(Error::new(Code::ExceededMemoryLimit, "the filter takes too much work to apply to this list"));
+        }
+        if matches { entries.push(entry) } else { Ok(()) }
+    };
+    for mut collection in operation.list_collections(Some(database)).await? {
+        if collection.is_abridged && !name_only {
+            match operation.describe_collection(&collection.namespace).await? {
+                Some(whole) if whole.id == collection.id => collection = whole,
+                _ => return Ok(None),
+            }
+        }
+        offer(describe(&collection, name_only))?;
+    }
+    for (namespace, mut view) in operation.list_views(Some(database)).await? {
+        if view.is_none() && !name_only {
+            // It may have been dropped.
+            let Some(whole) = operation.describe_view(&namespace).await? else { continue };
+            view = Some(whole);
+        }
+        offer(describe_view(&namespace, view.filter(|_| !name_only)))?;
+    }
+    Ok(Some(entries))
 }
 
 fn describe(collection: &CollectionInfo, name_only: bool) -> RawDocumentBuf {
@@ -175,9 +213,9 @@ fn describe(collection: &CollectionInfo, name_only: bool) -> RawDocumentBuf {
     entry
 }
 
-fn describe_view(namespace: &str, view: &View, name_only: bool) -> RawDocumentBuf {
+fn describe_view(namespace: &str, view: Option<View>) -> RawDocumentBuf {
     let mut entry = rawdoc! { "name": namespace.split_once('.').map_or("", |(_, name)| name), "type": "view" };
-    if !name_only {
+    if let Some(view) = view {
         entry.append(cstr!("options"), view.to_options());
         entry.append(cstr!("info"), rawdoc! { "readOnly": true });
     }
@@ -224,7 +262,7 @@ pub(super) fn matching(
     documents: impl IntoIterator<Item = RawDocumentBuf>,
     filter: &Filter,
 ) -> Result<Vec<Document>, Error> {
-    let (mut kept, meter) = (Vec::new(), waybill_document::WorkMeter::start());
+    let (mut kept, meter) = (Vec::new(), WorkMeter::start());
     for document in documents {
         meter.check()?;
         if filter.matches(&document)? {

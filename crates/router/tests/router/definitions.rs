@@ -1,0 +1,54 @@
+//! A router holds few large definitions at once, and works on few costly ones.
+
+use std::time::Duration;
+
+use bson::{RawArrayBuf, rawdoc};
+use waybill_protocol::Request;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+
+#[test]
+fn costly_collections_expire_one_at_a_time() {
+    let mut cluster = Cluster::new(1);
+    let names = || (0..8).map(|number| format!("freight.c{number}"));
+    let kinds: RawArrayBuf = (0..20_000).collect();
+    let spec = rawdoc! { "key": { "at": 1 }, "expireAfterSeconds": 1, "partialFilterExpression": { "kind": { "$in": kinds } } };
+    for name in names() {
+        let spec = bytes(spec.clone());
+        cluster.run(0, async move |client| client.begin().await?.create_indexes(&name, vec![spec]).await).unwrap();
+    }
+    let mut passes = 0;
+    for _ in 0..6000 {
+        cluster.requests.clear();
+        cluster.pass(1);
+        let begun = cluster.requests.iter().filter(|(_, request)| matches!(request, Request::Read(_))).count();
+        assert!(begun <= 3, "three routers began {begun} passes at once");
+        passes += begun;
+    }
+    assert!(passes >= 3 * names().count());
+}
+
+#[test]
+fn large_definitions_are_abridged_in_lists_and_few_are_cached_and_none_is_lost() {
+    let mut cluster = Cluster::with_balancer(2, Some(Duration::from_secs(1)));
+    let options = bytes(rawdoc! { "validator": { "a": { "$ne": "x".repeat(4_000_000) } } });
+    let names = || (0..10).map(|number| format!("freight.c{number}"));
+    for name in names() {
+        let options = options.clone();
+        cluster.run(0, async move |client| client.begin().await?.create_with_options(&name, options).await).unwrap();
+    }
+    assert!(cluster.worker(0).router().stats().cached_routes <= 8);
+    let list =
+        |cluster: &mut Cluster| cluster.run(1, async |client| client.begin().await?.list_collections(None).await);
+    assert!(list(&mut cluster).unwrap().iter().all(|listed| listed.options.len() < 1000));
+
+    cluster.run(1, async |client| client.begin().await?.fence_changes("freight").await).unwrap();
+    cluster.run(1, async |client| client.begin().await?.move_unsharded("freight", "g1").await).unwrap();
+    for name in names() {
+        let found = cluster.run(2, async move |client| client.begin().await?.describe_collection(&name).await);
+        assert!(found.unwrap().unwrap().options == options);
+    }
+    cluster.run(1, async |client| client.begin().await?.drop_database("freight").await).unwrap();
+    assert!(list(&mut cluster).unwrap().is_empty());
+}

@@ -1,0 +1,14 @@
+# Costly TTL indexes froze every router
+
+**How it showed.** 40 empty collections, each with a TTL index and an 8 KB partial filter that took 0.25 s to compile, stopped every
+router's thread for 6 s at a time, with no client connected.
+
+**Cause.** Every five seconds a router began a pass over each collection at once, and each pass compiled all of its filters.
+
+**Fix.** Filters are [compiled only when they are needed](bug-costly_partial_indexes_depose_every_primary.md). Collections whose
+definitions are large or costly take turns within their database, which then rests for four times as long as the pass took, up to five
+seconds. Going through the list pauses as other long work does.
+
+**Test.** `costly_collections_expire_one_at_a_time` in `crates/router/tests/router/definitions.rs`.
+
+**Cost.** Documents of such collections expire later, the more of them their database has. Ordinary collections do not wait for them.
