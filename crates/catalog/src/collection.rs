@@ -60,6 +60,9 @@ pub struct CollectionEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Stage {
     Ready,
+    /// Made by a transaction's write, and served. It exists only if its group has committed a write to it, so it stays as
+    /// it was made until that group has said so, or has dropped it.
+    Provisional,
     /// Being sharded. The entry's own layout holds until the donor has agreed that it is empty.
     Relocating(Relocation),
     /// Being renamed, unless the target changes first; see `rename`.
@@ -197,6 +200,11 @@ impl CollectionEntry {
         Self { is_untold: false, ..self.revised() }
     }
 
+    /// Once the group of a provisional collection has used it.
+    pub fn confirmed(&self) -> Self {
+        Self { stage: Stage::Ready, ..self.revised() }
+    }
+
     pub fn begin_drop(&self) -> Self {
         Self { stage: Stage::Dropping, ..self.redefined() }
     }
@@ -296,6 +304,7 @@ impl CollectionEntry {
         assert!(!self.is_abridged, "an abridged entry of {} would be stored", self.namespace);
         let stage = match self.stage {
             Stage::Ready => "ready",
+            Stage::Provisional => "provisional",
             Stage::Relocating(_) => "relocating",
             Stage::Leaving(_) => "leaving",
             Stage::Arriving(_) => "arriving",
@@ -341,6 +350,7 @@ impl CollectionEntry {
     pub fn from_document(document: &RawDocument) -> Result<Self> {
         let stage = match document.get_str("stage")? {
             "ready" => Stage::Ready,
+            "provisional" => Stage::Provisional,
             "relocating" => Stage::Relocating(Relocation {
                 donor: GroupId(number(document, "donor")?),
                 layout: Layout::from_document(document.get_document("nextLayout")?)?,

@@ -44,6 +44,23 @@ pub struct Collection {
 }
 
 impl Collection {
+    /// With no name, index, shard key or history.
+    pub fn blank(id: CollectionId) -> Self {
+        Self {
+            id,
+            version: 0,
+            namespace: String::new(),
+            shard_key: None,
+            coming_shard_key: None,
+            indexes: Vec::new(),
+            global_indexes: Vec::new(),
+            options: bson::RawDocumentBuf::new().into_bytes().into(),
+            ownership: Default::default(),
+            placed_at: Timestamp::ZERO,
+            dropped: false,
+        }
+    }
+
     pub fn reference(&self) -> CollectionRef {
         CollectionRef { id: self.id, version: self.version }
     }
@@ -88,6 +105,27 @@ impl Survivors {
     pub fn rules_out(&self, id: CollectionId) -> bool {
         (1..=self.through.0).contains(&id.0) && !self.ids.contains(&id)
     }
+}
+
+/// Asks what has become of a collection in this group, once no prepared transaction has written to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    /// Its first version.
+    pub collection: CollectionRef,
+    /// Drops it if it is `Unused`.
+    pub evicts: bool,
+    /// Counts as read at, so whoever evicts the collection afterwards hears of a later time.
+    pub time: Timestamp,
+}
+
+/// Only `Unused` can change into `Used`, and nothing changes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occupancy {
+    /// No write to it has ever committed here, and it has no later version. The group need not have heard of it.
+    Unused,
+    Used,
+    /// Or the group has closed, and so will never use it.
+    Dropped,
 }
 
 /// The answer to `Install`, sent once it is majority-committed.

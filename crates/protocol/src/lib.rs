@@ -31,7 +31,9 @@ pub use clock::{Clock, Coasting, Instant, Now, Timestamp};
 pub use codec::{
     DecodeError, FORMAT_VERSION, MESSAGE_BYTES_MAX, check_size, decode, encode, encode_into, unknown_format,
 };
-pub use collection::{Collection, CollectionRef, Footprint, Index, Install, Placement, Survivors, Tally};
+pub use collection::{
+    Collection, CollectionRef, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,
+};
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
 pub use global::{
     Entries, GLOBAL_ENTRY_BYTES_MAX, GlobalEntry, GlobalIndex, IndexTraffic, Keepers, Lookup, Post, Posting,

@@ -6,10 +6,10 @@ use waybill_document::{Code, Error};
 
 use crate::{
     Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, Footprint, Founding, GroupId, InDoubt, IndexId,
-    IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Page, Participation, Pin, Placement, Post,
-    Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal, SessionCursor, SessionId, SessionPage, Sighting,
-    SightingKey, Stall, StatementResult, Survivors, Term, Timestamp, TransactionId, Transfer, Transferred, Vote, Write,
-    Written,
+    IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page, Participation, Pin,
+    Placement, Post, Probe, Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal, SessionCursor,
+    SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp, TransactionId,
+    Transfer, Transferred, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +95,8 @@ pub enum Request {
     Enrol(Founding),
     /// Answered with `Placement`.
     Install(Install),
+    /// Answered with `Occupancy`, by a primary that has made sure of its lead.
+    Probe(Probe),
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
     /// stopped it.
     AwaitIndex { collection: CollectionId, index: IndexId },
@@ -227,6 +229,7 @@ pub enum Reply {
     },
     Sessions(SessionPage),
     Placement(Placement),
+    Occupancy(Occupancy),
     Whereabouts(Option<GroupId>),
     Transferred(Transferred),
     Done,

@@ -69,6 +69,7 @@ pub(crate) enum Chore {
     Settle(Attempt),
     Release(GroupId, Attempt),
     BuildIndexes(CollectionId),
+    SettleProvisional(CollectionId),
     Shard(CollectionId),
     ReviewGlobalIndexes(CollectionId),
     FillGlobalIndex(CollectionId, IndexId),

@@ -249,19 +249,7 @@ impl Collections {
             let message = "the collection was dropped after this snapshot was taken, and its documents are gone";
             return Err(Error::new(Code::SnapshotUnavailable, message));
         }
-        let definition = Collection {
-            id,
-            version: 0,
-            namespace: String::new(),
-            shard_key: None,
-            coming_shard_key: None,
-            indexes: Vec::new(),
-            global_indexes: Vec::new(),
-            options: bson::RawDocumentBuf::new().into_bytes().into(),
-            ownership: Default::default(),
-            placed_at: Timestamp::ZERO,
-            dropped: false,
-        };
+        let definition = Collection::blank(id);
         CollectionState::new(definition, Vec::new(), &self.filters).map(Arc::new)
     }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waybill_document::KeyPattern;
-use waybill_protocol::{Collection, CollectionId, Install, Placement, Rule, Survivors, Timestamp};
+use waybill_protocol::{
+    Collection, CollectionId, CollectionRef, Install, Occupancy, Placement, Probe, Rule, Survivors, Timestamp,
+};
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
 use crate::collections::{Build, CollectionState, IndexState};
@@ -58,6 +60,24 @@ impl Shard {
         }
         self.redefine(collection.clone())?;
         Ok(self.placement(collection))
+    }
+
+    pub(crate) fn probe(&mut self, store: &dyn Store, probe: &Probe) -> Result<Occupancy> {
+        let CollectionRef { id, version } = probe.collection;
+        self.timeline.read_at(&mut self.overlay, self.now, probe.time);
+        let is_redefined = self.collections.live(id).is_some_and(|held| held.definition.version > version);
+        if is_redefined || self.has_been_written(id) {
+            return Ok(Occupancy::Used);
+        }
+        self.await_whole_commits(id, Timestamp::MAX)?;
+        if self.collections.was_dropped(id) || self.moves.closed {
+            return Ok(Occupancy::Dropped);
+        } else if !probe.evicts {
+            return Ok(Occupancy::Unused);
+        }
+        let collection = Collection { version: version + 1, dropped: true, ..Collection::blank(id) };
+        self.install(store, &Install { collection, unless_empty: None, floor: probe.time })?;
+        Ok(Occupancy::Dropped)
     }
 
     /// A group that had given all its ranges away was not told of the drop, and still has the definition.

@@ -562,6 +562,9 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::Probe(probe) => {
+                (Reply::Occupancy(self.probe(store, probe)?), self.confirmed_if(true, self.gate_on_all()))
+            }
             Request::Enrol(cluster) => {
                 self.enrolment.enrol(&mut self.overlay, *cluster)?;
                 (Reply::Done, self.gate_on_all())

@@ -7,7 +7,7 @@ use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollect
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Reply, Request};
 
-use super::{check_not_view, unfinished};
+use super::{IfProvisional, check_not_view, unfinished};
 use crate::error::{Cause, unexpected_reply};
 use crate::global::Builder;
 use crate::{CollectionInfo, Operation, Result, Worker};
@@ -15,7 +15,7 @@ use crate::{CollectionInfo, Operation, Result, Worker};
 impl Operation {
     /// Whether it was created, rather than there already.
     pub async fn create_collection(&mut self, namespace: &str) -> Result<bool> {
-        self.change(namespace, async |worker, namespace| Ok(worker.create_collection(namespace).await?.1)).await
+        self.change(namespace, async |worker, namespace| Ok(worker.create_with(namespace, &Ok).await?.1)).await
     }
 
     /// As `create_collection`, but one that is there already must have these options.
@@ -56,21 +56,32 @@ impl Operation {
 }
 
 impl Worker {
-    /// The collection's route, fresh from the catalog, and whether this call created it.
-    pub(crate) async fn create_collection(&self, namespace: &str) -> Result<(Arc<Route>, bool), Cause> {
-        self.create_with(namespace, &Ok).await
+    /// The route of the collection that a write is to go to, fresh from the catalog. A new one starts at `stage`.
+    pub(crate) async fn create_for_write(&self, namespace: &str, stage: &Stage) -> Result<Arc<Route>, Cause> {
+        let prepare = |new| Ok(CollectionEntry { stage: stage.clone(), ..new });
+        Ok(self.find_or_create(namespace, IfProvisional::Use, &prepare).await?.0)
     }
 
-    /// If there is no such collection, `prepare` may change its first entry, or refuse it.
+    /// The collection's route, fresh from the catalog, and whether this call created it. If there is no such collection,
+    /// `prepare` may change its first entry, or refuse it.
     pub(crate) async fn create_with(
         &self,
         namespace: &str,
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
     ) -> Result<(Arc<Route>, bool), Cause> {
+        self.find_or_create(namespace, IfProvisional::Evict, prepare).await
+    }
+
+    async fn find_or_create(
+        &self,
+        namespace: &str,
+        if_provisional: IfProvisional,
+        prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
+    ) -> Result<(Arc<Route>, bool), Cause> {
         check_namespace(namespace)?;
         loop {
-            let found = self.load_or_vacancy(namespace).await?;
-            if found.entry().stage == Stage::Ready {
+            let found = self.load_or_vacancy(namespace, if_provisional).await?;
+            if found.entry().stage != Stage::Dropped {
                 return Ok((found, false));
             }
             check_not_view(found.entry())?;
@@ -129,15 +140,18 @@ impl Worker {
 
     /// The collection's route, fresh from the catalog, if it exists.
     pub(crate) async fn load_ready(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
-        Ok(self.load_finished(namespace).await?.filter(|route| route.entry().stage == Stage::Ready))
+        Ok(self.load_settled(namespace, IfProvisional::Ask).await?.filter(|route| route.entry().stage == Stage::Ready))
     }
 
     /// As `load_ready`, for this very collection, by whatever name it has now.
     pub(super) async fn load_same(&self, known: &CollectionEntry) -> Result<Option<Arc<Route>>, Cause> {
         let mut namespace = known.namespace.clone();
         loop {
-            if let Some(route) = self.load_ready(&namespace).await?.filter(|route| route.entry().id == known.id) {
-                return Ok(Some(route));
+            let route = self.load_settled(&namespace, IfProvisional::Ask).await?;
+            match route.filter(|route| route.entry().id == known.id) {
+                Some(route) if route.entry().stage == Stage::Ready => return Ok(Some(route)),
+                Some(_) => return Ok(None),
+                None => {}
             }
             let filter = rawdoc! { "id": i64::from(known.id.0), "stage": { "$ne": "dropped" } };
             match self.read_catalog(SystemCollection::Collections, filter).await?.first() {
@@ -148,7 +162,7 @@ impl Worker {
     }
 
     pub(crate) async fn load_existing(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
-        let route = self.load_finished(namespace).await?;
+        let route = self.load_settled(namespace, IfProvisional::Ask).await?;
         route.as_deref().map(Route::entry).map_or(Ok(()), check_not_view)?;
         let route = route.filter(|route| route.entry().stage == Stage::Ready);
         route.ok_or_else(|| Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")))
@@ -156,14 +170,26 @@ impl Worker {
 
     /// The namespace's entry once it is ready or dropped.
     pub(crate) async fn load_finished(&self, namespace: &str) -> Result<Option<Arc<Route>>, Cause> {
-        loop {
-            match self.load_route(namespace).await? {
-                Some(route) if !matches!(route.entry().stage, Stage::Ready | Stage::Dropped) => {
-                    self.continue_change(route.entry()).await?;
-                }
-                finished => return Ok(finished),
+        self.load_settled(namespace, IfProvisional::Evict).await
+    }
+
+    /// The namespace's entry once it is ready, dropped, or provisional and left so.
+    pub(crate) async fn load_settled(
+        &self,
+        namespace: &str,
+        if_provisional: IfProvisional,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        while let Some(route) = self.load_route(namespace).await? {
+            let is_settled = match (&route.entry().stage, if_provisional) {
+                (Stage::Ready | Stage::Dropped, _) | (Stage::Provisional, IfProvisional::Use) => true,
+                (Stage::Provisional, IfProvisional::Ask) => !self.settle_provisional(route.entry(), false).await?,
+                _ => self.continue_change(route.entry()).await.map(|()| false)?,
+            };
+            if is_settled {
+                return Ok(Some(route));
             }
         }
+        Ok(None)
     }
 
     /// Takes the change that the entry shows at least one step further, unless someone else has. For a drop or an
@@ -171,6 +197,7 @@ impl Worker {
     pub(super) async fn continue_change(&self, entry: &CollectionEntry) -> Result<(), Cause> {
         let next = match &entry.stage {
             Stage::Ready | Stage::Dropped => return Ok(()),
+            Stage::Provisional => return self.settle_provisional(entry, true).await.map(drop),
             Stage::Leaving(departure) => return self.continue_departure(entry, departure).await,
             Stage::Arriving(arrival) => return self.finish_arrival(entry, arrival).await,
             Stage::Dropping => {

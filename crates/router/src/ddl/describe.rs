@@ -85,7 +85,7 @@ impl Operation {
     /// so the second does not wait until the groups enforce them.
     pub async fn list_collections(&mut self, database: Option<&str>) -> Result<Vec<CollectionInfo>> {
         perform!(self, async {
-            let entries = self.worker.list_entries(database).await?;
+            let entries = self.worker.list_existing(database).await?;
             for entry in entries.iter().filter(|_| database.is_some()) {
                 self.worker.tell_rules(entry).await?;
             }
@@ -95,7 +95,7 @@ impl Operation {
 
     pub async fn list_databases(&mut self) -> Result<Vec<String>> {
         perform!(self, async {
-            let entries = self.worker.list_entries(None).await?;
+            let entries = self.worker.list_existing(None).await?;
             let views = self.worker.list_views(None).await?;
             let namespaces = entries.iter().chain(&views).map(|entry| &entry.namespace);
             let names = namespaces.filter_map(|namespace| namespace.split('.').next());

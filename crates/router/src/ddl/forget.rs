@@ -15,6 +15,7 @@ use waybill_catalog::{CollectionEntry, Forgotten, Route, Stage, SystemCollection
 use waybill_document::trusted;
 use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Timestamp};
 
+use super::IfProvisional;
 use crate::Worker;
 use crate::error::Cause;
 use crate::runtime::lock;
@@ -51,11 +52,15 @@ struct Dropped {
 }
 
 impl Worker {
-    /// As `load_finished`, for whoever means to put a collection under the name.
-    pub(crate) async fn load_or_vacancy(&self, namespace: &str) -> Result<Arc<Route>, Cause> {
+    /// As `load_settled`, for whoever means to put a collection under the name.
+    pub(crate) async fn load_or_vacancy(
+        &self,
+        namespace: &str,
+        if_provisional: IfProvisional,
+    ) -> Result<Arc<Route>, Cause> {
         let collections = SystemCollection::Collections;
         loop {
-            if let Some(route) = self.load_finished(namespace).await? {
+            if let Some(route) = self.load_settled(namespace, if_provisional).await? {
                 return Ok(route);
             }
             let mut claim = CollectionEntry::claim(namespace, self.random() >> 1);

@@ -10,6 +10,7 @@ mod describe;
 mod forget;
 mod groups;
 mod indexes;
+mod provisional;
 mod ranges;
 mod rename;
 mod tickets;
@@ -19,6 +20,7 @@ pub use describe::{CollectionInfo, RangeInfo};
 pub(crate) use forget::Forgetting;
 pub use groups::GroupInfo;
 pub use indexes::IndexesCreated;
+pub(crate) use provisional::IfProvisional;
 pub use views::ViewChange;
 pub(crate) use views::check_not_view;
 

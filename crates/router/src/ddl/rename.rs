@@ -8,7 +8,7 @@ use waybill_document::Code;
 use waybill_protocol::Request;
 
 use super::tickets::Ticket;
-use super::unfinished;
+use super::{IfProvisional, unfinished};
 use crate::error::Cause;
 use crate::{Operation, Result, Worker};
 
@@ -47,7 +47,7 @@ impl Worker {
             if from == to {
                 return Err(Cause::new(Code::IllegalOperation, "Can't rename a collection to itself"));
             }
-            let target = self.load_or_vacancy(to).await?;
+            let target = self.load_or_vacancy(to, IfProvisional::Evict).await?;
             let target = target.entry();
             if target.view().is_some() {
                 return Err(Cause::new(Code::NamespaceExists, format!("a view already exists with that name: {to}")));
@@ -74,10 +74,10 @@ impl Worker {
 
     /// Whether it happened. If not, it never will.
     async fn finish_rename(&self, from: &str, to: &str, ticket: Ticket) -> Result<bool, Cause> {
-        self.load_finished(from).await?;
+        self.load_settled(from, IfProvisional::Use).await?;
         let has_happened = ticket.is_marked().await?;
         if has_happened {
-            self.load_finished(to).await?;
+            self.load_settled(to, IfProvisional::Use).await?;
         }
         Ok(has_happened)
     }

@@ -9,6 +9,7 @@ use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View, dat
 use waybill_document::{Code, trusted};
 use waybill_protocol::{Document, Timestamp};
 
+use super::IfProvisional;
 use crate::error::Cause;
 use crate::operation::perform;
 use crate::{Operation, Result, Worker};
@@ -38,7 +39,7 @@ impl Operation {
         let replace = change == ViewChange::Replace;
         self.change(namespace, async move |worker, namespace| {
             loop {
-                let route = worker.load_or_vacancy(namespace).await?;
+                let route = worker.load_or_vacancy(namespace, IfProvisional::Evict).await?;
                 let entry = route.entry();
                 let is_taken = entry.stage != Stage::Dropped || !replace && entry.view().is_some_and(|it| it != view);
                 if is_taken {

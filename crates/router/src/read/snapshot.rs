@@ -70,6 +70,7 @@ impl Operation {
             for entry in entries.iter().filter(|entry| !entry.is_temporary) {
                 match entry.stage {
                     Stage::Leaving(_) if renamed.contains(&entry.id) => {}
+                    _ if self.worker.has_never_existed(entry).await? => {}
                     Stage::Dropping | Stage::Dropped => {
                         listing.views.extend(entry.view_source().map(|_| (entry.namespace.clone(), entry.view())));
                     }

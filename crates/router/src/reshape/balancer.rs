@@ -36,6 +36,8 @@ const REST_PER_HOLDING: Duration = Duration::from_micros(100);
 const UNEVEN_FOR: u32 = 3;
 /// In the same rounds: how long a `shardCollection` is left to its own router. To help one that is alive only wastes work.
 const SHARDING_FOR: u32 = 10;
+/// In the same rounds: how long a provisional collection may stay unused. Its transaction is over by then.
+const PROVISIONAL_FOR: u32 = 120;
 const REST_AFTER_FAILURE: u32 = 3;
 /// After a job that seems to have stopped a primary.
 const REST_AFTER_HARM: Duration = Duration::from_secs(24 * 60 * 60);
@@ -46,7 +48,8 @@ const SMALL_BYTES: u64 = 256 << 10;
 struct Memory {
     loads: Loads,
     uneven_since: BTreeMap<CollectionId, Instant>,
-    announced_since: BTreeMap<CollectionId, Instant>,
+    /// Of the collections that are provisional, or have a shard key announced.
+    unsettled_since: BTreeMap<CollectionId, Instant>,
     /// What a group held when no cut could be found in it, and the most that was then allowed. It is not searched
     /// again until one of those changes.
     uncuttable: BTreeMap<(CollectionId, GroupId), (u64, u64)>,
@@ -115,7 +118,10 @@ impl Balancer {
             // No range moves during a build, so one whose router has died must not be left unfinished.
             worker.resume_index_builds(entry);
             entry.moves.running.iter().for_each(|running| self.tend_move(&census, entry, running));
-            if entry.stage != Stage::Ready {
+            if entry.stage == Stage::Provisional {
+                let is_leaving = !census.staying().contains(&entry.layout.ranges[0].group);
+                worker.tend_provisional(entry, is_leaving || self.has_been_unsettled_for(entry, PROVISIONAL_FOR));
+            } else if entry.stage != Stage::Ready {
                 let namespace = entry.namespace.clone();
                 self.start(subject, async move |this| this.worker.load_finished(&namespace).await.map(drop));
             } else if let Some(gone) = entry.holders().into_iter().find(|&it| worker.process().directory.is_removed(it))
@@ -139,9 +145,10 @@ impl Balancer {
         let uneven = census.entries.iter().filter(|entry| census.astray(entry).is_some());
         let since = |id| (id, memory.uneven_since.get(&id).copied().unwrap_or(now));
         memory.uneven_since = uneven.map(|entry| since(entry.id)).collect();
-        let announced = census.entries.iter().filter(|entry| entry.coming_shard_key.is_some());
-        let since = |id| (id, memory.announced_since.get(&id).copied().unwrap_or(now));
-        memory.announced_since = announced.map(|entry| since(entry.id)).collect();
+        let unsettled =
+            census.entries.iter().filter(|it| it.coming_shard_key.is_some() || it.stage == Stage::Provisional);
+        let since = |id| (id, memory.unsettled_since.get(&id).copied().unwrap_or(now));
+        memory.unsettled_since = unsettled.map(|entry| since(entry.id)).collect();
         let reports = census.holdings.all().map(|(group, held)| Report {
             group,
             collection: held.collection.id,
@@ -154,8 +161,12 @@ impl Balancer {
     }
 
     fn overdue_key(&self, entry: &CollectionEntry) -> Option<ComingKey> {
-        let since = *self.memory.borrow().announced_since.get(&entry.id)?;
-        entry.coming_shard_key.clone().filter(|_| self.worker.now().instant - since >= SHARDING_FOR * self.period)
+        entry.coming_shard_key.clone().filter(|_| self.has_been_unsettled_for(entry, SHARDING_FOR))
+    }
+
+    fn has_been_unsettled_for(&self, entry: &CollectionEntry, rounds: u32) -> bool {
+        let since = self.memory.borrow().unsettled_since.get(&entry.id).copied();
+        since.is_some_and(|since| self.worker.now().instant - since >= rounds * self.period)
     }
 
     fn tell_laggards(&self, census: &Census) {

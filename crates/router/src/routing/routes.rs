@@ -12,7 +12,7 @@ use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, FilterCache, trusted};
 use waybill_protocol::Timestamp;
 
-use crate::ddl::check_not_view;
+use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::Cause;
 use crate::operation::Scope;
 use crate::{Operation, Worker};
@@ -120,7 +120,10 @@ impl Operation {
     pub(crate) async fn route(&mut self, namespace: &str, create: bool) -> Result<Option<Arc<Route>>, Cause> {
         let route = match self.worker.process().routes.get(namespace) {
             Some(route) => Some(route),
-            None => Box::pin(self.worker.fetch_route(namespace, create, |_| true)).await?,
+            None => {
+                let stage = if self.transaction().is_some() { Stage::Provisional } else { Stage::Ready };
+                Box::pin(self.worker.fetch_route(namespace, create.then_some(stage), |_| true)).await?
+            }
         };
         if let Some(route) = &route {
             self.check_history(namespace, route.entry().placed_at)?;
@@ -175,7 +178,7 @@ impl Worker {
         };
         let route = match self.process().routes.get(&stale.namespace).filter(|route| is_later(route)) {
             Some(route) => Some(route),
-            None => self.fetch_route(&stale.namespace, false, is_later).await?,
+            None => self.fetch_route(&stale.namespace, None, is_later).await?,
         };
         match route {
             Some(route) if is_later(&route) => Ok(is_served(&route).then_some(route)),
@@ -204,7 +207,7 @@ impl Worker {
     async fn fetch_route(
         &self,
         namespace: &str,
-        create: bool,
+        create_at: Option<Stage>,
         good_enough: impl Fn(&Route) -> bool,
     ) -> Result<Option<Arc<Route>>, Cause> {
         let _loading = self.await_other_load(namespace).await;
@@ -227,10 +230,12 @@ impl Worker {
             // Some group is ahead of the entry, so the donor has made its choice.
             Some(route) if route.entry().moves.turn.is_some() => {
                 self.settle_turn(route.entry(), None).await?;
-                self.load_finished(namespace).await?
+                self.load_settled(namespace, IfProvisional::Ask).await?
             }
-            _ if create => Some(self.create_collection(namespace).await?.0),
-            Some(route) if route.entry().stage != Stage::Dropped => self.load_finished(namespace).await?,
+            _ if let Some(stage) = &create_at => Some(self.create_for_write(namespace, stage).await?),
+            Some(route) if route.entry().stage != Stage::Dropped => {
+                self.load_settled(namespace, IfProvisional::Ask).await?
+            }
             absent => absent,
         };
         if let Some(route) = &route {
@@ -295,5 +300,5 @@ fn is_from(route: &Route, document: &RawDocument) -> bool {
 }
 
 fn is_served(route: &Route) -> bool {
-    matches!(route.entry().stage, Stage::Ready | Stage::Relocating(_))
+    matches!(route.entry().stage, Stage::Ready | Stage::Provisional | Stage::Relocating(_))
 }

@@ -16,7 +16,7 @@ use waybill_protocol::{Change, GroupId, Query, Reply, Request, Statement, Statem
 
 use super::send::Round;
 use crate::Operation;
-use crate::ddl::check_not_view;
+use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
 
 impl Operation {
@@ -48,8 +48,8 @@ impl Operation {
     ) -> Result<Vec<StatementResult>, Cause> {
         check_namespace(namespace)?;
         let _loading = self.worker.await_other_load(namespace).await;
-        let found = self.worker.load_or_vacancy(namespace).await?;
-        if found.entry().stage == Stage::Ready {
+        let found = self.worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        if found.entry().stage != Stage::Dropped {
             return Ok(Vec::new());
         }
         check_not_view(found.entry())?;

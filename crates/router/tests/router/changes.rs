@@ -565,6 +565,120 @@ fn a_collection_that_was_made_in_a_removed_group_is_read_through_the_router_that
     }
 }
 
+// Collections that transactions make.
+
+/// Leaves the transaction open, with the document `number` in each collection.
+fn put_in_transaction(cluster: &mut Cluster, number: i32, namespaces: &'static [&'static str]) {
+    let write = async move |client: Client| {
+        let mut operation = client.in_transaction(id(number as u32)).begin().await.unwrap();
+        for namespace in namespaces {
+            let outcomes = operation.write(namespace, vec![insert(rawdoc! { "_id": number })], true).await;
+            outcomes.unwrap().remove(0).result.unwrap();
+        }
+        operation.succeed();
+    };
+    cluster.run(0, write);
+}
+
+/// Each says whether it took the name `A`.
+const TAKERS: [fn(&mut Cluster) -> bool; 3] = [
+    |cluster| {
+        let options = bytes(rawdoc! { "validator": { "port": 1 } });
+        on(cluster, 1, async |it| it.create_with_options(A, options).await).is_ok()
+    },
+    |cluster| define_view(cluster, A, "nothing"),
+    |cluster| {
+        on(cluster, 1, async |it| it.create_collection(C).await).unwrap();
+        rename(cluster, C, A).is_ok()
+    },
+];
+
+#[test]
+fn an_aborted_transaction_leaves_no_collection() {
+    for take in TAKERS {
+        let mut cluster = Cluster::new(2);
+        put_in_transaction(&mut cluster, 1, &[A]);
+        assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+        assert!(listing(&mut cluster).is_empty());
+        assert!(on(&mut cluster, 1, async |it| it.list_databases().await).unwrap().is_empty());
+        assert!(on(&mut cluster, 1, async |it| it.describe_collection(A).await).unwrap().is_none());
+        assert_eq!(rename(&mut cluster, A, B), Err(Code::NamespaceNotFound));
+        assert!(take(&mut cluster));
+    }
+}
+
+#[test]
+fn transactions_that_make_a_collection_are_not_disturbed_by_each_other_or_by_looking() {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    [1, 2].into_iter().for_each(|number| put_in_transaction(&mut cluster, number, &[A]));
+    assert!(listing(&mut cluster).is_empty());
+    look(&mut cluster);
+    cluster.pass(4 * BALANCER_PERIOD.as_millis() as u64);
+    [1, 2].into_iter().for_each(|number| cluster.commit(0, id(number), None).unwrap());
+    assert_eq!(contents(&mut cluster)[A], [1, 2]);
+}
+
+#[test]
+fn a_collection_that_anyone_has_written_to_outlasts_the_transaction_that_made_it() {
+    for take in TAKERS {
+        let mut cluster = Cluster::new(1);
+        put_in_transaction(&mut cluster, 1, &[A]);
+        put(&mut cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
+        assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+        cluster.elect(G0);
+        assert!(!take(&mut cluster));
+        assert_eq!(contents(&mut cluster)[A], [2]);
+    }
+}
+
+#[test]
+fn either_a_commit_or_a_command_gets_a_new_name_wherever_they_meet() {
+    for (take, steps) in TAKERS.into_iter().flat_map(|take| (0..8).map(move |steps| (take, steps))) {
+        let mut cluster = Cluster::new(2);
+        put_in_transaction(&mut cluster, 1, &[A, B]);
+        let commit = cluster.start(0, async |client| client.worker.commit_transaction(id(1), None, None).await);
+        cluster.pass(steps);
+        cluster.paused = Some(0);
+        let is_taken = take(&mut cluster);
+        cluster.paused = None;
+        let is_committed = cluster.finish(commit).is_ok();
+        let mut found = contents(&mut cluster);
+        assert_eq!(found.contains_key(B), is_committed, "after {steps} steps");
+        found.retain(|_, ids| !ids.is_empty());
+        assert_ne!(is_taken, is_committed, "after {steps} steps");
+        assert_eq!(found, if is_committed { holding([(A, 1), (B, 1)]) } else { holding([]) });
+    }
+}
+
+#[test]
+fn no_insert_is_lost_while_a_command_takes_the_name_of_an_unused_collection() {
+    let set_up = || {
+        let mut cluster = Cluster::new(2);
+        put_in_transaction(&mut cluster, 1, &[A]);
+        assert!(on(&mut cluster, 2, async |it| it.count(A, query(rawdoc! {}), 0, None).await) == Ok(0));
+        cluster
+    };
+    let write = |cluster: &mut Cluster| put(cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
+    pause_at_every_step(
+        set_up,
+        async |it| it.create_collection(A).await,
+        write,
+        |cluster, outcome, ()| {
+            assert!(outcome.is_ok());
+            assert_eq!(contents(cluster), holding([(A, 2)]));
+        },
+    );
+}
+
+#[test]
+fn an_unused_collection_does_not_hold_up_the_removal_of_its_group() {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    put_in_transaction(&mut cluster, 1, &[A, B]);
+    assert_eq!(cluster.status(1, id(1)), Status::Aborted);
+    remove(&mut cluster, "g0");
+    assert!(listing(&mut cluster).is_empty());
+}
+
 // Sharding.
 
 async fn shard_a(operation: &mut Operation) -> Result<()> {

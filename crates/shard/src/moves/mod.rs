@@ -191,6 +191,11 @@ impl Shard {
         Usage { first_router: alive.first().copied(), collections: holdings.collect(), sent, received }
     }
 
+    /// Whether any write to this live collection has ever committed here.
+    pub(crate) fn has_been_written(&self, collection: CollectionId) -> bool {
+        self.moves.sizes.has(collection)
+    }
+
     pub(crate) fn tally(&self, collection: CollectionId) -> Tally {
         self.moves.sizes.of_owned(collection)
     }

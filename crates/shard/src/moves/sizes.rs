@@ -57,6 +57,11 @@ impl Sizes {
         Ok(Self(sizes))
     }
 
+    /// From a collection's first write until it is dropped.
+    pub(super) fn has(&self, collection: CollectionId) -> bool {
+        self.0.contains_key(&collection)
+    }
+
     /// Spare copies included.
     pub(super) fn of(&self, collection: CollectionId) -> Tally {
         self.0.get(&collection).map(|size| size.all).unwrap_or_default()
@@ -81,7 +86,7 @@ impl Sizes {
         let weigh =
             |body: &Document| (Tally { documents: 1, bytes: body.len() as u64 }, collection.spare_range_of(body));
         let (before, after) = (before.map(weigh), after.map(weigh));
-        if before != after {
+        if before != after || !self.has(collection.id()) {
             self.change(overlay, collection.id(), |size| {
                 after.into_iter().for_each(|(one, range)| size.count(range, |tally| plus(tally, one)));
                 before.into_iter().for_each(|(one, range)| size.count(range, |tally| minus(tally, one)));

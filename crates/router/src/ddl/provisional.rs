@@ -1,0 +1,81 @@
+//! Collections that a transaction's write has made, and that must not outlast its abort.
+//!
+//! The catalog takes no part in transactions, so such a collection is `Provisional`: it is served like any other, but it
+//! exists only once its group has committed some write to it, by whatever client. Only that group knows.
+//!
+//! Invariant: the entry leaves that stage only on a final word from the group. The group drops the collection only while
+//! it has never been written and no prepared transaction has written to it, so no acknowledged write goes with it.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use waybill_catalog::{CollectionEntry, Stage};
+use waybill_protocol::{CollectionRef, GroupId, Occupancy, Probe, Reply, Request, Timestamp};
+
+use crate::Worker;
+use crate::error::{Cause, unexpected_reply};
+use crate::worker::Chore;
+
+const PROBES_AT_ONCE: usize = 32;
+
+/// What whoever loads an entry does with a provisional one.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum IfProvisional {
+    /// Takes it as it is, as a write may.
+    Use,
+    /// Finds out whether it exists. It is still provisional afterwards only if it does not.
+    Ask,
+    /// Drops it unless it exists, which aborts the open transactions that have written to it.
+    Evict,
+}
+
+impl Worker {
+    /// Has the entry follow its group's word. False if that is not final yet.
+    pub(super) async fn settle_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<bool, Cause> {
+        let next = match self.probe_provisional(entry, evicts).await? {
+            Occupancy::Unused => return Ok(false),
+            Occupancy::Used => entry.confirmed(),
+            Occupancy::Dropped => entry.begin_drop(),
+        };
+        self.store_entry(&next).await.map(|_| true)
+    }
+
+    pub(crate) fn tend_provisional(&self, entry: &CollectionEntry, evicts: bool) {
+        let entry = entry.clone();
+        self.start_chore(Chore::SettleProvisional(entry.id), async move |worker| {
+            worker.settle_provisional(&entry, evicts).await.map(drop)
+        });
+    }
+
+    /// As `list_entries`, without the provisional collections that do not exist.
+    pub(crate) async fn list_existing(&self, database: Option<&str>) -> Result<Vec<CollectionEntry>, Cause> {
+        let keep = async |entry: CollectionEntry| {
+            let exists = entry.stage != Stage::Provisional || self.load_same(&entry).await?.is_some();
+            Ok(exists.then_some(entry))
+        };
+        let entries = stream::iter(self.list_entries(database).await?).map(keep).buffered(PROBES_AT_ONCE);
+        entries.try_filter_map(async |entry| Ok(entry)).try_collect().await
+    }
+
+    /// For an entry of any past time. It errs towards no.
+    pub(crate) async fn has_never_existed(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        Ok(entry.stage == Stage::Provisional && self.probe_provisional(entry, false).await? == Occupancy::Unused)
+    }
+
+    async fn probe_provisional(&self, entry: &CollectionEntry, evicts: bool) -> Result<Occupancy, Cause> {
+        let collection = CollectionRef { id: entry.id, version: entry.version };
+        self.probe(entry.layout.ranges[0].group, collection, evicts, self.floor()).await
+    }
+
+    pub(super) async fn probe(
+        &self,
+        group: GroupId,
+        collection: CollectionRef,
+        evicts: bool,
+        time: Timestamp,
+    ) -> Result<Occupancy, Cause> {
+        self.find_groups(&[group]).await?;
+        match self.call(group, Request::Probe(Probe { collection, evicts, time }), None).await.reply()? {
+            Reply::Occupancy(occupancy) => Ok(occupancy),
+            _ => Err(unexpected_reply()),
+        }
+    }
+}
