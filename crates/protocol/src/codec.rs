@@ -27,13 +27,17 @@ pub const MESSAGE_BYTES_MAX: usize = 96 << 20;
 /// Every request and reply passes this before it is sent. One that fails would hold up its link and its receiver's
 /// thread, and would do so again each time that it was resent.
 pub fn check_size(message: &impl Serialize) -> Result<(), Error> {
-    let bytes = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX);
+    let bytes = encoded_size(message);
     if bytes <= MESSAGE_BYTES_MAX {
         return Ok(());
     }
     let (mib, mib_max) = (bytes >> 20, MESSAGE_BYTES_MAX >> 20);
     let message = format!("this needs a message of {mib} MiB between a router and a group, and the most is {mib_max}");
     Err(Error::new(Code::ExceededMemoryLimit, message))
+}
+
+pub fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(usize::MAX)
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -25,6 +25,8 @@ pub struct ShardConfig {
     /// Whether transactions may increment one document at once; see `escrow`.
     pub share_increments: bool,
     pub transaction_bytes_max: usize,
+    /// For all open transactions together; see `crowding`.
+    pub open_bytes_max: usize,
     /// For the ordinary transactions that are prepared, and again for the large ones; see `burden`.
     pub prepared_rows_max: usize,
     pub transaction_lifetime: Duration,
@@ -55,6 +57,7 @@ impl Default for ShardConfig {
             overlay_bytes_max: 64 << 20,
             share_increments: true,
             transaction_bytes_max: 32 << 20,
+            open_bytes_max: 384 << 20,
             prepared_rows_max: 500_000,
             transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),

@@ -15,6 +15,7 @@ mod collections;
 mod commit;
 mod config;
 mod contention;
+mod crowding;
 mod dead_runs;
 mod define;
 mod delta;

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, Failure, Instant, LinkId, Participation, Posting, Rule, SessionId, Stall, StatementResult,
-    Timestamp, TransactionId, Written,
+    Timestamp, TransactionId, Written, encoded_size,
 };
 use waybill_storage::Store;
 
@@ -64,6 +64,35 @@ pub(crate) struct Open {
     pub(crate) parked: Option<Ticket>,
     /// Where its latest write came from.
     pub(crate) link: Option<LinkId>,
+    /// Of `partial` and `unposted`.
+    partial_bytes: usize,
+    last_reply_bytes: usize,
+    /// Its part of the total.
+    counted_bytes: usize,
+}
+
+/// About what an open transaction takes before it has written anything, with its places in tables.
+const OPEN_BYTES: usize = 2 << 10;
+
+impl Open {
+    pub(crate) fn add_result(&mut self, result: StatementResult) {
+        self.partial_bytes += size_of::<StatementResult>() + encoded_size(&result);
+        self.partial.push(result);
+    }
+
+    pub(crate) fn add_unposted(&mut self, postings: Vec<Posting>) {
+        self.partial_bytes += postings.iter().map(|it| size_of::<Posting>() + encoded_size(it)).sum::<usize>();
+        self.unposted.extend(postings);
+    }
+
+    /// It must hold what was in `partial` and `unposted`.
+    pub(crate) fn keep_reply(&mut self, reply: Written) {
+        (self.last_reply, self.last_reply_bytes) = (Some(reply), std::mem::take(&mut self.partial_bytes));
+    }
+
+    pub(crate) fn counted_bytes(&self) -> usize {
+        self.counted_bytes
+    }
 }
 
 /// A transaction's own changes, arranged for its reads to merge in.
@@ -111,9 +140,23 @@ pub(crate) struct OpenTransactions {
     ended_order: VecDeque<(Instant, Attempt)>,
     /// Recently aborted by their clients, perhaps ahead of a first statement that is still on its way.
     abandoned: FxHashMap<TransactionId, Instant>,
+    bytes: usize,
 }
 
 impl OpenTransactions {
+    /// What they hold together.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// After anything that may have made it larger.
+    pub(crate) fn recount(&mut self, attempt: Attempt) {
+        let Some(open) = self.by_attempt.get_mut(&attempt) else { return };
+        let replies = open.partial_bytes + open.last_reply_bytes;
+        let bytes = OPEN_BYTES + open.writes.bytes + open.read_locks.bytes() + replies;
+        self.bytes = self.bytes + bytes - std::mem::replace(&mut open.counted_bytes, bytes);
+    }
+
     pub(crate) fn first_began(&self) -> Option<Instant> {
         self.by_attempt.values().map(|open| open.began).min()
     }
@@ -152,6 +195,7 @@ impl OpenTransactions {
     pub(crate) fn remove(&mut self, attempt: Attempt) -> Option<Open> {
         let open = self.by_attempt.remove(&attempt)?;
         self.by_session.remove(&open.id.session);
+        self.bytes -= open.counted_bytes;
         Some(open)
     }
 
@@ -241,6 +285,9 @@ impl Shard {
             stall_elsewhere: Stall::Running,
             parked: None,
             link: None,
+            partial_bytes: 0,
+            last_reply_bytes: 0,
+            counted_bytes: 0,
         };
         self.open.by_attempt.insert(attempt, open);
         self.open.by_session.insert(id.session, attempt);

@@ -14,6 +14,7 @@ use waybill_protocol::{
 };
 use waybill_storage::{Store, StoreError};
 
+use crate::edit::ROW_OVERHEAD_BYTES;
 use crate::effort::ROWS_PER_STATEMENT;
 use crate::global::unposted;
 use crate::halt::{Halt, Result};
@@ -55,6 +56,10 @@ impl ReadLocks {
 
     pub(crate) fn documents(&self) -> impl Iterator<Item = &DocumentKey> {
         self.held.iter().map(|lock| &lock.key)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.documents().chain(&self.lapsed).map(|key| ROW_OVERHEAD_BYTES + key.bytes().len()).sum()
     }
 
     /// The lock is now an ordinary one. Returns whether it was a read's, and has saved a conflict.

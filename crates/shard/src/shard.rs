@@ -452,7 +452,9 @@ impl Shard {
         }
         self.config.activity.end();
         self.overlay.mark_boundary();
-        self.finish(task, outcome)
+        self.finish(task, outcome)?;
+        self.make_room_among_open();
+        Ok(())
     }
 
     /// Returns the reply, and what it must wait for. `cached` may miss, so it is only for work that can stop at any read.
@@ -498,6 +500,7 @@ impl Shard {
                     self.routers.identify(task.link, participation.attempt.router, self.now.instant);
                     let written = self.write_in_transaction(cached, write, participation, snapshot, age, liberties);
                     self.open.get_mut(participation.attempt).into_iter().for_each(|open| open.link = Some(task.link));
+                    self.open.recount(participation.attempt);
                     (Reply::Written(written.map_err(Halt::contained)?), self.gate_on_seen())
                 }
             },

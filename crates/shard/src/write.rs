@@ -248,7 +248,7 @@ impl Shard {
             _ => false,
         };
         if is_next {
-            self.open.get_mut(attempt).into_iter().for_each(|open| open.partial.push(StatementResult::Next));
+            self.open.get_mut(attempt).into_iter().for_each(|open| open.add_result(StatementResult::Next));
             ran = Ok(());
         }
         let read_at = self.open.get(attempt).and_then(|open| open.advanced_to).unwrap_or(snapshot);
@@ -264,7 +264,7 @@ impl Shard {
                 let unposted = std::mem::take(&mut open.unposted);
                 let written = Written { results, term: self.term, advanced_to, shared, locked_until, unposted };
                 open.sequence += 1;
-                open.last_reply = Some(written.clone());
+                open.keep_reply(written.clone());
                 let stall = if is_next { open.stall_elsewhere } else { std::mem::take(&mut open.stall_elsewhere) };
                 self.note_stall(attempt, stall);
                 if let Some(StatementResult::Failed(_)) = written.results.last() {
@@ -309,7 +309,7 @@ impl Shard {
                 let may_advance = liberties.may_advance && write.statements.len() == 1;
                 let result = self.lock_for_read(context, attempt, &statement.change, may_advance)?;
                 let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
-                open.partial.push(result);
+                open.add_result(result);
                 continue;
             }
             let Executed { result, edit, unchanged } = match self.execute_at_snapshot(context, &statement.change) {
@@ -329,7 +329,7 @@ impl Shard {
                 self.keep_lock(attempt, key);
             }
             let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
-            open.unposted.extend(unposted(context.collection, edit.as_ref(), &write.posted)?);
+            open.add_unposted(unposted(context.collection, edit.as_ref(), &write.posted)?);
             let locks = edit.iter().flat_map(|edit| LockKey::for_edit(&edit.key, &edit.entries));
             open.locks.extend(locks.filter(|lock| self.locks.acquire(lock.clone(), Mode::Exclusive, attempt)));
             if let Some(key) = unchanged
@@ -355,7 +355,7 @@ impl Shard {
                 return Err(fail(Code::TransactionTooLarge, message));
             }
             let stops = matches!(result, StatementResult::Failed(_) | StatementResult::SearchTooLong);
-            open.partial.push(result);
+            open.add_result(result);
             if stops {
                 break;
             }

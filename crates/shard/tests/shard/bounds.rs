@@ -97,3 +97,52 @@ fn a_new_primary_reads_large_definitions_one_to_a_turn() {
     }
     assert_eq!(turns, 10);
 }
+
+/// Opens a transaction that inserts a document of about this size.
+fn open_with(primary: &mut Primary, id: i32, size: usize) -> Transaction {
+    let mut transaction = primary.begin();
+    primary.write_in(&mut transaction, Change::Insert(bytes(rawdoc! { "_id": id, "text": "x".repeat(size) })));
+    transaction
+}
+
+fn commits(primary: &mut Primary, transaction: &Transaction) -> bool {
+    match primary.seal(transaction, &[GROUP]) {
+        Vote::Refused { reason } => !reason.contains("held more memory"),
+        _ => true,
+    }
+}
+
+#[test]
+fn large_open_transactions_give_way_youngest_first_and_leave_room_for_ordinary_ones() {
+    let mut primary = Primary::new(ShardConfig { open_bytes_max: 4 << 20, ..ShardConfig::default() });
+    let large: Vec<_> = (0..10).map(|id| open_with(&mut primary, id, 1 << 20)).collect();
+    let ordinary: Vec<_> = (10..110).map(|id| open_with(&mut primary, id, 10 << 10)).collect();
+    assert!(ordinary.iter().all(|transaction| commits(&mut primary, transaction)));
+    let committed: Vec<_> = (0..10).filter(|&place| commits(&mut primary, &large[place])).collect();
+    assert_eq!(committed, [0, 1]);
+}
+
+#[test]
+fn transactions_that_are_left_open_do_not_keep_new_ones_out() {
+    let mut primary = Primary::new(ShardConfig { open_bytes_max: 100 << 10, ..ShardConfig::default() });
+    (0..200).for_each(|id| _ = open_with(&mut primary, id, 0));
+    assert!(primary.shard.status().open <= 50);
+    primary.pass(1000);
+    let new: Vec<_> = (200..220).map(|id| open_with(&mut primary, id, 0)).collect();
+    assert!(new.iter().all(|transaction| commits(&mut primary, transaction)));
+}
+
+#[test]
+fn the_replies_that_open_transactions_keep_are_counted() {
+    let mut primary = Primary::new(ShardConfig { open_bytes_max: 4 << 20, ..ShardConfig::default() });
+    for id in 0..10 {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "n": 1, "text": "x".repeat(1 << 20) })));
+        let mut unchanged = update(rawdoc! { "_id": id }, rawdoc! { "$set": { "n": 1 } });
+        if let Change::Update { image, .. } = &mut unchanged {
+            *image = Some(Image::After);
+        }
+        let mut transaction = primary.begin();
+        primary.write_in(&mut transaction, unchanged);
+    }
+    assert_eq!(primary.shard.status().open, 3);
+}
