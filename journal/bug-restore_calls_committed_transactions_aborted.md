@@ -23,5 +23,5 @@ measured.
 **An independent check** sent a restored cluster the other commands of a committed ID. `abortTransaction` said that it had
 aborted; it now says `TransactionCommitted` (`test_outcomes_outlive_a_removed_group_and_two_restores`). So an abort of an ID
 that its router did not run, with no token, reads the catalog twice, and fails while that has no primary. A replay of the whole
-transaction under its old ID commits again, and that is [open](../tests/bugs/restored_transaction_commits_again.py). What concerns
+transaction under its old ID committed again, which was [mended later](bug-restored_transaction_commits_again.md). What concerns
 logins was only read.

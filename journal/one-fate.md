@@ -74,7 +74,7 @@ A group that is short of disk or memory declines a claim, unless the router has 
 ## What it does not do
 
 - A retryable write can still take a transaction's number in a group that never heard of it. The ID's status stays permanent.
-- Seats are not backed up, so a restored cluster does not refuse a run by them.
+- Seats are not backed up, so a restored cluster [refuses a replay by its outcomes](bug-restored_transaction_commits_again.md) instead.
 - Vouching for an old disk, or adding a wiped group again, gives up claims along with other writes. If it gives up a seat, routers
   open that again as it is, and they close one that it has forgotten giving away. Each takes about a second from the first claim that shows it.
   A catalog that has forgotten moves is given its document back by any router that has read the later one.

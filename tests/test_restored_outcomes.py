@@ -66,6 +66,34 @@ def test_outcomes_outlive_a_removed_group_and_two_restores(tmp_path):
             waybill("backup", "--uri", new.uri, "--out", tmp_path / str(generation + 1))
 
 
+def test_a_number_that_a_backup_had_reached_does_not_run_again(tmp_path):
+    charge = {"update": "invoices", "updates": [{"q": {"_id": 0}, "u": {"$inc": {"cents": 100}}}]}
+
+    def retryable(cluster, identity):
+        with Connection(cluster.ports[0]) as connection:
+            return connection.command("shop", {**charge, "lsid": identity["sessionId"], "txnNumber": identity["transactionNumber"]})
+
+    def transaction(cluster, identity):
+        first = send(cluster, identity, "shop", {**charge, "startTransaction": True})
+        return first, send(cluster, identity, "admin", {"commitTransaction": 1})
+
+    with running() as (old, client):
+        client.shop.invoices.insert_one({"_id": 0, "cents": 0})
+        committed, written = new_id(700), new_id(9)
+        assert transaction(old, committed)[1]["ok"] and retryable(old, written)["n"] == 1
+        waybill("backup", "--uri", old.uri, "--out", tmp_path)
+    with running() as (new, client):
+        bill(new, new_id(), "so that the router has a route from before the restore")
+        waybill("restore", "--uri", new.uri, "--from", tmp_path, "--drop")
+        lower, (replay, commit) = transaction(new, new_id(1, committed["sessionId"]))[0], transaction(new, committed)
+        for reply in lower, replay, retryable(new, written):
+            assert reply["codeName"] == "TransactionTooOld" and "errorLabels" not in reply
+        assert commit["ok"] and client.shop.invoices.find_one()["cents"] == 200
+        assert transaction(new, new_id(701, committed["sessionId"]))[1]["ok"]
+        assert retryable(new, new_id(10, written["sessionId"]))["n"] == 1
+        assert client.shop.invoices.find_one()["cents"] == 400
+
+
 def test_a_commit_just_before_or_after_the_backups_time_is_not_guessed_at(tmp_path):
     close = {}
     with running(groups=2) as (old, client):
@@ -132,3 +160,10 @@ def test_a_restored_outcome_is_its_own_users(guarded, tmp_path):
     assert status(log_in("ada"), new_id(2, identity["sessionId"])) == "aborted"
     with fails(OUTCOME_UNKNOWN):
         status(log_in("bob"), identity)
+    ada = log_in("ada")
+    with ada.start_session() as session, fails(225):
+        session._materialize()
+        session._server_session.session_id = identity["sessionId"]
+        session._server_session._transaction_id = identity["transactionNumber"] - 1
+        session.with_transaction(lambda _: ada.shop.invoices.insert_one({}, session=session))
+    assert ada.shop.invoices.count_documents({}) == 1

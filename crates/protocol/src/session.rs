@@ -99,6 +99,11 @@ impl Outcomes {
         Self { session: id.session, first: id.number, bits: Bytes::from_static(&[1]) }
     }
 
+    pub fn highest(&self) -> Option<u64> {
+        let place = self.bits.iter().rposition(|&byte| byte != 0)?;
+        Some(self.first.saturating_add(8 * place as u64 + u64::from(self.bits[place].ilog2())))
+    }
+
     pub fn contains(&self, number: u64) -> bool {
         let Some(place) = number.checked_sub(self.first) else { return false };
         self.bits.get((place / 8) as usize).is_some_and(|byte| byte >> (place % 8) & 1 == 1)

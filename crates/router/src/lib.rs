@@ -17,6 +17,7 @@ mod memory;
 mod operation;
 mod outcomes;
 mod read;
+mod replays;
 mod reshape;
 mod router;
 mod routing;

@@ -20,6 +20,8 @@ use crate::{Advice, CursorId, Error, RecoveryToken, ReplyMemory, Result, Tenant,
 pub struct Operation {
     pub(crate) worker: Worker,
     pub(crate) session: Option<SessionId>,
+    /// Of its transaction or retryable write, as its client gave it.
+    pub(crate) given_id: Option<TransactionId>,
     pub(crate) scope: Scope,
     pub(crate) limit: TimeLimit,
     pub(crate) read_time: Timestamp,
@@ -55,6 +57,8 @@ pub struct Operation {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context {
     pub session: Option<SessionId>,
+    /// As its client gave it, if that differs.
+    pub given_session: Option<SessionId>,
     pub mode: Mode,
     /// `maxTimeMS`.
     pub time_limit: Option<Duration>,
@@ -139,6 +143,15 @@ impl Worker {
             operation.read_time = at.unwrap_or_else(|| self.floor());
         }
         operation.sent_after = operation.retryable_id().map(|_| context.client_time);
+        if let Mode::Retryable { number } | Mode::Transaction { number, .. } = context.mode {
+            operation.given_id =
+                context.given_session.or(context.session).map(|session| TransactionId { session, number });
+        }
+        // Each write is checked too. But no earlier statement should fail in a way that invites a rerun.
+        if matches!(context.mode, Mode::Transaction { start: true, .. }) && operation.may_be_replay() {
+            let checked = operation.limit.clone().apply(std::pin::pin!(Box::pin(operation.refuse_replay()))).await;
+            checked.map_err(|cause| operation.fail(cause))?;
+        }
         Ok(operation)
     }
 
@@ -148,6 +161,7 @@ impl Worker {
         Operation {
             worker,
             session: None,
+            given_id: None,
             scope,
             limit,
             read_time: Timestamp::ZERO,

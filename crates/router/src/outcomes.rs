@@ -47,6 +47,12 @@ pub struct Inquiry {
     pub ran_here: bool,
 }
 
+/// How a cluster whose backup was restored named sessions.
+pub(crate) struct Naming {
+    stems: Signer,
+    removed: Vec<GroupId>,
+}
+
 /// Where a listing goes on.
 #[derive(Serialize, Deserialize)]
 enum Place {
@@ -94,7 +100,8 @@ impl Operation {
         perform!(self, async {
             let keep = |document: &Document| self.worker.insert_in_catalog(OUTCOMES, trusted(document).to_owned());
             let inserts = stream::iter(&documents).map(keep).buffer_unordered(INSERTS_IN_FLIGHT_MAX);
-            inserts.try_for_each(async |_| Ok(())).await
+            inserts.try_for_each(async |_| Ok(())).await?;
+            self.worker.count_restored_batch().await
         })
     }
 
@@ -197,41 +204,56 @@ impl Worker {
 
     /// The sessions that clients had under this ID, as any user or as none.
     async fn find_namesakes(&self, given: TransactionId) -> Result<BTreeMap<SessionId, Finding>, Cause> {
-        // Each is a session without its tag, and a removed group for which the catalog's may have kept it.
-        let mut sought = BTreeSet::new();
-        for naming in self.outcomes_under("o").await? {
-            let naming = trusted(&naming);
-            let key = naming.get_binary("stems")?.bytes.try_into().map_err(|_| unexpected_reply())?;
-            let stem = SessionId(Signer::new(key).sign(&given.session.0));
-            let removed = naming.get_array("removed")?.into_iter().flatten().filter_map(RawBsonRef::as_i64);
-            for keeper in removed.map(|group| Some(GroupId(group as u32))).chain([None]) {
-                sought.extend([(stem, keeper), (given.session, keeper)]);
-            }
-        }
         let mut found = BTreeMap::<_, Finding>::new();
-        for (asked, keeper) in sought {
-            // It is its own inverse.
-            let as_kept = |session: SessionId| keeper.map_or(session, |group| session.kept_for(group));
-            for document in self.outcomes_under(&session_prefix(as_kept(asked))).await? {
-                let document = trusted(&document);
-                let finding = if document.get_bool("certain")? { Finding::Certain } else { Finding::Possible };
-                for block in document.get_array("blocks")? {
-                    let block = block_from_document(block?.as_document().ok_or_else(unexpected_reply)?)?;
-                    let session = as_kept(block.session);
-                    if asked != given.session || session == asked {
-                        let best = found.entry(session).or_default();
-                        *best = (*best).max(if block.contains(given.number) { finding } else { Finding::Absent });
+        let note = |block: Outcomes, finding| {
+            let best = found.entry(block.session).or_default();
+            *best = (*best).max(if block.contains(given.number) { finding } else { Finding::Absent });
+        };
+        self.visit_namesakes(given.session, note).await?;
+        Ok(found)
+    }
+
+    /// Whether any of them had committed, or was committing, this number or a higher one.
+    pub(crate) async fn backup_has_reached(&self, given: TransactionId) -> Result<bool, Cause> {
+        let mut highest = None;
+        self.visit_namesakes(given.session, |block, _| highest = highest.max(block.highest())).await?;
+        Ok(highest >= Some(given.number))
+    }
+
+    async fn visit_namesakes(&self, given: SessionId, mut visit: impl FnMut(Outcomes, Finding)) -> Result<(), Cause> {
+        let namings = self.namings().await?;
+        for (asked, keeper) in namings.iter().flat_map(|naming| naming.places_of(given)).collect::<BTreeSet<_>>() {
+            for document in self.outcomes_under(&session_prefix(as_kept(asked, keeper))).await? {
+                let finding =
+                    if trusted(&document).get_bool("certain")? { Finding::Certain } else { Finding::Possible };
+                for block in blocks_in(&document)? {
+                    let session = as_kept(block.session, keeper);
+                    if asked != given || session == asked {
+                        visit(Outcomes { session, ..block }, finding);
                     }
                 }
             }
         }
-        Ok(found)
+        Ok(())
+    }
+
+    pub(crate) async fn namings(&self) -> Result<Vec<Naming>, Cause> {
+        let read = |naming: &Document| {
+            let key = trusted(naming).get_binary("stems")?.bytes.try_into().map_err(|_| unexpected_reply())?;
+            let removed = trusted(naming).get_array("removed")?.into_iter().flatten().filter_map(RawBsonRef::as_i64);
+            Ok(Naming { stems: Signer::new(key), removed: removed.map(|group| GroupId(group as u32)).collect() })
+        };
+        self.outcomes_under("o").await?.iter().map(read).collect()
+    }
+
+    /// Holds one page at a time.
+    pub(crate) async fn walk_restored_blocks(&self, mut visit: impl FnMut(Outcomes)) -> Result<(), Cause> {
+        let visit_all = async |document: Document| blocks_in(&document).map(|it| it.into_iter().for_each(&mut visit));
+        self.walk_catalog(OUTCOMES, under("s"), visit_all).await
     }
 
     async fn outcomes_under(&self, prefix: &str) -> Result<Vec<Document>, Cause> {
-        // A slash is the character after a dot.
-        self.read_catalog(OUTCOMES, rawdoc! { "_id": { "$gt": format!("{prefix}."), "$lt": format!("{prefix}/") } })
-            .await
+        self.read_catalog(OUTCOMES, under(prefix)).await
     }
 
     async fn describe_naming(&self) -> Result<Vec<Document>, Cause> {
@@ -247,6 +269,30 @@ impl Worker {
         }
         Ok(documents)
     }
+}
+
+impl Naming {
+    /// What the listings may call the session that a client calls `given`, but for its tag.
+    pub(crate) fn names_of(&self, given: SessionId) -> impl Iterator<Item = SessionId> {
+        self.places_of(given).map(|(session, keeper)| as_kept(session, keeper))
+    }
+
+    /// Each is a session without its tag, and a removed group for which the catalog's may have kept it.
+    fn places_of(&self, given: SessionId) -> impl Iterator<Item = (SessionId, Option<GroupId>)> {
+        let stem = SessionId(self.stems.sign(&given.0));
+        let keepers = self.removed.iter().copied().map(Some).chain([None]);
+        keepers.flat_map(move |keeper| [(stem, keeper), (given, keeper)])
+    }
+}
+
+/// It is its own inverse.
+fn as_kept(session: SessionId, keeper: Option<GroupId>) -> SessionId {
+    keeper.map_or(session, |group| session.kept_for(group))
+}
+
+fn under(prefix: &str) -> RawDocumentBuf {
+    // A slash is the character after a dot.
+    rawdoc! { "_id": { "$gt": format!("{prefix}."), "$lt": format!("{prefix}/") } }
 }
 
 /// The same content has the same `_id`, and so is kept once however many backups have it.
@@ -266,6 +312,11 @@ fn user_prefix(user: &UserName) -> String {
 
 fn block_to_document(block: &Outcomes) -> RawDocumentBuf {
     rawdoc! { "session": binary(&block.session.0), "first": block.first as i64, "bits": binary(&block.bits) }
+}
+
+fn blocks_in(document: &Document) -> Result<Vec<Outcomes>, Cause> {
+    let blocks = trusted(document).get_array("blocks")?.into_iter();
+    blocks.map(|block| block_from_document(block?.as_document().ok_or_else(unexpected_reply)?)).collect()
 }
 
 fn block_from_document(document: &RawDocument) -> Result<Outcomes, Cause> {

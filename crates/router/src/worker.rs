@@ -64,6 +64,7 @@ pub(crate) enum Chore {
     RestateSeats(GroupId),
     ForgetDropped,
     PublishExpired,
+    SummarizeRestores,
     RefreshAccounts,
     RecordRoster(GroupId),
     Settle(Attempt),
@@ -331,6 +332,7 @@ impl Worker {
             *expiry_due = now + EXPIRY_INTERVAL;
             self.start_chore(Chore::StartExpiry, async |worker| worker.start_expiry().await);
         }
+        self.start_chore(Chore::SummarizeRestores, async |worker| worker.summarize_restores().await);
         // A group asks any router to settle its transactions, so every router must come to know every group.
         self.start_chore(Chore::LoadGroups, async |worker| worker.load_groups().await.map(drop));
     }

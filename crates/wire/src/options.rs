@@ -127,7 +127,8 @@ impl<'a> Options<'a> {
             Some(number) => Mode::Retryable { number },
         };
         let client_time = self.cluster_time.map_or(time_shown, |(time, _)| time);
-        Ok(Context { session: self.session.or(self.implicit_session), mode, time_limit: self.time_limit, client_time })
+        let (session, given_session) = (self.session.or(self.implicit_session), self.given_session);
+        Ok(Context { session, given_session, mode, time_limit: self.time_limit, client_time })
     }
 
     /// Refuses a command that cannot run as these options ask.

@@ -274,6 +274,11 @@ impl Worker {
     pub(super) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
         let route = Arc::new(Route::sharing(entry, self.process().routes.filters.clone())?);
         self.find_groups(&[route.groups(), &route.entry().layout.receipt_groups].concat()).await?;
+        let is_known =
+            self.process().routes.get(&route.entry().namespace).is_some_and(|it| it.entry().id == route.entry().id);
+        if is_served(&route) && !is_known {
+            self.learn_of_restores().await?;
+        }
         self.process().routes.put(route.clone());
         Ok(route)
     }

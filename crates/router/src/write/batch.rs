@@ -95,6 +95,9 @@ impl Operation {
                     if self.worker.permit().is_some() && routed_by.as_ref().is_none_or(is_another) {
                         Box::pin(self.worker.check_permit()).await?;
                     }
+                    if routed_by.as_ref().is_none_or(is_another) && self.may_be_replay() {
+                        Box::pin(self.refuse_replay()).await?;
+                    }
                     self.check_receipts_reach(&route)?;
                     self.step(&mut batch, &route, id).await?;
                     routed_by = Some(route);

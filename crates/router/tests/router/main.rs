@@ -18,6 +18,7 @@ mod outages;
 mod permits;
 mod reads;
 mod receipts;
+mod replays;
 mod reruns;
 mod snapshots;
 mod transactions;

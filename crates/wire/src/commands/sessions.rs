@@ -35,12 +35,14 @@ pub(super) async fn abort_transaction(call: &mut Call<'_>) -> Result<()> {
 
 /// A client that is told that a transaction has aborted runs it again, so it must not be one whose writes were restored.
 async fn was_restored(call: &Call<'_>, id: TransactionId, if_pending: Advice) -> Result<bool> {
-    if call.worker().ran_here(id, call.options.recovery_token().as_ref()) {
+    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
+    // What ran here may have been a replay.
+    let ran_here = call.worker().ran_here(id, call.options.recovery_token().as_ref());
+    if ran_here && !call.worker().may_be_restored(given) {
         return Ok(false);
     }
-    let given = TransactionId { session: call.options.given_session.unwrap_or(id.session), ..id };
     let user = call.connection.user_name();
-    let inquiry = Inquiry { given, may_ask_of_others: user.is_none(), user, ran_here: false };
+    let inquiry = Inquiry { given, may_ask_of_others: user.is_none(), user, ran_here };
     match call.worker().restored_status(&inquiry).await? {
         Status::Pending => {
             let cause = Error::new(Code::HostUnreachable, "the catalog's group has no primary");

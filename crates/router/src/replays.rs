@@ -1,0 +1,107 @@
+//! Refusing a transaction or a retryable write whose number was used in a cluster whose backup has been restored here.
+//!
+//! Invariant: no such write reaches a restored collection. A restore stores its outcomes, then counts them, and only then
+//! gives any collection its name; and a router reads that count after it reads a collection's entry, and before it uses it.
+//!
+//! So a cluster that was never restored pays nothing more. In one that was, each router soon has every session's highest
+//! number in memory, and asks the catalog only about a number that is not above it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+
+use bson::rawdoc;
+use waybill_catalog::SystemCollection::Counters;
+use waybill_document::{Code, trusted};
+use waybill_protocol::{Outcomes, SessionId, TransactionId};
+
+use crate::error::Cause;
+use crate::outcomes::Naming;
+use crate::runtime::lock;
+use crate::{Operation, Worker};
+
+const COUNTER: &str = "restoredBatches";
+/// About 100 MB.
+const SESSIONS_MAX: usize = 2_000_000;
+
+#[derive(Default)]
+pub(crate) struct Restored {
+    /// The latest count that this router has read.
+    batches: AtomicU64,
+    summary: Mutex<Arc<Summary>>,
+    /// Held by the one worker that is making a summary.
+    summarizing: futures::lock::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Summary {
+    /// It covers at least this many.
+    batches: u64,
+    namings: Vec<Naming>,
+    /// By session without its tag. Absent if there are too many.
+    highest: Option<BTreeMap<SessionId, u64>>,
+}
+
+impl Worker {
+    /// For an ID as its client gave it. If not, it is in no backup that this router knows to have been restored.
+    pub fn may_be_restored(&self, given: TransactionId) -> bool {
+        let restored = &self.process().restored;
+        let batches = restored.batches.load(SeqCst);
+        if batches == 0 {
+            return false;
+        }
+        let summary = lock(&restored.summary).clone();
+        let Some(highest) = summary.highest.as_ref().filter(|_| summary.batches >= batches) else { return true };
+        let mut names = summary.namings.iter().flat_map(|naming| naming.names_of(given.session));
+        names.any(|name| highest.get(&name.with_tag(0)).is_some_and(|&highest| given.number <= highest))
+    }
+
+    pub(crate) async fn count_restored_batch(&self) -> Result<(), Cause> {
+        self.upsert_in_catalog(Counters, rawdoc! { "_id": COUNTER }, rawdoc! { "$inc": { "count": 1_i64 } }).await
+    }
+
+    pub(crate) async fn learn_of_restores(&self) -> Result<(), Cause> {
+        if let Some(counter) = self.read_catalog(Counters, rawdoc! { "_id": COUNTER }).await?.first() {
+            self.process().restored.batches.fetch_max(trusted(counter).get_i64("count")? as u64, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Does nothing if the summary is up to date.
+    pub(crate) async fn summarize_restores(&self) -> Result<(), Cause> {
+        let restored = &self.process().restored;
+        let Some(_alone) = restored.summarizing.try_lock() else { return Ok(()) };
+        self.learn_of_restores().await?;
+        let batches = restored.batches.load(SeqCst);
+        if lock(&restored.summary).batches < batches {
+            let (namings, mut highest) = (self.namings().await?, Some(BTreeMap::<_, u64>::new()));
+            let note = |block: Outcomes| {
+                if let Some((sessions, number)) = highest.as_mut().zip(block.highest()) {
+                    let known = sessions.entry(block.session.with_tag(0)).or_default();
+                    *known = number.max(*known);
+                }
+                highest.take_if(|sessions| sessions.len() > SESSIONS_MAX);
+            };
+            self.walk_restored_blocks(note).await?;
+            *lock(&restored.summary) = Arc::new(Summary { batches, namings, highest });
+        }
+        Ok(())
+    }
+}
+
+impl Operation {
+    pub(crate) fn may_be_replay(&self) -> bool {
+        self.given_id.is_some_and(|given| self.worker.may_be_restored(given))
+    }
+
+    pub(crate) async fn refuse_replay(&self) -> Result<(), Cause> {
+        match self.given_id {
+            Some(given) if self.worker.backup_has_reached(given).await? => {
+                let message =
+                    format!("this session had reached number {} in a backup that was restored here", given.number);
+                Err(Cause::new(Code::TransactionTooOld, message))
+            }
+            _ => Ok(()),
+        }
+    }
+}
