@@ -64,6 +64,12 @@ pub enum Vote {
     },
 }
 
+impl Vote {
+    /// The one reason that a router acts on: the transaction would be refused again, for as long as it shared.
+    pub const PIN_REFUSED: &str =
+        "it shared a counter with other transactions, and a document that it read has changed or is locked";
+}
+
 /// All that is needed to collect an attempt's votes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {

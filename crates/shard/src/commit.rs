@@ -118,7 +118,7 @@ impl Shard {
             return Ok(Some(DEFERRED_TOO_LATE));
         }
         if reason.is_none() && !self.may_pin(store, participation.attempt, &pinned(seal), seal.snapshot)? {
-            return Ok(Some("it shared a counter with other transactions, and a document that it read has changed"));
+            return Ok(Some(Vote::PIN_REFUSED));
         }
         let (None, Some(receipt)) = (reason, &seal.receipt) else { return Ok(reason) };
         if self.is_stale(receipt.collection) {

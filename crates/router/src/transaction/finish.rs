@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use waybill_document::Code;
-use waybill_protocol::{Ballot, Decision, RouterMessage, Rule, TransactionId};
+use waybill_protocol::{Ballot, Decision, RouterMessage, Rule, TransactionId, Vote};
 
 use super::session::{IN_USE_PAUSE, Stage, aborted};
 use super::turnstile::Pass;
@@ -17,6 +17,7 @@ use crate::{Advice, Error, RecoveryToken, Result, Worker};
 
 const IN_USE_PAUSE_MAX: Duration = Duration::from_millis(50);
 
+/// For a session whose reads could not be pinned. Without a share it needs no pins, and queues for the counter.
 const UNSHARED_SPELL: Duration = Duration::from_secs(10);
 
 /// What this router can say of a transaction that it is asked to end.
@@ -183,6 +184,9 @@ impl Worker {
             let mut shard = process.sessions.0.shard(&id.session);
             if let Some(session) = shard.get_mut(&id.session).filter(|session| session.number == id.number) {
                 session.age = matches!(stage, Stage::Aborted { .. }).then_some(age);
+                if matches!(&stage, Stage::Aborted { reason, .. } if reason.ends_with(Vote::PIN_REFUSED)) {
+                    session.shares_from = worker.now().instant + UNSHARED_SPELL;
+                }
                 session.stage = stage;
             }
             drop(sender.send(verdict));

@@ -11,6 +11,7 @@ mod crossings;
 mod definitions;
 mod foundings;
 mod global;
+mod livelocks;
 mod lookups;
 mod medley;
 mod moves;
