@@ -158,7 +158,7 @@ pub enum NodeMessage {
         clock: Timestamp,
         result: Result<Reply, Failure>,
     },
-    /// This transaction's write is waiting for a lock. A hint, which may be lost; see `Stall`.
+    /// This transaction's write is waiting for a lock, or is long and getting on. A hint, which may be lost; see `Stall`.
     Queued {
         id: RequestId,
         stall: Stall,

@@ -152,7 +152,7 @@ impl Worker {
                 self.process().clock.observe(clock, now);
                 self.0.links.borrow_mut().handle_reply(now.instant, from, id, result);
             }
-            NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(from, id, stall),
+            NodeMessage::Queued { id, stall } => self.0.links.borrow_mut().handle_queued(now.instant, from, id, stall),
             NodeMessage::Suspect { id, term } => self.0.links.borrow_mut().handle_suspect(from, id, term),
             NodeMessage::Wounded { id, attempt, stall } => {
                 // One that is stranded goes on waiting: its reruns would only be stranded in their turn.

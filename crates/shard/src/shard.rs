@@ -130,6 +130,8 @@ pub(crate) struct Task {
     pub(crate) rank: Timestamp,
     /// The transaction that it was last seen waiting for, and since when.
     pub(crate) behind: Option<(Attempt, Instant)>,
+    /// How many of its statements had run when its router was last told that it was getting on, and when that was.
+    pub(crate) reported: (usize, Instant),
     progress: Progress,
 }
 
@@ -259,8 +261,8 @@ impl Shard {
                     convoy
                 });
                 let rank = convoy.flatten().unwrap_or(rank);
-                let task =
-                    Task { link, id, request, rank, arrived: now.instant, behind: None, progress: Progress::default() };
+                let (arrived, progress) = (now.instant, Progress::default());
+                let task = Task { link, id, request, rank, arrived, behind: None, reported: (0, arrived), progress };
                 if let Some(failure) = self.reason_to_shed(&task.request) {
                     self.counters.overloaded += 1;
                     self.finish(task, Err(failure.into()))?;

@@ -35,6 +35,9 @@ const SUSPECT_OUTAGE: Duration = Duration::from_millis(100);
 /// after `SUSPECT_OUTAGE` any waiter will do, so no deadlock outlasts that.
 const FEW_HOLDERS: usize = 16;
 
+/// Well within the silence after which a router suspects an outage.
+const REPORT_PROGRESS_EVERY: Duration = Duration::from_millis(5);
+
 const NEVER: Instant = Instant(Duration::MAX);
 
 #[derive(Clone, Debug)]
@@ -177,7 +180,8 @@ fn writer(request: &Request) -> Option<(Attempt, Timestamp)> {
 }
 
 impl Shard {
-    pub(crate) fn park(&mut self, task: Task, mut wait: Wait) {
+    pub(crate) fn park(&mut self, mut task: Task, mut wait: Wait) {
+        self.report_progress(&mut task);
         self.waiting.last_ticket.0 += 1;
         let ticket = self.waiting.last_ticket;
         let review_at = match wait {
@@ -214,6 +218,18 @@ impl Shard {
         self.waiting.by_request.insert((task.link, task.id), ticket);
         self.waiting.reviews.extend(Some((review_at, ticket)).filter(|_| review_at != NEVER));
         self.waiting.parked.insert(ticket, Parked { task, wait, review_at });
+    }
+
+    /// A batch that is getting on is not stalled, however long it takes, and whatever it has waited for before.
+    fn report_progress(&mut self, task: &mut Task) {
+        let Some((attempt, _)) = writer(&task.request) else { return };
+        let Some(open) = self.open.get(attempt) else { return };
+        let (statements, at) = task.reported;
+        if open.partial.len() > statements && self.now.instant - at >= REPORT_PROGRESS_EVERY {
+            task.reported = (open.partial.len(), self.now.instant);
+            self.outbox.send(task.link, NodeMessage::Queued { id: task.id, stall: Stall::Running }, Gate::default());
+            self.note_stall(attempt, open.stall_elsewhere);
+        }
     }
 
     pub(crate) fn run_woken(&mut self, store: &dyn Store) -> Result<(), StoreError> {

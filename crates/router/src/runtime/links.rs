@@ -42,8 +42,10 @@ const DETACHED_WAIT: Duration = Duration::from_secs(60);
 const OVERLOAD_PAUSES: RangeInclusive<Duration> = SWEEP_GAP..=Duration::from_millis(200);
 /// A congested group is a second behind, and turning away frequent copies could take all of its thread.
 const CONGESTION_PAUSES: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(1);
-/// A group says when a request is queued for a lock. This is for a word that was lost.
+/// A group says when a write is queued for a lock, and while it is getting on with a long batch. This is for all other waits.
 const STALLED_AFTER: Duration = Duration::from_millis(50);
+/// No turn is this long, since it would depose its primary.
+const PATIENCE: Duration = Duration::from_secs(1);
 const STALL_REPEAT: Duration = Duration::from_millis(100);
 /// After this long, a stall that has not changed is repeated only this often.
 const LONG_STALL: Duration = Duration::from_secs(1);
@@ -81,9 +83,13 @@ pub(crate) struct Answer {
 }
 
 /// The groups to tell if a request is slow, because its transaction holds locks in them.
+#[derive(Clone)]
 pub(crate) struct Watch {
     pub(crate) attempt: Attempt,
     pub(crate) groups: Groups,
+    /// Mere silence is not reported until it has lasted for `PATIENCE`, or pings have failed. It may be the request's own
+    /// work that keeps the group silent, and that would cost every rerun its locks.
+    pub(crate) is_patient: bool,
 }
 
 pub(crate) struct Links {
@@ -107,6 +113,8 @@ pub(super) struct Flight {
     pub(super) message: RouterMessage,
     waiter: Waiter,
     started: Instant,
+    /// Then, or when its group last said that it was getting on.
+    moved_at: Instant,
     resend_due: Instant,
     resend_after: Duration,
     watch: Option<Watch>,
@@ -284,6 +292,7 @@ impl Links {
             message: RouterMessage::Request { id, request },
             waiter: Waiter::Waiting(None),
             started: now,
+            moved_at: now,
             resend_due: now + RESEND_AFTER,
             resend_after: RESEND_AFTER,
             watch,
@@ -449,13 +458,18 @@ impl Links {
         }
     }
 
-    pub(crate) fn handle_queued(&mut self, from: NodeId, id: RequestId, stall: Stall) {
+    pub(crate) fn handle_queued(&mut self, now: Instant, from: NodeId, id: RequestId, stall: Stall) {
         if let Some(group) = self.groups.get_mut(&from.group) {
             group.handle_reply(from.member);
         }
         if let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_unanswered()) {
             flight.queued = stall;
-            flight.report(stall, &mut self.outbox);
+            if stall == Stall::Running {
+                flight.moved_at = now;
+            }
+            if stall != Stall::Running || flight.stall != Stall::Running {
+                flight.report(stall, &mut self.outbox);
+            }
         }
     }
 
@@ -508,7 +522,7 @@ impl Links {
             }
             if now >= flight.stall_due {
                 let is_silent = self.groups.get(&flight.group).is_none_or(|group| group.is_silent(now));
-                flight.review(now, is_silent, &mut self.outbox);
+                flight.review(now, is_silent, troubled_since.is_some(), &mut self.outbox);
             }
             let mut due = flight.due();
             if let Some(group) = self.groups.get_mut(&flight.group) {
@@ -633,13 +647,20 @@ impl Flight {
         if self.watch.is_some() { self.stall_due.min(self.resend_due) } else { self.resend_due }
     }
 
-    fn review(&mut self, now: Instant, group_is_silent: bool, outbox: &mut Vec<Outgoing>) {
-        let stall = if group_is_silent || self.queued == Stall::Stranded {
+    fn review(&mut self, now: Instant, group_is_silent: bool, group_is_troubled: bool, outbox: &mut Vec<Outgoing>) {
+        let is_excused = self.queued == Stall::Running
+            && !group_is_troubled
+            && now - self.moved_at < PATIENCE
+            && self.watch.as_ref().is_some_and(|watch| watch.is_patient);
+        let stall = if is_excused {
+            self.stall_due = now + STALLED_AFTER;
+            return;
+        } else if group_is_silent || self.queued == Stall::Stranded {
             Stall::Stranded
-        } else if now - self.started >= STALLED_AFTER {
+        } else if now - self.moved_at >= STALLED_AFTER {
             Stall::Waiting
         } else {
-            self.stall_due = self.started + STALLED_AFTER;
+            self.stall_due = self.moved_at + STALLED_AFTER;
             return;
         };
         self.stall_due = now + STALL_REPEAT;
@@ -651,7 +672,7 @@ impl Flight {
 
     fn report(&mut self, stall: Stall, outbox: &mut Vec<Outgoing>) {
         self.stall = stall;
-        if let Some(Watch { attempt, groups }) = &self.watch {
+        if let Some(Watch { attempt, groups, .. }) = &self.watch {
             let message = || RouterMessage::Stalled { attempt: *attempt, stall };
             outbox.extend(groups.iter().map(|&group| Outgoing::ToPrimary(group, message())));
         }

@@ -193,7 +193,8 @@ impl Worker {
             Transaction::new(self, id, attempt, at.unwrap_or(tick), session.age.take().unwrap_or(tick));
         session.was_crowded_out = false;
         let is_rerun = transaction.age != tick;
-        transaction.may_defer = !(std::mem::replace(&mut session.was_rerun, is_rerun) && is_rerun);
+        transaction.has_lost_twice = std::mem::replace(&mut session.was_rerun, is_rerun) && is_rerun;
+        transaction.may_defer = !transaction.has_lost_twice;
         transaction.may_share = self.now().instant >= session.shares_from;
         if at.is_some() {
             transaction.shown.fix_snapshot();

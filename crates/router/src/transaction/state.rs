@@ -44,6 +44,8 @@ pub(crate) struct Transaction {
     pub(crate) copies: Copies,
     /// False from the second rerun on, so that an update which its group would fail cannot be refused at the commit for ever.
     pub(crate) may_defer: bool,
+    /// It is a second rerun, or a later one; see `Watch::is_patient`.
+    pub(crate) has_lost_twice: bool,
     pub(crate) watched_reads: WatchedReads,
     pub(crate) cursors: Vec<CursorId>,
     /// Kept only for the hold points.
@@ -97,6 +99,7 @@ impl Transaction {
             has_queued: false,
             copies: Copies::default(),
             may_defer: false,
+            has_lost_twice: false,
             watched_reads: WatchedReads::default(),
             cursors: Vec::new(),
             namespaces: Vec::new(),
@@ -209,7 +212,7 @@ impl Transaction {
     /// Whom to tell if a request to `group` is slow.
     pub(crate) fn watch(&self, group: GroupId) -> Option<Watch> {
         let groups: Groups = self.groups().into_iter().filter(|&other| other != group).collect();
-        (!groups.is_empty()).then_some(Watch { attempt: self.attempt, groups })
+        (!groups.is_empty()).then_some(Watch { attempt: self.attempt, groups, is_patient: self.has_lost_twice })
     }
 
     pub(super) fn groups(&self) -> Groups {

@@ -33,6 +33,8 @@ pub(crate) struct Cluster {
     workers: Vec<Option<Worker>>,
     /// A router that does nothing, and finds its replies waiting when it goes on.
     pub(crate) paused: Option<usize>,
+    /// A primary that is in one long turn, and sends nothing until that ends.
+    pub(crate) busy: Option<GroupId>,
     loss: Loss,
     doomed_replies: Vec<(usize, RequestId)>,
     /// Every request delivered to a group other than the catalog.
@@ -73,6 +75,7 @@ impl Cluster {
             groups: BTreeMap::new(),
             workers: Vec::new(),
             paused: None,
+            busy: None,
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
             requests: Vec::new(),
@@ -297,7 +300,7 @@ impl Cluster {
     }
 
     fn run_groups(&mut self) {
-        for (&from, group) in &mut self.groups {
+        for (&from, group) in self.groups.iter_mut().filter(|(id, _)| self.busy != Some(**id)) {
             let now = group.local(self.now);
             let Some(shard) = &mut group.shard else { continue };
             shard.handle_timeout(&group.store, now).unwrap();

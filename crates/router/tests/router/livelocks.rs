@@ -2,6 +2,7 @@
 
 use bson::rawdoc;
 use waybill_protocol::TransactionId;
+use waybill_router::*;
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -28,4 +29,54 @@ fn a_transaction_whose_reads_could_not_be_pinned_does_not_share_when_it_is_run_a
         cluster.commit(0, id, None).is_ok()
     });
     assert_eq!((committed, cluster.counts()), ([false, true], vec![1, 0, 2]));
+}
+
+/// Another client updates the site's document again and again, for good.
+fn keep_busy(cluster: &mut Cluster, site: i32) {
+    let beat = move || update(rawdoc! { "site": site, "_id": site }, rawdoc! { "$inc": { "beats": 1 } }, false, false);
+    cluster.start(1, async move |client| while client.write(beat()).await.is_ok() {});
+    cluster.pass(10);
+}
+
+fn take(site: i32) -> WriteOp {
+    update(rawdoc! { "site": site, "_id": site }, rawdoc! { "$set": { "count": 7 } }, false, false)
+}
+
+#[test]
+fn a_long_batch_keeps_its_transactions_locks_even_if_it_began_by_waiting() {
+    for waits_first in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.elect_with_turns_of(G1, 8);
+        cluster.write_in(0, id(1), vec![take(0)]).unwrap();
+        keep_busy(&mut cluster, 0);
+        if waits_first {
+            cluster.write_in(2, id(2), vec![take(1)]).unwrap();
+        }
+        let batch = (0..900).map(|_| add(1, 1)).collect();
+        let batch = cluster.start(0, async |client| client.in_transaction(id(1)).write_all(batch, true).await);
+        if waits_first {
+            cluster.pass(10);
+            cluster.run(2, async |client| client.worker.abort_transaction(id(2), None, None).await).unwrap();
+        }
+        cluster.pass(300);
+        assert!(!batch.is_done());
+        cluster.finish(batch).unwrap();
+        cluster.commit(0, id(1), None).unwrap();
+        assert_eq!(cluster.counts(), [7, 900, 0]);
+    }
+}
+
+#[test]
+fn a_transaction_whose_statement_holds_a_primary_for_one_long_turn_commits_in_the_end() {
+    let mut cluster = Cluster::with_stock();
+    keep_busy(&mut cluster, 0);
+    let committed = (1..=3).map(attempt).any(|id| {
+        cluster.write_in(0, id, vec![take(0)]).unwrap();
+        cluster.busy = Some(G1);
+        let slow = cluster.start(0, async move |client| client.in_transaction(id).write(add(1, 1)).await);
+        cluster.pass(250);
+        cluster.busy = None;
+        cluster.finish(slow).is_ok() && cluster.commit(0, id, None).is_ok()
+    });
+    assert_eq!((committed, cluster.counts()), (true, vec![7, 1, 0]));
 }
