@@ -10,7 +10,7 @@ use waybill_protocol::{SessionId, Timestamp, TransactionId};
 use crate::error::{Cause, is_outage, is_transient};
 use crate::global::Poster;
 use crate::memory::{Borrower, Loan};
-use crate::runtime::TimeLimit;
+use crate::runtime::{TimeLimit, Watch};
 use crate::transaction::Transaction;
 use crate::{Advice, CursorId, Error, RecoveryToken, ReplyMemory, Result, Tenant, Worker};
 
@@ -51,6 +51,8 @@ pub struct Operation {
     pub(crate) batch_loan: Loan,
     pub(crate) poster: Poster,
     pub(crate) opened_cursor: Option<CursorId>,
+    /// For a part of a command that runs outside the command's transaction, while that holds locks.
+    pub(crate) watch: Option<Watch>,
 }
 
 /// What a command's generic fields ask for. Pass its times to `Worker::observe` first.
@@ -180,6 +182,7 @@ impl Worker {
             batch_loan: Loan::default(),
             poster: Poster::default(),
             opened_cursor: None,
+            watch: None,
         }
     }
 }

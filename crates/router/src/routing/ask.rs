@@ -110,6 +110,7 @@ impl Operation {
     }
 
     fn call(&self, group: GroupId, request: Request) -> impl Future<Output = Answer> {
-        self.worker.call(group, request, self.transaction().and_then(|transaction| transaction.watch(group)))
+        let watch = self.transaction().map_or_else(|| self.watch.clone(), |transaction| transaction.watch(group));
+        self.worker.call(group, request, watch)
     }
 }

@@ -340,7 +340,8 @@ impl Worker {
                 session.stage.attempt() == Some(attempt)
                     && !matches!(session.stage, Stage::Aborted { .. } | Stage::InDoubt(_))
             };
-            if !self.process().sessions.0.shard(&id.session).get(&id.session).is_some_and(is_live) {
+            let is_own = self.process().own_attempts.is_open(attempt);
+            if !is_own && !self.process().sessions.0.shard(&id.session).get(&id.session).is_some_and(is_live) {
                 self.release_once(group, attempt);
             }
         }

@@ -215,6 +215,11 @@ impl Transaction {
         (!groups.is_empty()).then_some(Watch { attempt: self.attempt, groups, is_patient: self.has_lost_twice })
     }
 
+    /// The same, for a read that no group knows to be the transaction's.
+    pub(crate) fn watch_all(&self) -> Watch {
+        Watch { attempt: self.attempt, groups: self.groups(), is_patient: self.has_lost_twice }
+    }
+
     pub(super) fn groups(&self) -> Groups {
         self.participants.iter().map(|participant| participant.group).collect()
     }

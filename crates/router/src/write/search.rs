@@ -68,7 +68,7 @@ impl Operation {
                 return Ok(result);
             }
         }
-        Err(besieged().into())
+        Err(besieged(TRIES_MAX).into())
     }
 
     async fn search_alone(
@@ -103,8 +103,9 @@ impl Operation {
 
     /// With a `known` document, there is no search and no upsert.
     ///
-    /// Its client has no transaction to run again, so a conflict is never its answer: it tries until it wins, or its
-    /// time is up. Each try that fails has lost to a write that succeeded, or to a range move that will end.
+    /// Its client has no transaction to run again, so it tries until it wins. A busy document only makes it queue, with
+    /// the age of its first try. But other writes may take away each document that it finds, for as long as they are
+    /// quicker than its search, so it gives up once it has wasted a transaction's lifetime in that way.
     async fn write_alone(
         &mut self,
         route: &Arc<Route>,
@@ -114,14 +115,22 @@ impl Operation {
     ) -> Result<StatementResult, Fault> {
         let (worker, age) = (self.worker.clone(), self.worker.tick());
         let contest = write.query().and_then(|query| Some((route.entry().id, query.sort.clone()?)));
-        let (mut tries, mut turn) = (0, None);
+        let (mut tries, mut turn, mut wasted) = (0, None, Duration::ZERO);
         loop {
             if let Some(contest) = contest.as_ref().filter(|it| tries > 0 || worker.0.rivals.has_line(it))
                 && turn.is_none()
             {
                 turn = Some(worker.0.rivals.wait_for_turn(&worker, contest).await);
             }
-            let result = self.try_alone(route, write, home, known.as_ref(), age).await;
+            let began = worker.now().instant;
+            let mut result = self.try_alone(route, write, home, known.as_ref(), (age, tries)).await;
+            if matches!(result, Ok(None)) && known.is_none() {
+                wasted += worker.now().instant - began;
+            }
+            let gives_up = wasted >= worker.process().config.transaction_lifetime && matches!(result, Ok(None));
+            if gives_up {
+                result = Err(besieged(tries + 1).into());
+            }
             if let Ok(Some(done @ StatementResult::Done { .. })) = result {
                 return Ok(done);
             }
@@ -134,7 +143,7 @@ impl Operation {
             }
             match result {
                 Ok(Some(StatementResult::Failed(cause))) | Err(Fault::Failed(cause))
-                    if unreachable || !is_transient(cause.code) =>
+                    if unreachable || gives_up || !is_transient(cause.code) =>
                 {
                     let home = home.filter(|_| !unreachable && cause.code != Code::OutOfDiskSpace);
                     if home.is_none() || self.fail_for_good(home, &cause, age).await? {
@@ -157,7 +166,7 @@ impl Operation {
         write: &WriteOp,
         home: Option<Home<'_>>,
         known: Option<&(GroupId, Document)>,
-        age: Timestamp,
+        (age, tries): (Timestamp, u32),
     ) -> Result<Option<StatementResult>, Fault> {
         let found = match known {
             None if write.query().is_some() => self.search(route, write).await?,
@@ -169,19 +178,52 @@ impl Operation {
         let lent = self.worker.lend_id();
         let mut transaction =
             Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
-        // The search need not hold at a later time if any match will do, but it must if it found the first, or none.
-        if found.is_none() || write.query().is_some_and(|query| query.sort.is_some()) {
+        transaction.has_lost_twice = tries >= 2;
+        // The search need not hold at a later time if any match will do, but it must if it found none, or the first.
+        if found.is_none() {
             transaction.shown.fix_snapshot();
         }
+        let first = found.clone().filter(|_| write.query().is_some_and(|query| query.sort.is_some()));
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
         inner.unvalidated = self.unvalidated;
-        let result = match inner.write_found(route, write, found).await? {
+        let written = inner.write_found(route, write, found).await;
+        let is_an_answer = match &written {
+            Ok(result) => result.is_some(),
+            Err(Fault::Failed(cause)) => !is_transient(cause.code) && !is_outage(cause.code),
+            Err(Fault::Moved) => false,
+        };
+        if let Some(first) = first.filter(|_| is_an_answer) {
+            let transaction = inner.transaction().ok_or_else(unexpected_reply)?;
+            if !Box::pin(self.is_still_first(route, write, first, transaction)).await? {
+                return Ok(None);
+            }
+        }
+        let result = match written? {
             Some(done @ StatementResult::Done { .. }) => done,
             None if known.is_some() => StatementResult::NO_MATCH,
             other => return Ok(other),
         };
         let transaction = inner.take_transaction().ok_or_else(unexpected_reply)?;
         Ok(self.commit_with_receipt(transaction, lent, home, &result).await?.then_some(result))
+    }
+
+    /// Whether the search gives the same document at the snapshot that the write has moved to. The transaction has that
+    /// document's lock by now, so writes to it cannot overtake this search as they did the first.
+    async fn is_still_first(
+        &self,
+        route: &Arc<Route>,
+        write: &WriteOp,
+        first: (GroupId, Document),
+        transaction: &Transaction,
+    ) -> Result<bool, Fault> {
+        if transaction.snapshot == self.read_time {
+            return Ok(true);
+        }
+        let _kept_open = self.worker.process().own_attempts.keep_open(transaction.attempt());
+        // Outside the transaction, whose write may have changed the order.
+        let mut again = self.reading_at(transaction.snapshot);
+        again.watch = Some(transaction.watch_all());
+        Ok(again.search(route, write).await? == Some(first))
     }
 
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.
@@ -316,6 +358,6 @@ impl Operation {
     }
 }
 
-fn besieged() -> Cause {
-    Cause::new(Code::WriteConflict, format!("other writes took this one's document {TRIES_MAX} times"))
+fn besieged(tries: u32) -> Cause {
+    Cause::new(Code::WriteConflict, format!("other writes took this one's document {tries} times"))
 }

@@ -1,11 +1,12 @@
 //! With no fault, each request ends, however steadily others work on its documents. Times here are simulated.
 
-use bson::rawdoc;
-use waybill_protocol::TransactionId;
+use bson::{RawDocumentBuf, rawdoc};
+use waybill_document::Code;
+use waybill_protocol::{Image, Request, TransactionId, Write, WriteScope};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Lose};
 
 fn attempt(number: u64) -> TransactionId {
     TransactionId { number, ..id(1) }
@@ -79,4 +80,66 @@ fn a_transaction_whose_statement_holds_a_primary_for_one_long_turn_commits_in_th
         cluster.finish(slow).is_ok() && cluster.commit(0, id, None).is_ok()
     });
     assert_eq!((committed, cluster.counts()), (true, vec![7, 1, 0]));
+}
+
+fn update_first(sort: RawDocumentBuf, change: RawDocumentBuf) -> WriteOp {
+    let mut write = update(rawdoc! {}, change, false, false);
+    if let WriteOp::Update { query, image, .. } = &mut write {
+        (query.sort, *image) = (Some(bytes(sort)), Some(Image::Before));
+    }
+    write
+}
+
+#[test]
+fn a_sorted_write_ends_though_its_first_document_is_busy_and_however_long_its_search() {
+    for fillers in [0, 3000] {
+        let mut cluster = Cluster::with_stock();
+        let inserts = (0..fillers).map(|place| insert(rawdoc! { "_id": 10 + place, "site": 1, "count": 0 })).collect();
+        cluster.run(0, async |client| client.write_all(inserts, true).await).unwrap();
+        cluster.elect_with_turns_of(G1, 2);
+        keep_busy(&mut cluster, 2);
+        let write = update_first(rawdoc! { "site": -1 }, rawdoc! { "$inc": { "count": 1 } });
+        cluster.run(0, async |client| client.retryable(id(1)).write(write).await).unwrap();
+        assert_eq!(cluster.counts()[..3], [0, 0, 1]);
+    }
+}
+
+#[test]
+fn a_sorted_write_neither_changes_nor_fails_on_a_document_that_is_no_longer_first() {
+    for demotion in [rawdoc! { "count": -1 }, rawdoc! { "count": -1, "taken": "not a number" }] {
+        let mut cluster = Cluster::with_stock();
+        cluster.run(0, async |client| client.write_all(vec![add(2, 9), add(1, 5)], true).await).unwrap();
+        cluster.lose(|_, request| if matches!(request, Request::Write(_)) { Lose::Request } else { Lose::Nothing });
+        let write = update_first(rawdoc! { "count": -1 }, rawdoc! { "$inc": { "count": 100, "taken": 1 } });
+        let write = cluster.start(0, async |client| client.write(write).await);
+        cluster.pass(50);
+        cluster.heal();
+        let demotion = update(rawdoc! { "site": 2, "_id": 2 }, rawdoc! { "$set": demotion }, false, false);
+        cluster.run(1, async |client| client.write(demotion).await).unwrap();
+        cluster.finish(write).unwrap();
+        assert_eq!(cluster.counts(), [0, 105, -1]);
+    }
+}
+
+#[test]
+fn a_sorted_write_that_is_always_too_late_fails_and_changes_nothing() {
+    let mut cluster = Cluster::with_stock();
+    // Each of its writes is lost once, and meanwhile the document that it found is made last.
+    let is_its_own = |it: &Request| matches!(it, Request::Write(Write { scope: WriteScope::Transaction { .. }, .. }));
+    let mut is_lost = false;
+    cluster.lose(move |_, request| {
+        is_lost ^= is_its_own(request);
+        if is_its_own(request) && is_lost { Lose::Request } else { Lose::Nothing }
+    });
+    let write = update_first(rawdoc! { "count": -1, "site": 1 }, rawdoc! { "$set": { "taken": true } });
+    let write = cluster.start(0, async |client| client.retryable(id(1)).write(write).await);
+    let mut sites = (0..3).cycle().take(100);
+    while !write.is_done() {
+        let (site, asked) = (sites.next().expect("it is still trying"), cluster.requests.len());
+        cluster.pass(500);
+        cluster.run(1, async move |client| client.write(add(site, -1)).await).unwrap();
+        cluster.pass_until(|cluster| write.is_done() || cluster.requests[asked..].iter().any(|(_, it)| is_its_own(it)));
+    }
+    assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::WriteConflict);
+    assert!(cluster.run(0, async |client| client.find(find(rawdoc! { "taken": true })).await).unwrap().is_empty());
 }
