@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, RangeFrom};
 use std::sync::Arc;
 
-use waybill_document::{Code, Filter, field, trusted};
+use waybill_document::{Code, Error, Filter, field, trusted};
 use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Rule, Target, Timestamp};
 use waybill_storage::{Store, StoreError};
 
@@ -26,7 +26,7 @@ use crate::collections::CollectionState;
 use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
 use crate::effort::rows_in;
 use crate::halt::{Halt, Result, damaged, fail};
-use crate::increment::{Increment, Roles, Terms, TestedFields, root};
+use crate::increment::{Increment, Roles, Terms, root};
 use crate::keys::DocumentKey;
 use crate::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
 use crate::search::{Searched, Source};
@@ -78,9 +78,9 @@ impl Share {
 }
 
 impl Pool {
-    /// Whether the increments might change which documents a filter matches. It errs towards yes.
-    pub(crate) fn may_sway(&self, tested: &TestedFields<'_>) -> bool {
-        self.roles.changing().any(|name| tested.may_include(name))
+    /// Whether the document could match, whatever the increments make of it. It errs towards yes.
+    pub(crate) fn may_match(&self, filter: &Filter) -> Result<bool, Error> {
+        filter.may_match(trusted(&self.body), &|path| self.roles.changing().any(|name| name == root(path)))
     }
 
     /// Whether every increment would still match, and hold, after this edit.

@@ -4,7 +4,6 @@
 //! If its guard holds whichever of the other pending increments commit, and theirs hold with it, then that answer is
 //! right in any order of commits, and no one need wait. This is O'Neil's escrow.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
@@ -146,37 +145,6 @@ impl Terms {
             self.0.len() - 1
         });
         &mut self.0[place]
-    }
-}
-
-/// The top-level fields that a filter tests.
-#[derive(Default)]
-pub(crate) struct TestedFields<'a> {
-    names: BTreeSet<&'a str>,
-    /// It has an operator such as `$expr`, which may look at any.
-    is_open: bool,
-}
-
-impl<'a> TestedFields<'a> {
-    pub(crate) fn of(filter: &'a RawDocument) -> Self {
-        let (mut tested, mut clauses) = (Self::default(), vec![filter]);
-        while let Some(clause) = clauses.pop() {
-            for (path, condition) in elements(clause) {
-                match (path, condition.as_array()) {
-                    ("$and" | "$or" | "$nor", Some(list)) => {
-                        clauses.extend(list.into_iter().filter_map(|clause| clause.ok()?.as_document()));
-                    }
-                    ("$comment", _) => {}
-                    _ if path.starts_with('$') => tested.is_open = true,
-                    _ => drop(tested.names.insert(root(path))),
-                }
-            }
-        }
-        tested
-    }
-
-    pub(crate) fn may_include(&self, name: &str) -> bool {
-        self.is_open || self.names.contains(name)
     }
 }
 

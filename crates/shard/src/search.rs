@@ -1,6 +1,6 @@
 //! Finding the documents that match a query at one time.
 
-use std::cell::{Cell, LazyCell};
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
@@ -21,7 +21,6 @@ use crate::entries::EntryScan;
 use crate::escrow::Escrow;
 use crate::halt::{Halt, Result, fail};
 use crate::holders::UniqueKey;
-use crate::increment::TestedFields;
 use crate::keys::{DocumentKey, collection_prefix, index_prefix};
 use crate::locks::{LockKey, Locks};
 use crate::open::Writes;
@@ -45,7 +44,6 @@ const MISSES_MAX: usize = 256;
 pub(crate) struct Search {
     pub(crate) collection: Arc<CollectionState>,
     pub(crate) filter: Arc<Filter>,
-    filter_bytes: Document,
     /// The effort of parsing and planning, if that has not been counted.
     planning_rows: usize,
     pub(crate) sort: Option<Sort>,
@@ -195,11 +193,10 @@ impl Search {
             }
         };
         drop((candidates, usable));
-        let (filter_bytes, planning_rows) = (query.filter.clone(), rows_in(query.filter.len()));
+        let planning_rows = rows_in(query.filter.len());
         let search = Self {
             collection,
             filter,
-            filter_bytes,
             planning_rows,
             sort,
             access,
@@ -224,12 +221,7 @@ impl Search {
     }
 
     /// Tests one document against the filter; see `Target::only`.
-    pub(crate) fn only(
-        collection: Arc<CollectionState>,
-        query: &Query,
-        filter: Arc<Filter>,
-        only: &Document,
-    ) -> Result<Self> {
+    pub(crate) fn only(collection: Arc<CollectionState>, filter: Arc<Filter>, only: &Document) -> Result<Self> {
         let first = key_of(&collection, only)?;
         let access = if collection.custody.twinned.may_contain(first.encoded_id()) {
             let leg = Leg { plan: Plan::of_id(first.encoded_id().to_vec()), index: None };
@@ -240,7 +232,6 @@ impl Search {
         Ok(Self {
             collection,
             filter,
-            filter_bytes: query.filter.clone(),
             planning_rows: 0,
             sort: None,
             access,
@@ -355,8 +346,9 @@ impl Search {
                 let found = edits.find(|(edit, _)| edit.before.body.iter().chain(&edit.after).any(may_match));
                 let pools = escrow.pools_in(self.collection.id());
                 let mut pools = pools.filter(|(key, pool)| in_reach(key) && pool.was_prepared_by(time));
-                let tested = LazyCell::new(|| TestedFields::of(trusted(&self.filter_bytes)));
-                let mut shared = || pools.find(|(_, pool)| pool.may_sway(&tested) || may_match(pool.body()));
+                let mut shared = || {
+                    pools.find(|(_, pool)| meter.check().and_then(|()| pool.may_match(&self.filter)).unwrap_or(true))
+                };
                 let found = found.map(|(edit, _)| &edit.stored.key).or_else(|| shared().map(|(key, _)| key));
                 *effort += keys_passed.get() / KEYS_PER_ROW;
                 found

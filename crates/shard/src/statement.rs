@@ -204,7 +204,7 @@ impl Shard {
             Some(only) => {
                 let (filter, effort) = self.filters.parse(&target.query.filter)?;
                 self.effort += effort;
-                let mut search = Search::only(collection, &target.query, filter, only)?;
+                let mut search = Search::only(collection, filter, only)?;
                 search.tenure = Tenure::of(only).map(|tenure| TenureTest::new(tenure, self.timeline.horizon()));
                 Ok(search)
             }

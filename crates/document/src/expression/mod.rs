@@ -197,6 +197,7 @@ impl Expression {
 
     /// Calls `visit` with each path read from the document. Returns false if the expression may read all of it.
     pub(crate) fn paths<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> bool {
+        crate::work::charge(crate::work::STEP_WORK);
         match self {
             Self::Path(Variable::Root, path) => path.as_deref().map(visit).is_some(),
             Self::Constant(_) | Self::Pattern(..) | Self::Path(..) => true,

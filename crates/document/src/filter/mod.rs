@@ -59,6 +59,11 @@ impl Filter {
         work::bounded(|| self.root.matches(document.into()))
     }
 
+    /// False only if the document would not match whatever it had at the paths that are `unknown`.
+    pub fn may_match(&self, document: &RawDocument, unknown: &dyn Fn(&str) -> bool) -> Result<bool> {
+        work::bounded(|| Ok(self.root.verdict(&Scope::new(document.into(), None), unknown)? != Some(false)))
+    }
+
     /// Fails if an `$expr` has a constant part that does, as MongoDB's optimiser would before anything was matched.
     pub fn check_constants(filter: &RawDocument) -> Result<()> {
         let mut check = |expression: Value| Expression::parse(expression)?.check_constants().map(drop);
@@ -130,6 +135,31 @@ impl Condition {
             Self::Path(path, test) => walk::document(scope.root, path, test, position),
             Self::Schema(schema) => schema.accepts(scope.root),
             Self::Expression(expression) => Ok(expression.evaluate(scope)?.view().is_true()),
+        }
+    }
+
+    /// Absent if it may depend on an unknown path.
+    fn verdict(&self, scope: &Scope, unknown: &dyn Fn(&str) -> bool) -> Result<Option<bool>> {
+        work::charge(work::STEP_WORK);
+        match self {
+            Self::And(conditions) | Self::Or(conditions) => {
+                let decisive = matches!(self, Self::Or(_));
+                let mut verdict = Some(!decisive);
+                for condition in conditions {
+                    match condition.verdict(scope, unknown)? {
+                        Some(part) if part == decisive => return Ok(Some(decisive)),
+                        Some(_) => {}
+                        None => verdict = None,
+                    }
+                }
+                Ok(verdict)
+            }
+            Self::Not(condition) => Ok(condition.verdict(scope, unknown)?.map(|holds| !holds)),
+            Self::Path(..) | Self::Expression(_) | Self::Schema(_) => {
+                let mut is_known = true;
+                let is_listed = self.paths(&mut |path| is_known &= !unknown(path));
+                (is_listed && is_known).then(|| self.holds(scope)).transpose()
+            }
         }
     }
 

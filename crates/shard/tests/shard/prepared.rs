@@ -326,3 +326,36 @@ fn listing_by_a_new_shard_key_waits_for_prepared_writes_that_are_too_many_to_che
     primary.call(decision).unwrap();
     primary.await_answer(listing).unwrap();
 }
+
+#[test]
+fn a_search_does_not_wait_for_increments_of_a_document_that_its_other_conditions_rule_out() {
+    let mut primary = with_stock(2);
+    primary.write(update(rawdoc! { "_id": 1 }, rawdoc! { "$set": { "site": "riga", "count": 1 } }));
+    let sharer = sharers(&mut primary, 1, 1)[0];
+    let decision = prepare(&mut primary, &sharer);
+    for filter in [
+        rawdoc! { "count": { "$gte": 1 }, "site": "riga" },
+        rawdoc! { "$or": [{ "count": 1, "site": "riga" }, { "count": 2, "site": "oslo" }] },
+        rawdoc! { "$nor": [{ "count": 0 }, { "busy": true }] },
+        rawdoc! { "$expr": { "$eq": ["$count", 1] }, "site": "riga" },
+        rawdoc! { "$expr": { "$eq": ["$site", "riga"] } },
+        rawdoc! { "$jsonSchema": { "required": ["count"] }, "site": "riga" },
+    ] {
+        let find = send_find(&mut primary, filter.clone());
+        assert_eq!(page(primary.await_answer(find)).matched, 1);
+        let guarded = primary.write(update(filter, rawdoc! { "$inc": { "taken": 1 } }));
+        assert!(matches!(guarded, StatementResult::Done { modified: true, .. }));
+    }
+    let swayed = [
+        rawdoc! { "count": 1, "busy": true },
+        rawdoc! { "count": { "$ne": 0 }, "site": { "$ne": "riga" } },
+        rawdoc! { "$nor": [{ "count": 0, "busy": true }, { "site": "riga" }] },
+        rawdoc! { "$expr": { "$eq": [{ "$getField": "count" }, 1] }, "busy": true },
+        rawdoc! { "$expr": { "$eq": ["$$ROOT.count", 1] }, "busy": true },
+        rawdoc! { "$expr": { "$let": { "vars": { "it": "$$CURRENT" }, "in": "$$it.count" } }, "busy": true },
+    ];
+    let finds = swayed.map(|filter| send_find(&mut primary, filter));
+    primary.pass(20);
+    primary.call(decision).unwrap();
+    assert_eq!(finds.map(|find| page(primary.await_answer(find)).matched), [1; 6]);
+}
