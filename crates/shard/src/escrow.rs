@@ -11,6 +11,8 @@
 //!   transaction goes on with its statements, and is prepared here only after that one is decided.
 //! - A write outside a transaction may go ahead of increments that are not yet prepared, if they all hold on its result.
 //!
+//! Nothing goes through all of a document's shares. A backlog can bring thousands, and would then never be worked off.
+//!
 //! Sharing is tried when a statement would otherwise wait or conflict, and from the start on a document where that has
 //! lately happened several times. A quiet document never pays for it.
 
@@ -26,7 +28,7 @@ use crate::collections::CollectionState;
 use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
 use crate::effort::rows_in;
 use crate::halt::{Halt, Result, damaged, fail};
-use crate::increment::{Increment, Roles, Terms, root};
+use crate::increment::{Increment, Roles, Terms, Totals, root};
 use crate::keys::DocumentKey;
 use crate::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
 use crate::search::{Searched, Source};
@@ -38,8 +40,8 @@ use crate::waiting::Wait;
 const MEETINGS_OF_A_BUSY_DOCUMENT: u32 = 3;
 /// In one transaction and group. Its statements look through the list, and its decision applies them all at once.
 const SHARES_MAX: usize = 1024;
-/// Going through this many of a pool's shares, a few times over, takes about as long as examining a row.
-const SHARES_PER_ROW: usize = 256;
+
+const ONLY_ITS_OWN: &str = "a transaction lists only its own shares";
 
 #[derive(Default)]
 pub(crate) struct Escrow {
@@ -55,13 +57,15 @@ pub(crate) struct Pool {
     roles: Roles,
     /// Some version since the pool began. They differ only in the fields that change.
     body: Document,
-    shares: Vec<Share>,
+    shares: BTreeMap<Attempt, Share>,
+    totals: Totals,
     /// Those of them that are prepared, in that order. Everyone who waits for the document asks for the first.
     prepared: BTreeSet<(Timestamp, Attempt)>,
+    /// The same, by the earliest time at which each could commit.
+    turns: BTreeSet<(Timestamp, Attempt)>,
 }
 
 struct Share {
-    attempt: Attempt,
     increment: Increment,
     terms: Terms,
     prepared_at: Option<Timestamp>,
@@ -86,8 +90,8 @@ impl Pool {
     /// Whether every increment would still match, and hold, after this edit.
     fn tolerates(&self, edit: &Edit) -> bool {
         let (Some(before), Some(after)) = (&edit.before.body, &edit.after) else { return false };
-        let pending = self.shares.iter().map(|share| &share.terms);
-        !Rule::SpareShares.holds() || self.roles.allow_change(before, after) && self.roles.all_hold(after, pending)
+        !Rule::SpareShares.holds()
+            || self.roles.allow_change(before, after) && self.roles.all_hold(after, &self.totals, &Terms::default())
     }
 
     pub(crate) fn body(&self) -> &Document {
@@ -102,8 +106,19 @@ impl Pool {
         self.prepared.first().is_some_and(|&(prepared_at, _)| prepared_at <= time)
     }
 
-    fn rows_to_scan(&self) -> usize {
-        self.shares.len() / SHARES_PER_ROW
+    fn insert(&mut self, attempt: Attempt, share: Share) {
+        self.totals.add(&share.terms);
+        self.prepared.extend(share.prepared_at.map(|time| (time, attempt)));
+        self.turns.extend(share.earliest_commit().map(|time| (time, attempt)));
+        assert!(self.shares.insert(attempt, share).is_none(), "{attempt:?} has two shares of one document");
+    }
+
+    fn remove(&mut self, attempt: Attempt) -> Option<Share> {
+        let share = self.shares.remove(&attempt)?;
+        self.totals.remove(&share.terms);
+        share.prepared_at.inspect(|&time| _ = self.prepared.remove(&(time, attempt)));
+        share.earliest_commit().inspect(|&time| _ = self.turns.remove(&(time, attempt)));
+        Some(share)
     }
 }
 
@@ -117,16 +132,41 @@ impl Escrow {
     }
 
     fn share_mut(&mut self, key: &DocumentKey, attempt: Attempt) -> &mut Share {
-        let shares = self.pools.get_mut(key).into_iter().flat_map(|pool| &mut pool.shares);
-        shares.into_iter().find(|share| share.attempt == attempt).expect("a transaction lists only its own shares")
+        self.pools.get_mut(key).and_then(|pool| pool.shares.get_mut(&attempt)).expect(ONLY_ITS_OWN)
+    }
+
+    /// For a change to its times, which the pool is ordered by.
+    fn retime<T>(&mut self, key: &DocumentKey, attempt: Attempt, change: impl FnOnce(&mut Share) -> T) -> T {
+        let pool = self.pools.get_mut(key).expect(ONLY_ITS_OWN);
+        let mut share = pool.remove(attempt).expect(ONLY_ITS_OWN);
+        let output = change(&mut share);
+        pool.insert(attempt, share);
+        output
     }
 
     /// Returns the increment, for the prepare record.
     pub(crate) fn prepare(&mut self, key: &DocumentKey, attempt: Attempt, time: Timestamp) -> Increment {
-        self.pools.get_mut(key).into_iter().for_each(|pool| pool.prepared.extend([(time, attempt)]));
-        let share = self.share_mut(key, attempt);
-        share.prepared_at = Some(time);
-        share.increment.clone()
+        self.retime(key, attempt, |share| {
+            share.prepared_at = Some(time);
+            share.increment.clone()
+        })
+    }
+
+    /// The last of the document's increments that might commit before this one. Ties are broken by attempt, so that every
+    /// primary would apply them in the same order.
+    pub(crate) fn previous(
+        &self,
+        key: &DocumentKey,
+        attempt: Attempt,
+        time: Timestamp,
+    ) -> Option<(Timestamp, Attempt)> {
+        self.pools
+            .get(key)?
+            .turns
+            .range(..(time, attempt))
+            .next_back()
+            .copied()
+            .filter(|_| Rule::IncrementsInOrder.holds())
     }
 
     pub(crate) fn inherit(
@@ -139,20 +179,17 @@ impl Escrow {
     ) -> Result<(), StoreError> {
         let pool = self.pools.entry(key).or_default();
         let terms = increment.terms(&mut pool.roles).filter(|_| increment.apply(&body).is_ok());
-        let terms = terms.ok_or_else(|| damaged("a prepared increment"))?;
+        let terms =
+            terms.filter(|_| !pool.shares.contains_key(&attempt)).ok_or_else(|| damaged("a prepared increment"))?;
         pool.body = body;
-        pool.prepared.insert((prepared_at, attempt));
         let (prepared_at, holds_at) = (Some(prepared_at), (prepared_at, prepared_at..));
-        pool.shares.push(Share { attempt, increment, terms, prepared_at, holds_at, commits_at: None });
+        pool.insert(attempt, Share { increment, terms, prepared_at, holds_at, commits_at: None });
         Ok(())
     }
 
     pub(crate) fn withdraw(&mut self, key: &DocumentKey, attempt: Attempt) -> Option<Increment> {
         let pool = self.pools.get_mut(key)?;
-        let share = pool.shares.swap_remove(pool.shares.iter().position(|share| share.attempt == attempt)?);
-        if let Some(prepared_at) = share.prepared_at {
-            pool.prepared.remove(&(prepared_at, attempt));
-        }
+        let share = pool.remove(attempt)?;
         if pool.shares.is_empty() {
             self.pools.remove(key);
         }
@@ -217,9 +254,9 @@ impl Shard {
         let pool = self.escrow.pools.get(&key);
         let mut roles = pool.map(|pool| pool.roles.clone()).unwrap_or_default();
         let Some(terms) = increment.terms(&mut roles) else { return Ok(false) };
-        self.effort += pool.map_or(0, Pool::rows_to_scan) * roles.changing().count();
-        let pending = || pool.into_iter().flat_map(|pool| &pool.shares).map(|share| &share.terms).chain([&terms]);
-        let guards_hold = followed_body.into_iter().chain([&body]).all(|body| roles.all_hold(body, pending()))
+        let none = Totals::default();
+        let pending = pool.map_or(&none, |pool| &pool.totals);
+        let guards_hold = followed_body.into_iter().chain([&body]).all(|body| roles.all_hold(body, pending, &terms))
             || !Rule::EscrowGuards.holds();
         // Nor could a validator be asked about a result that is not known.
         if !guards_hold
@@ -241,7 +278,7 @@ impl Shard {
         let statement_bytes = increment.filter.len() + increment.update.len();
         let bytes = ROW_OVERHEAD_BYTES + key.bytes().len() + statement_bytes + body.len();
         (pool.roles, pool.body) = (roles, body);
-        pool.shares.push(Share { attempt, increment, terms, prepared_at: None, holds_at, commits_at: None });
+        pool.insert(attempt, Share { increment, terms, prepared_at: None, holds_at, commits_at: None });
         self.locks.acquire(lock.clone(), Mode::Increment, attempt);
         let open = self.open.get_mut(attempt).expect("nothing ends a transaction while its statement runs");
         open.locks.push(lock);
@@ -365,18 +402,15 @@ impl Shard {
         Ok(true)
     }
 
-    /// Ties are broken by attempt, so that every primary would apply the increments in the same order.
     pub(crate) fn await_turn(&mut self, attempt: Attempt, shares: &[DocumentKey], time: Timestamp) -> Result<(), Wait> {
         for key in shares {
-            self.effort += self.escrow.pool(key).map_or(0, Pool::rows_to_scan);
-            if self.escrow.share_mut(key, attempt).commits_at.replace(time) != Some(time) {
+            if self.escrow.share_mut(key, attempt).commits_at != Some(time) {
+                self.escrow.retime(key, attempt, |share| share.commits_at = Some(time));
                 self.locks.wake_readers(&LockKey::Turn(attempt));
             }
         }
         // Waiting on the document would wake every decided transaction each time that one went.
-        let others = shares.iter().flat_map(|key| &self.escrow.pools[key].shares);
-        let places = others.filter_map(|share| Some((share.earliest_commit()?, share.attempt)));
-        match places.filter(|&place| place < (time, attempt) && Rule::IncrementsInOrder.holds()).max() {
+        match shares.iter().filter_map(|key| self.escrow.previous(key, attempt, time)).max() {
             Some((_, previous)) => {
                 self.counters.increments_out_of_turn += 1;
                 Err(Wait::ToRead(LockKey::Turn(previous)))

@@ -4,6 +4,7 @@
 //! If its guard holds whichever of the other pending increments commit, and theirs hold with it, then that answer is
 //! right in any order of commits, and no one need wait. This is O'Neil's escrow.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use bson::{RawBsonRef, RawDocument, RawDocumentBuf};
@@ -51,6 +52,21 @@ struct Term {
     counter: usize,
     added: i128,
     allowed: RangeInclusive<i128>,
+}
+
+/// The sum of a document's pending terms, so that admitting one more takes no longer among thousands.
+#[derive(Default)]
+pub(crate) struct Totals(Vec<Total>);
+
+/// For one counter.
+#[derive(Default)]
+struct Total {
+    /// What it would gain if only the negative terms committed, and if only the positive ones did.
+    least_added: i128,
+    most_added: i128,
+    /// How many terms have each `floor`, and each `ceiling`.
+    floors: BTreeMap<i128, usize>,
+    ceilings: BTreeMap<i128, usize>,
 }
 
 const ANY: RangeInclusive<i128> = i64::MIN as i128..=i64::MAX as i128;
@@ -120,21 +136,63 @@ impl Roles {
     }
 
     /// Whether every guard holds, and no counter overflows, whichever of these increments commit and in any order.
-    pub(crate) fn all_hold<'a>(&self, body: &[u8], pending: impl Iterator<Item = &'a Terms> + Clone) -> bool {
+    pub(crate) fn all_hold(&self, body: &[u8], pending: &Totals, new: &Terms) -> bool {
+        let none = Total::default();
         let holds = |counter: usize, name: &str| {
             let Some(value) = field(trusted(body), name).and_then(integer) else { return false };
-            let mut terms = pending.clone().flat_map(|terms| &terms.0).filter(|term| term.counter == counter);
-            let widen = |(least, most), term: &Term| (least + term.added.min(0), most + term.added.max(0));
-            let (least, most) = terms.clone().fold((value, value), widen);
-            // A guard is tested before its own increment is applied.
-            let guard_holds = |term: &Term| {
-                term.allowed.contains(&(least - term.added.min(0)))
-                    && term.allowed.contains(&(most - term.added.max(0)))
-            };
-            ANY.contains(&least) && ANY.contains(&most) && terms.all(guard_holds)
+            let total = pending.0.get(counter).unwrap_or(&none);
+            let new = new.0.iter().find(|term| term.counter == counter);
+            let added = new.map_or(0, |term| term.added);
+            let (least, most) = (value + total.least_added + added.min(0), value + total.most_added + added.max(0));
+            let mut floors = total.floors.keys().next_back().copied().into_iter().chain(new.map(Term::floor));
+            let mut ceilings = total.ceilings.keys().next().copied().into_iter().chain(new.map(Term::ceiling));
+            ANY.contains(&least)
+                && ANY.contains(&most)
+                && floors.all(|floor| floor <= least)
+                && ceilings.all(|ceiling| most <= ceiling)
         };
         let mut counters = self.0.iter().enumerate().filter(|(_, (_, role))| *role == Role::Counter);
         body.len() <= DOCUMENT_BYTES_MAX && counters.all(|(counter, (name, _))| holds(counter, name))
+    }
+}
+
+/// A guard is tested before its own increment is applied. These are its bounds on the counter with that applied too,
+/// if that takes the counter towards the bound.
+impl Term {
+    fn floor(&self) -> i128 {
+        self.allowed.start() + self.added.min(0)
+    }
+
+    fn ceiling(&self) -> i128 {
+        self.allowed.end() + self.added.max(0)
+    }
+}
+
+impl Totals {
+    pub(crate) fn add(&mut self, terms: &Terms) {
+        for term in &terms.0 {
+            self.0.resize_with(self.0.len().max(term.counter + 1), Total::default);
+            let total = &mut self.0[term.counter];
+            total.least_added += term.added.min(0);
+            total.most_added += term.added.max(0);
+            *total.floors.entry(term.floor()).or_default() += 1;
+            *total.ceilings.entry(term.ceiling()).or_default() += 1;
+        }
+    }
+
+    pub(crate) fn remove(&mut self, terms: &Terms) {
+        for term in &terms.0 {
+            let total = &mut self.0[term.counter];
+            total.least_added -= term.added.min(0);
+            total.most_added -= term.added.max(0);
+            for (bounds, bound) in [(&mut total.floors, term.floor()), (&mut total.ceilings, term.ceiling())] {
+                let count = bounds.get_mut(&bound).expect("only terms that were added are removed");
+                *count -= 1;
+                if *count == 0 {
+                    bounds.remove(&bound);
+                }
+            }
+        }
     }
 }
 
@@ -174,4 +232,44 @@ fn bounds(condition: RawBsonRef<'_>) -> Option<RangeInclusive<i128>> {
             _ => None,
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use bson::rawdoc;
+
+    use super::*;
+
+    /// The amount, and the bounds of its guard.
+    type Step = (i32, i32, i32);
+
+    fn holds_in_every_order(count: i32, steps: &[Step]) -> bool {
+        steps.iter().enumerate().all(|(place, &(added, least, most))| {
+            let rest = [&steps[..place], &steps[place + 1..]].concat();
+            (least..=most).contains(&count) && holds_in_every_order(count + added, &rest)
+        })
+    }
+
+    #[test]
+    fn totals_agree_with_trying_every_order() {
+        let guards = [(-9, 9), (0, 9), (2, 9), (-9, 3), (1, 4), (3, 2)];
+        let kinds: Vec<Step> = [-2, -1, 1, 3].iter().flat_map(|&by| guards.map(|(from, to)| (by, from, to))).collect();
+        let mut roles = Roles::default();
+        let mut terms_of = |&(added, least, most): &Step| {
+            let filter = rawdoc! { "count": { "$gte": least, "$lte": most } }.into_bytes().into();
+            let update = rawdoc! { "u": { "$inc": { "count": added } } }.into_bytes().into();
+            Increment { filter, update }.terms(&mut roles).unwrap()
+        };
+        let kinds: Vec<_> = kinds.iter().map(|step| (*step, terms_of(step))).collect();
+        let mut totals = Totals::default();
+        for (first, second) in kinds.iter().flat_map(|first| kinds.iter().map(move |second| (first, second))) {
+            [first, second].iter().for_each(|(_, terms)| totals.add(terms));
+            for ((third, terms), count) in kinds.iter().flat_map(|third| (0..6).map(move |count| (third, count))) {
+                let (steps, body) = ([first.0, second.0, *third], rawdoc! { "count": count });
+                let holds = roles.all_hold(body.as_bytes(), &totals, terms);
+                assert_eq!(holds, holds_in_every_order(count, &steps), "{steps:?} from {count}");
+            }
+            [first, second].iter().for_each(|(_, terms)| totals.remove(terms));
+        }
+    }
 }

@@ -60,12 +60,12 @@ pub(crate) struct Locks {
 
 #[derive(Default)]
 struct Lock {
-    holders: SmallVec<[Attempt; 1]>,
+    holders: Attempts,
     mode: Mode,
     /// Its exclusive holder is prepared, so increments may line up to follow it.
     is_prepared: bool,
     /// They become the holders when that one is decided.
-    followers: Vec<Attempt>,
+    followers: Attempts,
     readers: Vec<Ticket>,
     /// By rank. In order of arrival, a transaction that holds one busy document would queue for the next behind
     /// hundreds that hold nothing, and be wounded before its turn came; and so would each of those.
@@ -74,6 +74,35 @@ struct Lock {
     /// The rank of a writer that has left the head of the queue to fetch a later snapshot. Nobody of a later one joins the holders.
     kept_for: Option<Timestamp>,
 }
+
+/// In order, since thousands may share a lock, and each of them is looked for several times.
+#[derive(Debug, Default)]
+struct Attempts(SmallVec<[Attempt; 1]>);
+
+impl Attempts {
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn contains(&self, attempt: &Attempt) -> bool {
+        self.0.binary_search(attempt).is_ok()
+    }
+
+    fn insert(&mut self, attempt: Attempt) {
+        if let Err(place) = self.0.binary_search(&attempt) {
+            self.0.insert(place, attempt);
+        }
+    }
+
+    fn remove(&mut self, attempt: Attempt) {
+        if let Ok(place) = self.0.binary_search(&attempt) {
+            self.0.remove(place);
+        }
+    }
+}
+
+/// Behind more than this, the first writer gets no notice. It looks through them each time that one comes or goes.
+const HOLDERS_FOR_NOTICE_MAX: usize = 256;
 
 /// A write outside a transaction holds nothing while it waits, and those that queue behind it do. So on a busy
 /// document it lets them share for this long, and waits for a gap.
@@ -91,7 +120,7 @@ impl Locks {
     }
 
     pub(crate) fn holders(&self, key: &LockKey) -> &[Attempt] {
-        self.by_key.get(key).map_or(&[], |lock| &lock.holders)
+        self.by_key.get(key).map_or(&[], |lock| &lock.holders.0)
     }
 
     pub(crate) fn mode_held_by(&self, key: &LockKey, attempt: Attempt) -> Option<Mode> {
@@ -131,9 +160,10 @@ impl Locks {
         let Some(lock) = self.by_key.get_mut(key).filter(|lock| lock.mode != Mode::Pin) else { return false };
         let is_first = lock.kept_for.is_none()
             && lock.followers.is_empty()
+            && lock.holders.0.len() <= HOLDERS_FOR_NOTICE_MAX
             && lock.writers.keys().next().is_none_or(|&(waiter, _)| rank <= waiter);
         let is_kept = is_first
-            && lock.holders.iter().rev().try_fold(false, |any, &holder| Some(any | is_just_prepared(holder)?))
+            && lock.holders.0.iter().rev().try_fold(false, |any, &holder| Some(any | is_just_prepared(holder)?))
                 == Some(true);
         if is_kept {
             lock.kept_for = Some(rank);
@@ -147,11 +177,11 @@ impl Locks {
         if lock.holders.contains(&holder) {
             return false;
         } else if lock.is_prepared && mode == Mode::Increment {
-            lock.followers.push(holder);
+            lock.followers.insert(holder);
             return true;
         }
         assert!(lock.is_compatible(mode), "{holder:?} took a lock that {:?} hold", lock.holders);
-        lock.holders.push(holder);
+        lock.holders.insert(holder);
         lock.mode = mode;
         true
     }
@@ -159,11 +189,11 @@ impl Locks {
     pub(crate) fn release(&mut self, keys: Vec<LockKey>, holder: Attempt) {
         for key in keys {
             let Some(lock) = self.by_key.get_mut(&key) else { continue };
-            lock.holders.retain(|other| *other != holder);
-            lock.followers.retain(|other| *other != holder);
+            lock.holders.remove(holder);
+            lock.followers.remove(holder);
             lock.kept_for.take_if(|_| lock.holders.is_empty());
             if lock.holders.is_empty() && std::mem::take(&mut lock.is_prepared) {
-                (lock.holders, lock.mode) = (lock.followers.drain(..).collect(), Mode::Increment);
+                (lock.holders, lock.mode) = (std::mem::take(&mut lock.followers), Mode::Increment);
             }
             self.woken_readers.extend(lock.readers.drain(..));
             if !lock.writers.is_empty() {

@@ -359,3 +359,23 @@ fn a_search_does_not_wait_for_increments_of_a_document_that_its_other_conditions
     primary.call(decision).unwrap();
     assert_eq!(finds.map(|find| page(primary.await_answer(find)).matched), [1; 6]);
 }
+
+/// How many of a hundred more increments, and then of two hundred decisions, are run before a break.
+fn steps_in_a_turn(crowd: usize) -> (u64, usize) {
+    let mut primary = with_stock(1);
+    let crowded = sharers(&mut primary, crowd, 1);
+    let mut more: Vec<_> = (0..100).map(|_| Transaction { may_share: true, ..primary.begin() }).collect();
+    primary.write(add_one(0));
+    let shared_before = primary.shard.status().counters.shared_increments;
+    more.iter_mut().for_each(|sharer| _ = primary.send_in(sharer, add_one(0), true));
+    let shared = primary.shard.status().counters.shared_increments - shared_before;
+    let decisions: Vec<_> = crowded.iter().map(|it| prepare(&mut primary, it)).collect();
+    decisions.into_iter().take(200).for_each(|decision| _ = primary.send(decision));
+    assert!(shared > 0);
+    (shared, crowd - primary.shard.status().prepared)
+}
+
+#[test]
+fn an_increment_and_its_decision_are_no_more_work_in_a_crowd_of_thousands() {
+    assert_eq!(steps_in_a_turn(3000), steps_in_a_turn(200));
+}
