@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use waybill_document::{Code, Error};
 use waybill_protocol::{
-    Attempt, Ballot, CollectionRef, Decision, Failure, NameFilter, Receipt, Reply, Rule, Seal, SessionId,
+    Attempt, Ballot, CollectionRef, Decision, Failure, Instant, NameFilter, Receipt, Reply, Rule, Seal, SessionId,
     StatementResult, Timestamp, TransactionId, Vote,
 };
 use waybill_storage::{Store, StoreError};
@@ -23,7 +23,7 @@ use crate::locks::{LockKey, Mode};
 use crate::open::LOST_WITH_PRIMARY;
 use crate::overlay::Secrecy;
 use crate::read_locks::DEFERRED_TOO_LATE;
-use crate::sealed::{Ending, PreparedWrite, Sealed, Staged, collections_of};
+use crate::sealed::{Ending, PreparedWrite, Sealed, collections_of};
 use crate::seats::claiming_namesakes;
 use crate::sessions::{Fate, committed_namesakes};
 use crate::shard::{Progress, Shard};
@@ -233,11 +233,17 @@ impl Shard {
                 self.timeline.cover(&mut self.overlay, self.now, time);
             }
             self.acknowledged.note_decision(time);
-            self.await_turn(attempt, &shares, time)?;
+            if let Err(wait) = self.await_turn(attempt, &shares, time) {
+                if self.has_waited_long(attempt, *progress.first_blocked.get_or_insert(self.now.instant)) {
+                    self.commit_around_increments(store, attempt, time)?;
+                    progress.first_blocked = Some(self.now.instant);
+                }
+                return Err(wait.into());
+            }
             self.stage_prepared(store, attempt, time)?;
         }
-        // Only an abort has any left.
         while let Some(write) = self.sealed.take_write(attempt) {
+            assert!(committed_at.is_none(), "{attempt:?} has committed, and a write of it was about to be dropped");
             if let PreparedWrite::Share(key) = write {
                 self.escrow.withdraw(&key, attempt);
             }
@@ -261,24 +267,57 @@ impl Shard {
         Ok(true)
     }
 
+    /// Whether a decision that has waited for its turn since then should `commit_around_increments`.
+    pub(crate) fn has_waited_long(&self, attempt: Attempt, since: Instant) -> bool {
+        self.now.instant - since >= self.config.turn_wait_max
+            && self.sealed.get(attempt).is_some_and(Sealed::may_hold_up_others)
+    }
+
+    /// Carries out all of a commit but the increments whose turn has not come. Those may be behind a transaction that
+    /// waits for another group's election, which must not hold up any other document.
+    fn commit_around_increments(&mut self, store: &dyn Store, attempt: Attempt, time: Timestamp) -> Result<()> {
+        self.stage_prepared(store, attempt, time)?;
+        if let Some(ending) = self.sealed.unlock_staged(&mut self.overlay, attempt, time) {
+            self.effort += 1 + ending.locks.len() / LOCKS_PER_ROW;
+            self.overlay.count_operation();
+            self.counters.commits_around_increments += 1;
+            // Its documents' ranges may now move, and its number must follow them.
+            self.note_late_commit(ending.id.session);
+            self.record_commit(store, ending, time)?;
+            self.locks.wake_readers(&LockKey::Turn(attempt));
+        }
+        Ok(())
+    }
+
     /// Takes one turn at the writes of a prepared transaction that has committed, and asks for another if any are left.
+    /// It passes over increments that are out of turn.
     fn stage_prepared(&mut self, store: &dyn Store, attempt: Attempt, commit_time: Timestamp) -> Result<()> {
         let effort_max = self.effort + self.config.rows_per_turn as usize;
-        while let Some(write) = self.sealed.take_write(attempt) {
+        let (mut passed_over, mut stopped_at) = (Vec::new(), None);
+        while stopped_at.is_none()
+            && let Some(write) = self.sealed.take_write(attempt)
+        {
             let edit = match write {
                 PreparedWrite::Edit(edit) => Some(edit),
+                PreparedWrite::Share(key) if self.escrow.previous(&key, attempt, commit_time).is_some() => {
+                    passed_over.push(key);
+                    None
+                }
                 PreparedWrite::Share(key) => {
                     self.effort += ROWS_PER_STATEMENT;
                     self.metered(|shard, _| shard.redeem(store, key, attempt, commit_time))?
                 }
             };
             let Some(edit) = edit else { continue };
-            let staged = Staged { commit_time, through: edit.stored.key.clone() };
+            let key = edit.stored.key.clone();
             self.stage_committed(edit, commit_time, Secrecy::Decided);
-            if self.effort >= effort_max && self.sealed.pause(&mut self.overlay, attempt, staged) {
-                self.counters.commits_paused += 1;
-                return Err(Wait::Until(self.now.instant).into());
-            }
+            stopped_at = (self.effort >= effort_max).then_some(key);
+        }
+        self.effort += passed_over.len();
+        self.sealed.put_back(attempt, passed_over);
+        if stopped_at.is_some_and(|last| self.sealed.pause(&mut self.overlay, attempt, commit_time, last)) {
+            self.counters.commits_paused += 1;
+            return Err(Wait::Until(self.now.instant).into());
         }
         Ok(())
     }
@@ -289,8 +328,13 @@ impl Shard {
         self.stage_edit(edit, time, secrecy);
     }
 
-    /// The locks go at once: whatever is written next follows these rows in the same log.
     fn end_committed(&mut self, store: &dyn Store, ending: Ending, time: Timestamp) -> Result<(), StoreError> {
+        self.counters.transactions_committed += 1;
+        self.record_commit(store, ending, time)
+    }
+
+    /// The locks go at once: whatever is written next follows these rows in the same log.
+    fn record_commit(&mut self, store: &dyn Store, ending: Ending, time: Timestamp) -> Result<(), StoreError> {
         let session = ending.id.session;
         let names = ending.collections.iter().map(|&collection| self.collections.names_held(collection, session));
         let names = names.fold(NameFilter::default(), NameFilter::and);
@@ -302,7 +346,6 @@ impl Shard {
             self.sessions.commit(store, &mut self.overlay, id, vec![(statement, result)], names, time)?;
         }
         self.locks.release(ending.locks, ending.attempt);
-        self.counters.transactions_committed += 1;
         Ok(())
     }
 

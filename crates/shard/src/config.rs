@@ -34,6 +34,8 @@ pub struct ShardConfig {
     pub session_timeout: Duration,
     /// How long a transaction's statement waits for any one holder of a lock.
     pub lock_wait_max: Duration,
+    /// How long a commit waits for an increment's turn before it goes on with its other documents.
+    pub turn_wait_max: Duration,
     /// For how long a transaction may move its snapshot without checking its locks here; see `leases`.
     pub lock_lease: Duration,
     /// A router silent for this long is lost.
@@ -62,6 +64,7 @@ impl Default for ShardConfig {
             transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
             lock_wait_max: Duration::from_secs(2),
+            turn_wait_max: Duration::from_millis(100),
             lock_lease: Duration::from_millis(100),
             router_silence_max: Duration::from_secs(2),
             decision_overdue: Duration::from_secs(1),

@@ -6,7 +6,7 @@
 //! - All that it read is unchanged then, because its prepare *pins* those documents, or is refused. So an application
 //!   that increments a shared document in order to force a conflict is as safe as it would be with an exclusive lock.
 //! - Increments become versions in order of commit time. A decision that arrives out of turn waits, still prepared,
-//!   for every increment that might commit before it.
+//!   for every increment that might commit before it. If that takes long, its other writes go ahead; see `sealed`.
 //! - An increment may *follow* a prepared transaction that has the document to itself, if it holds on either outcome. Its
 //!   transaction goes on with its statements, and is prepared here only after that one is decided.
 //! - A write outside a transaction may go ahead of increments that are not yet prepared, if they all hold on its result.

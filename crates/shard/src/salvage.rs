@@ -140,7 +140,7 @@ impl<'a> Salvage<'a> {
             };
             // Those that were staged are versions now, and are shown as such.
             let staged = Staged::load(view, time)?;
-            let is_left = |key: &DocumentKey| staged.as_ref().is_none_or(|staged| *key > staged.through);
+            let is_left = |key: &DocumentKey| staged.as_ref().is_none_or(|staged| !staged.includes(key));
             for edit in prepare.edits.into_iter().filter(|edit| is_left(&edit.key)) {
                 let key = edit.key.clone();
                 let edit = load(view, &key, Timestamp::MAX).and_then(|before| edit.restore(before));

@@ -8,6 +8,9 @@
 //! keeps every lock, so a reader of a document that is still to be written waits, as it would for another group. Each turn
 //! logs how far it got, with the versions that it wrote, so that a successor writes none of them twice.
 //!
+//! A commit that has waited long for one increment's turn passes over that, stages the rest, and then keeps only the
+//! documents that it has still to increment. It logs that too, so that a successor takes back no other lock.
+//!
 //! Nothing here aborts a prepared transaction on a timer: it may have been committed. Nor is an outcome dropped on
 //! one: another participant may still need the commit time.
 
@@ -83,11 +86,28 @@ pub(crate) struct Prepare {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Staged {
     pub(crate) commit_time: Timestamp,
+    pub(crate) reach: Reach,
+    /// The documents within that reach that it has still to increment, in order.
+    pub(crate) passed_over: Vec<DocumentKey>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Reach {
     /// Its writes of this document, and of those before it, are versions now.
-    pub(crate) through: DocumentKey,
+    Through(DocumentKey),
+    /// All are, and it has let go of their locks and of its pins.
+    Unlocked,
 }
 
 impl Staged {
+    pub(crate) fn includes(&self, key: &DocumentKey) -> bool {
+        let is_reached = match &self.reach {
+            Reach::Through(last) => key <= last,
+            Reach::Unlocked => true,
+        };
+        is_reached && self.passed_over.binary_search(key).is_err()
+    }
+
     pub(crate) fn load(view: View<'_>, prepared_at: Timestamp) -> Result<Option<Self>, StoreError> {
         view.record(&keys::staged(prepared_at))
     }
@@ -157,7 +177,19 @@ impl Sealed {
     }
 
     pub(crate) fn has_staged(&self, key: &DocumentKey) -> bool {
-        self.staged.as_ref().is_some_and(|staged| *key <= staged.through)
+        self.staged.as_ref().is_some_and(|staged| staged.includes(key))
+    }
+
+    /// Whether it holds more than its turn and one document to increment.
+    pub(crate) fn may_hold_up_others(&self) -> bool {
+        self.locks.len() > 2
+    }
+
+    fn log_staged(&mut self, overlay: &mut Overlay, commit_time: Timestamp, reach: Reach) {
+        let reach = self.staged.take().map(|staged| staged.reach).into_iter().fold(reach, Reach::max);
+        let mut staged = Staged { commit_time, reach, passed_over: Vec::new() };
+        staged.passed_over = self.shares.iter().take_while(|key| staged.includes(key)).cloned().collect();
+        overlay.log_record(&keys::staged(self.prepared_at), self.staged.insert(staged));
     }
 }
 
@@ -303,14 +335,44 @@ impl SealedTransactions {
         }
     }
 
+    /// For shares that were taken, in this order, and not staged.
+    pub(crate) fn put_back(&mut self, attempt: Attempt, shares: Vec<DocumentKey>) {
+        let sealed = self.held(attempt);
+        sealed.unwritten.extend(shares.iter().rev().cloned());
+        sealed.shares.splice(..0, shares);
+    }
+
     /// Ends one turn of a commit, unless it has nothing left to write. Returns whether it did.
-    pub(crate) fn pause(&mut self, overlay: &mut Overlay, attempt: Attempt, staged: Staged) -> bool {
+    pub(crate) fn pause(
+        &mut self,
+        overlay: &mut Overlay,
+        attempt: Attempt,
+        time: Timestamp,
+        last: DocumentKey,
+    ) -> bool {
         let sealed = self.held(attempt);
         let has_more = !sealed.unwritten.is_empty();
         if has_more {
-            overlay.log_record(&keys::staged(sealed.prepared_at), sealed.staged.insert(staged));
+            sealed.log_staged(overlay, time, Reach::Through(last));
         }
         has_more
+    }
+
+    /// For a commit that has only increments left. Gives up the locks that those do not need, if it has any.
+    pub(crate) fn unlock_staged(&mut self, overlay: &mut Overlay, attempt: Attempt, time: Timestamp) -> Option<Ending> {
+        let sealed = self.held(attempt);
+        assert_eq!(sealed.unwritten.len(), sealed.shares.len(), "{attempt:?} let go with edits left");
+        let is_spare = |lock: &mut LockKey| match lock {
+            LockKey::Document(key) => sealed.shares.binary_search(key).is_err(),
+            LockKey::Unique(_) => true,
+            LockKey::Receipt(..) | LockKey::Turn(_) => false,
+        };
+        let locks: Vec<_> = sealed.locks.extract_if(.., is_spare).collect();
+        if locks.is_empty() {
+            return None;
+        }
+        sealed.log_staged(overlay, time, Reach::Unlocked);
+        Some(Ending { id: sealed.ballot.id, attempt, collections: sealed.collections.clone(), receipt: None, locks })
     }
 
     /// Replaces a prepare record with its outcome, or on an abort with nothing. Its writes must all have been taken.

@@ -132,7 +132,7 @@ pub(crate) struct Task {
     pub(crate) behind: Option<(Attempt, Instant)>,
     /// How many of its statements had run when its router was last told that it was getting on, and when that was.
     pub(crate) reported: (usize, Instant),
-    progress: Progress,
+    pub(crate) progress: Progress,
 }
 
 /// What a request keeps from one run to the next.
@@ -143,7 +143,7 @@ pub(crate) struct Progress {
     pub(crate) read_time: Option<Timestamp>,
     pub(crate) results: Vec<StatementResult>,
     pub(crate) last_statement_logged: bool,
-    /// When a write outside a transaction first met a lock.
+    /// When a write outside a transaction first met a lock, or a decision began to wait for its turn.
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
     parks: Parks,

@@ -46,6 +46,8 @@ pub struct ShardCounters {
     pub increments_out_of_turn: u64,
     /// Times that a commit was left to go on in a later turn.
     pub commits_paused: u64,
+    /// Times that a commit let go of its other documents while an increment waited for its turn.
+    pub commits_around_increments: u64,
     /// Open transactions dropped with their router, or for their age.
     pub abandoned: u64,
     /// Requests that had to wait for the thread.

@@ -20,7 +20,7 @@ use crate::increment::Increment;
 use crate::keys::DocumentKey;
 use crate::locks::{LockKey, Mode};
 use crate::prefetch::{Prefetch, PrefetchId};
-use crate::sealed::{Prepare, Record, Sealed, Stage, Staged, first_key, rows_from};
+use crate::sealed::{Prepare, Reach, Record, Sealed, Stage, Staged, first_key, rows_from};
 use crate::{Shard, ShardConfig};
 
 /// Call `take_turn` until it gives the shard, and `poll_prefetch` after each.
@@ -148,8 +148,9 @@ impl Heir {
         Ok(())
     }
 
-    /// A write that has been staged keeps only its locks, until the rest have been too.
-    fn list(&mut self, mut sealed: Sealed, Prepare { rows, edits, increments, pins, receipt }: Prepare) {
+    /// A write that has been staged keeps only its locks, until the rest have been too or it has let them go.
+    fn list(&mut self, mut sealed: Sealed, prepare: Prepare) {
+        let Prepare { rows, mut edits, mut increments, mut pins, receipt } = prepare;
         let attempt = sealed.ballot.attempt;
         let mut hold = |holding| self.holdings.push_back((attempt, holding));
         hold(Holding::Session(sealed.ballot.id));
@@ -160,6 +161,10 @@ impl Heir {
             hold(Holding::Lock(LockKey::Turn(attempt), Mode::Exclusive));
         }
         sealed.list_writes(edits.iter().map(|edit| &edit.key).chain(increments.iter().map(|(key, _)| key)));
+        if sealed.staged.as_ref().is_some_and(|staged| staged.reach == Reach::Unlocked) {
+            (edits, pins) = Default::default();
+            increments.retain(|(key, _)| !sealed.has_staged(key));
+        }
         for edit in edits.into_iter().filter(|edit| self.shard.collections.has_documents(edit.key.collection())) {
             if sealed.has_staged(&edit.key) {
                 LockKey::for_edit(&edit.key, &edit.entries).for_each(|lock| hold(Holding::Lock(lock, Mode::Exclusive)));

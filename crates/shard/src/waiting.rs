@@ -269,8 +269,15 @@ impl Shard {
         let (Wait::ToRead(key) | Wait::ToWrite(key)) = wait else {
             return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run_or_defer(store, task));
         };
-        // A vote gives up on a write that it follows, if that is overdue.
-        if matches!(task.request, Request::Seal(_)) && self.is_stuck(key) {
+        // A vote gives up on a write that it follows, if that is overdue, and a decision goes round an increment.
+        let goes_on = match task.request {
+            Request::Seal(_) => self.is_stuck(key),
+            Request::Decide { attempt, .. } => {
+                task.progress.first_blocked.is_some_and(|since| self.has_waited_long(attempt, since))
+            }
+            _ => false,
+        };
+        if goes_on {
             return self.waiting.take(&mut self.locks, ticket).map_or(Ok(()), |task| self.run(store, task));
         }
         let mut newly_stalled = None;

@@ -91,6 +91,7 @@ paths! {
     SharedInBatch,
     InheritedIncrement,
     CommitPaused,
+    CommitAroundIncrement,
     IncrementOutOfTurn,
     TiedIncrements,
     Pinned,

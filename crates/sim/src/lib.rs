@@ -48,7 +48,7 @@ mod world;
 
 pub use batch::{Batch, run_batch};
 pub use busy_item::BusyItem;
-pub use counters::{COUNTER_SEEDS, MOVING_COUNTER_SEEDS, TYING_COUNTER_SEEDS};
+pub use counters::{COUNTER_SEEDS, HASTY_COUNTER_SEEDS, MOVING_COUNTER_SEEDS, TYING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
 pub use run::{
     BACKUP_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,

@@ -3,9 +3,9 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS,
-    MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS,
-    TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
+    BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HASTY_COUNTER_SEEDS, HEIR_SEEDS,
+    MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS,
+    STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -66,7 +66,8 @@ fn assert_reached(batch: &Batch, paths: impl Iterator<Item = Path>) {
 
 #[test]
 fn a_batch_keeps_every_promise_and_takes_every_rare_path() {
-    let batch = passing((0..400).chain(COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(TYING_COUNTER_SEEDS.take(80)));
+    let counters = (COUNTER_SEEDS..COUNTER_SEEDS + 500).chain(TYING_COUNTER_SEEDS.take(80));
+    let batch = passing((0..400).chain(counters).chain(HASTY_COUNTER_SEEDS.take(45)));
     let is_elsewhere = |path: &Path| {
         [&RESHAPING_PATHS[..], &GLOBAL_INDEX_PATHS, &PIPELINE_PATHS, &YARD_PATHS, &STRAY_PATHS].concat().contains(path)
     };

@@ -96,3 +96,27 @@ fn a_new_primary_gets_its_backlog_little_by_little_and_new_work_at_once() {
     assert!(backlog.iter().all(|write| write.is_done()));
     assert_eq!(cluster.counts(), [0, 5001, 0]);
 }
+
+#[test]
+fn an_increment_behind_a_stuck_one_commits_and_gives_up_its_other_documents() {
+    let mut cluster = Cluster::with_stock();
+    let invoice = || rawdoc! { "site": 0, "_id": 9 };
+    cluster.write_in(0, id(2), vec![add(1, -1)]).unwrap();
+    // A change since its snapshot is what makes it share.
+    cluster.run(0, async |client| client.write(add(0, 5)).await).unwrap();
+    cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
+    cluster.lose_primary(G1);
+    cluster.start(0, async |client| client.worker.commit_transaction(id(2), None, None).await);
+    cluster.pass(150);
+
+    cluster.write_in(0, id(3), vec![add(2, 1), insert(invoice()), add(0, 1)]).unwrap();
+    cluster.commit(0, id(3), None).unwrap();
+    assert!(is_writable_within(&mut cluster, 2, 40));
+    let paid = update(invoice(), rawdoc! { "$set": { "count": 1 } }, false, false);
+    let paid = cluster.start(1, async |client| client.write(paid).await);
+    cluster.pass(200);
+    assert!(paid.is_done());
+    cluster.elect(G1);
+    cluster.run(1, async |client| client.worker.abort_transaction(id(9), None, None).await).unwrap();
+    assert_eq!(cluster.counts(), [6, 0, 1, 1]);
+}

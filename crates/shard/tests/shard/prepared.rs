@@ -379,3 +379,41 @@ fn steps_in_a_turn(crowd: usize) -> (u64, usize) {
 fn an_increment_and_its_decision_are_no_more_work_in_a_crowd_of_thousands() {
     assert_eq!(steps_in_a_turn(3000), steps_in_a_turn(200));
 }
+
+/// It shares 0..40 and updates 40..240, and an increment of document 20 that came before it is undecided. All else is
+/// written and unlocked meanwhile, and once only, whichever turn the primary is lost after.
+#[test]
+fn a_commit_behind_an_undecided_increment_holds_only_that_document() {
+    for fails_after_ms in (95..115).chain([300, 1000]) {
+        let mut primary = with_stock(240);
+        let mut stuck = Transaction { may_share: true, ..primary.begin() };
+        let mut behind = sharers(&mut primary, 1, 40)[0];
+        primary.write_in(&mut stuck, add_one(20));
+        write_all(&mut primary, &mut behind, (40..240).map(add_one));
+        let (late_decision, decision) = (prepare(&mut primary, &stuck), prepare(&mut primary, &behind));
+        primary.send(decision.clone());
+        primary.pass(fails_after_ms);
+        store_staged(&mut primary);
+        primary.fail_over();
+        let decision_id = primary.send(decision.clone());
+
+        let others = primary.read_request(query(rawdoc! { "_id": { "$ne": 20 } }), FRESH, None);
+        assert_eq!(primary.read(others).0.iter().map(count_of).collect::<Vec<_>>(), [1; 239]);
+        // A successor must not take back the locks that another prepared transaction now holds.
+        let mut next = primary.begin();
+        write_all(&mut primary, &mut next, [0, 39, 40, 239].into_iter().map(add_one));
+        let next = prepare(&mut primary, &next);
+        let held = send_find(&mut primary, rawdoc! { "_id": 20 });
+        primary.pass(300);
+        assert!(primary.answer(held).is_none() && primary.answer(decision_id).is_none());
+        primary.fail_over();
+        for decision in [next, late_decision, decision] {
+            primary.call(decision).unwrap();
+        }
+
+        let counts: Vec<_> = primary.read(primary.read_request(query(rawdoc! {}), FRESH, None)).0;
+        let expected = (0..240).map(|id| 1 + i32::from([0, 20, 39, 40, 239].contains(&id)));
+        assert!(counts.iter().map(count_of).eq(expected), "after {fails_after_ms} ms");
+        assert_eq!((primary.shard.status().locks, rows(&primary, Table::Records, b"q", b"r")), (0, 0));
+    }
+}

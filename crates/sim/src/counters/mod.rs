@@ -33,6 +33,10 @@ pub const COUNTER_SEEDS: u64 = 1_000_000_000;
 /// These also move the counters between groups.
 pub const MOVING_COUNTER_SEEDS: std::ops::Range<u64> = 1_600_000_000..1_700_000_000;
 
+/// In these, a commit goes round an increment that is out of turn at once, and not only in an outage. A third of them
+/// are otherwise like the seeds that move the counters, and a third like those that tie.
+pub const HASTY_COUNTER_SEEDS: std::ops::Range<u64> = 1_800_000_000..1_900_000_000;
+
 /// In these, many clients only transfer, between two distant groups whose clocks are wrong. So commit times are tied
 /// far more often than in the others.
 pub const TYING_COUNTER_SEEDS: std::ops::Range<u64> = 1_900_000_000..2_000_000_000;
@@ -91,11 +95,15 @@ impl Plan {
 
 pub(crate) fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let mut dice = Dice::new(seed);
-    let (mut shape, reshapes) = (Shape::draw(&mut dice.fork()), MOVING_COUNTER_SEEDS.contains(&seed));
+    let (mut shape, is_hasty) = (Shape::draw(&mut dice.fork()), HASTY_COUNTER_SEEDS.contains(&seed));
+    if is_hasty {
+        shape.node.shard.turn_wait_max = millis(0);
+    }
+    let reshapes = MOVING_COUNTER_SEEDS.contains(&seed) || is_hasty && seed % 3 == 1;
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
-    let seeks_ties = TYING_COUNTER_SEEDS.contains(&seed);
+    let seeks_ties = TYING_COUNTER_SEEDS.contains(&seed) || is_hasty && seed % 3 == 2;
     if seeks_ties {
         (shape.groups, shape.routers, shape.workers, shape.node.shard.share_increments) = (2, 3, 2, true);
         (shape.latency_max, shape.router.lock_reads_after) = (millis(10), 16);

@@ -370,6 +370,7 @@ impl World {
             coverage.add(Path::SharedIncrement, shard.shared_increments);
             coverage.add(Path::InheritedIncrement, shard.inherited_increments);
             coverage.add(Path::CommitPaused, shard.commits_paused);
+            coverage.add(Path::CommitAroundIncrement, shard.commits_around_increments);
             coverage.add(Path::IncrementOutOfTurn, shard.increments_out_of_turn);
             coverage.add(Path::ReadLockLapsed, shard.read_locks_lapsed);
             coverage.add(Path::VoteBehindWrite, shard.votes_behind_writes);

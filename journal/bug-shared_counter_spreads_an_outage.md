@@ -1,0 +1,21 @@
+# A shared counter spread an outage to other documents
+
+**How it showed.** Two transactions incremented one counter. The first was prepared, and waited for another group's election. The second
+touched only a healthy group and was acknowledged, yet none of its documents could be read or written until the election ended.
+
+**Cause.** Increments become versions in order of commit time, so the second's decision waited for the first's, with all its writes and locks.
+
+**Fix.** A decision that has waited 100 ms for its turn goes round the increments that must wait. It stages its other writes, its
+increments of other counters among them, records its commit in its session, and lets go of every lock but theirs. The row that says how far
+a large commit has got now also lists what was passed over, and whether the locks have gone, so a successor writes nothing twice and
+takes back no lock that another may hold. The transaction stays prepared, and its other groups keep its outcome, until the last increment is written.
+
+Refusing such transactions would have left a window, since nobody can tell at first that a vote will be late. Turning increments away
+from a stuck one was tried before, and made a busy document collapse.
+
+**Tests.** `a_commit_behind_an_undecided_increment_holds_only_that_document`, in `crates/shard/tests/shard/prepared.rs`, with failovers
+at each stage. `an_increment_behind_a_stuck_one_commits_and_gives_up_its_other_documents`, in `crates/router/tests/router/outages.rs`,
+brings back the case that fa9afcb took out. The simulator's `HASTY_COUNTER_SEEDS` go round at once, under every fault, since its other
+seeds seldom wait so long.
+
+**Cost.** The row for a staged commit has a new format. A decision that waits so long logs two more rows.
