@@ -119,7 +119,8 @@ impl Shift {
 
     /// Every move must end by itself, every draining group must go, and then no document may be on two groups' disks.
     pub(crate) fn check_tidy(&self, world: &mut World) -> Result<(), Violation> {
-        await_last_moves(world)?;
+        let mut patience = seconds(90);
+        await_last_moves(world, &mut patience)?;
         // A collection that is dropped in the middle of a move keeps both copies, as old versions. They too must go.
         let deadline = world.now() + LINGERING_MAX;
         while let Some(SecondCopy { place, is_lingering }) = find_second_copy(world) {
@@ -128,7 +129,7 @@ impl Shift {
             world.run_for(seconds(10))?;
             // A move that the balancer has begun meanwhile rightly has two copies, until it ends.
             if world.watch.move_steps != move_steps {
-                await_last_moves(world)?;
+                await_last_moves(world, &mut patience)?;
             }
         }
         for host in world.groups().flatten().filter(|host| host.status().is_some_and(|it| it.shard.is_some())) {
@@ -140,9 +141,10 @@ impl Shift {
     }
 }
 
-fn await_last_moves(world: &mut World) -> Result<(), Violation> {
+/// Takes its wait out of `patience`, which all such waits share.
+fn await_last_moves(world: &mut World, patience: &mut std::time::Duration) -> Result<(), Violation> {
     let lost_router = world.routers.iter().position(|router| !router.is_running());
-    let deadline = world.now() + seconds(90);
+    let deadline = world.now() + *patience;
     loop {
         let move_steps = world.watch.move_steps;
         let inspector = world.spawn(world.patient_habits(), async move |mut driver| {
@@ -156,6 +158,7 @@ fn await_last_moves(world: &mut World) -> Result<(), Violation> {
         world.finish(&[inspector], deadline.saturating_sub(world.now()), "the last moves and removals")?;
         // The balancer, or a command that the operator gave up on, can start a move after the inspector's last look.
         if world.watch.move_steps == move_steps {
+            *patience = deadline.saturating_sub(world.now());
             return Ok(());
         }
     }
