@@ -58,6 +58,11 @@ pub const YARD_SEEDS: std::ops::Range<u64> = 800_000_000..900_000_000;
 /// These also send one transaction's commands to several routers. The even ones add and remove groups, so that seats move.
 pub const STRAY_SEEDS: std::ops::Range<u64> = 100_000_000..200_000_000;
 
+/// In these, nobody asks about a transaction whose client has fallen silent. The even ones move ranges too.
+pub const SILENT_SEEDS: std::ops::Range<u64> = 90_000_000..100_000_000;
+
+/// The promised time for which a silent client may keep its locks.
+const SILENCE_LIMIT: Duration = seconds(60);
 /// The promised time for a group to take writes again.
 pub(crate) const PROGRESS_LIMIT: Duration = seconds(10);
 /// A few of the passes that routers make every five seconds.
@@ -89,9 +94,11 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     let has_yards = YARD_SEEDS.contains(&seed);
     let has_heirs = HEIR_SEEDS.contains(&seed);
     let has_strays = STRAY_SEEDS.contains(&seed);
+    let is_silent = SILENT_SEEDS.contains(&seed);
     let reshapes = RESHAPE_SEEDS.contains(&seed)
         || has_heirs
-        || (takes_stock || is_global || runs_pipelines || has_yards || has_strays) && seed.is_multiple_of(2);
+        || (takes_stock || is_global || runs_pipelines || has_yards || has_strays || is_silent)
+            && seed.is_multiple_of(2);
     if reshapes {
         Reshaping::adapt(&mut shape, &mut dice);
     }
@@ -118,6 +125,7 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
     if runs_pipelines {
         workload.kinds.extend([Kind::Join; 3]);
     }
+    workload.falls_silent = is_silent;
     let workload = Rc::new(workload);
     if reshapes {
         weather.stages.extend(Stage::OF_MOVES.repeat(3));
@@ -170,7 +178,10 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
         lessees.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::hold_leases));
     }
 
-    let mut clients = vec![spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep)];
+    let mut clients = Vec::new();
+    if !is_silent {
+        clients.push(spawn(&mut world, &workload, Habits { timeout: seconds(1), ..patient }, Client::sweep));
+    }
     let stories = Stories::default();
     if has_strays {
         let installer = spawn(&mut world, &workload, patient, Client::set_up_tickets);
@@ -236,7 +247,11 @@ fn simulate(seed: u64, print_trace: bool) -> Result<Report, Violation> {
 
     world.ledger.borrow_mut().closing = true;
     let brisk = Habits { timeout: seconds(2), ..patient };
-    let mut last: Vec<_> = (0..8).map(|_| spawn(&mut world, &workload, brisk, Client::clear_up)).collect();
+    if is_silent {
+        world.run_for(SILENCE_LIMIT)?;
+    }
+    let janitors = if is_silent { 0 } else { 8 };
+    let mut last: Vec<_> = (0..janitors).map(|_| spawn(&mut world, &workload, brisk, Client::clear_up)).collect();
     let prover = spawn(&mut world, &workload, brisk, Client::prove_progress);
     world.finish(&[prover], PROGRESS_LIMIT, "after healing, a transaction over every account")?;
     world.finish(&clients, PROGRESS_LIMIT, "after healing, the clients' last operations")?;

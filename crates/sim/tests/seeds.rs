@@ -4,8 +4,8 @@ use std::num::NonZero;
 
 use waybill_sim::{
     BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HASTY_COUNTER_SEEDS, HEIR_SEEDS,
-    MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, STOCKTAKE_SEEDS,
-    STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
+    MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS,
+    STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -118,6 +118,11 @@ fn an_id_has_one_fate_whichever_routers_hear_of_it() {
         &passing(STRAY_SEEDS.take(60)),
         STRAY_PATHS.into_iter().chain([Path::GroupAdded, Path::GroupRemoved]),
     );
+}
+
+#[test]
+fn a_silent_clients_locks_go_with_nobody_asking() {
+    passing(SILENT_SEEDS.take(40));
 }
 
 #[test]

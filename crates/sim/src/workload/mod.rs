@@ -57,6 +57,8 @@ pub(crate) struct Workload {
     pub changes_indexes: bool,
     /// Status is asked of operations that are still running, which aborts them.
     pub meddles: bool,
+    /// Clients sometimes walk away from an open transaction.
+    pub falls_silent: bool,
     /// Present if indexes are global.
     pub global: Option<GlobalIndexes>,
 }
@@ -150,6 +152,7 @@ impl Workload {
             pause_max: millis(dice.pick(&[200, 500, 1000])),
             changes_indexes: dice.chance(0.3),
             meddles: dice.chance(0.4),
+            falls_silent: false,
             global: None,
         }
     }

@@ -165,6 +165,11 @@ impl Client {
     pub(super) async fn finish(&mut self, open: Open) -> Result<bool, Violation> {
         let Open { index, mut transaction, failed, unsure } = open;
         transaction.recovery_token.take_if(|_| self.driver.dice.chance(0.1));
+        if self.workload.falls_silent && !self.closing() && self.driver.dice.chance(0.03) {
+            self.conclude(index, Outcome::Aborted);
+            self.driver.start_session();
+            return Ok(false);
+        }
         if failed {
             self.conclude(index, Outcome::Aborted);
             if !self.driver.abort(&transaction).await? || unsure {
