@@ -19,6 +19,8 @@ pub(crate) struct Applier {
     pub(crate) applied: LogPosition,
     /// The store refused a write for lack of space. It is tried again at the next tick.
     pub(crate) full: bool,
+    /// It did so before the last tick, and may be about to again.
+    was_full: bool,
     /// The store is left alone until a copy replaces it. It is not wiped: were a bug to make every member's store
     /// look damaged in turn, that would destroy the data.
     pub(crate) damage: Option<String>,
@@ -31,11 +33,27 @@ pub(crate) struct Applier {
 struct Applying {
     through: LogPosition,
     changes_roster: bool,
+    /// Counted in ticks, so that a pause of the whole process is not blamed on the store.
+    waited: Duration,
 }
 
 impl Applier {
     pub(crate) fn is_busy(&self) -> bool {
         self.applying.is_some()
+    }
+
+    pub(crate) fn lacks_space(&self) -> bool {
+        self.full || self.was_full
+    }
+
+    /// For the write that the store has in hand.
+    pub(crate) fn waited(&self) -> Duration {
+        self.applying.map_or(Duration::ZERO, |applying| applying.waited)
+    }
+
+    pub(crate) fn tick(&mut self, period: Duration) {
+        self.was_full = std::mem::take(&mut self.full);
+        self.applying.iter_mut().for_each(|applying| applying.waited += period);
     }
 }
 
@@ -73,7 +91,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn apply_committed(&mut self) {
-        if let Some(Applying { through, changes_roster }) = self.applier.applying
+        if let Some(Applying { through, changes_roster, .. }) = self.applier.applying
             && let Some(result) = self.store.finish_apply()
         {
             self.applier.applying = None;
@@ -98,7 +116,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 entries[0] = self.founding_entry();
             }
             let changes_roster = entries.iter().any(|entry| is_roster_entry(entry));
-            self.applier.applying = Some(Applying { through, changes_roster });
+            self.applier.applying = Some(Applying { through, changes_roster, waited: Duration::ZERO });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {
                 self.applier.cleared = (self.now, self.log().appended_bytes());

@@ -80,8 +80,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             return;
         }
         self.raft.abort_leader_transfer();
-        // Without its own disk the group needs a majority of the others, so it stays unless they are well.
         let well = leading.backups.iter().filter(|b| b.is_responsive() && b.health.electable && !b.health.disk_trouble);
+        let well = well.count();
         let rested = self.now >= self.handover.attempt_until + self.config.election_timeout;
         let is_slowest = self.syncer.is_too_slow_to_lead() && !leading.backups.iter().any(|b| b.health.disk_slow);
         let trial = if self.echoes.are_all_doubtful() { RELIEF_MAX } else { RELIEF_TRIAL };
@@ -89,8 +89,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let is_sluggish = self.echoes.are_all_slow()
             && leading.backups.iter().all(|b| b.health.prompt && !b.health.disk_slow)
             && self.handover.relieved_at.is_none();
-        let is_unwell = self.has_disk_trouble() || is_slowest || is_sluggish;
-        let troubled = rested && is_unwell && well.count() > self.peers_needed();
+        let is_unwell = self.is_full_or_log_stalled() || is_slowest || is_sluggish;
+        // Without its own disk the group needs a majority of the others, so it stays unless they are well. But a
+        // backup needs no store to count towards a majority.
+        let troubled = rested && (is_unwell && well > self.peers_needed() || self.is_store_stuck() && well > 0);
         let Some(successor) = self.best_backup() else { return };
         let RouterLinks { direct, relayed } = self.handover.router_links;
         if self.handover.is_retiring() || troubled {

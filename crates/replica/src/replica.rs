@@ -212,7 +212,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.probe_peers();
         self.syncer.tick(self.config.heartbeat);
         if self.gate.is_open() {
-            self.applier.full = false;
+            self.applier.tick(self.config.heartbeat);
             self.request_echoes(overdue);
             self.send_heartbeats();
             self.tend_handover();

@@ -111,14 +111,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 target.max(self.majority_committed()).0.saturating_sub(self.applied().0)
             }
         };
-        let space = self.is_disk_full().then(|| "space on its disk".to_owned());
+        let stall = self.is_store_stalled().then_some("its store to finish a write");
+        let disk = self.is_disk_full().then_some("space on its disk").or(stall).map(str::to_owned);
         ReplicaStatus {
             state,
             term: self.term(),
             primary: self.primary(),
-            waiting_for: match (recovering, space) {
-                (Some(recovering), Some(space)) => Some(format!("{space}, and {recovering}")),
-                (recovering, space) => recovering.or(space),
+            waiting_for: match (recovering, disk) {
+                (Some(recovering), Some(disk)) => Some(format!("{disk}, and {recovering}")),
+                (recovering, disk) => recovering.or(disk),
             },
             members: self.addresses(),
             progress: self.resync.progress(self.now).or_else(|| {

@@ -26,8 +26,10 @@ pub(crate) struct Syncer {
     is_slow: bool,
 }
 
-/// In election timeouts: how long a sync may take before the member counts as unwell.
+/// In election timeouts: how long a sync, or a write to the store, may take before the member counts as unwell.
 const STALL: f64 = 3.0;
+/// Well after `STALL`, so that members whose stores all find an entry hard hear it of each other first.
+const STUCK: f64 = 5.0;
 
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// One long sync is a stall, and says little about the next.
@@ -131,10 +133,22 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {
-        self.syncer.below_reserve || self.syncer.full || self.applier.full
+        self.syncer.below_reserve || self.syncer.full || self.applier.lacks_space()
     }
 
     pub(crate) fn has_disk_trouble(&self) -> bool {
+        self.is_full_or_log_stalled() || self.is_store_stalled()
+    }
+
+    pub(crate) fn is_store_stalled(&self) -> bool {
+        self.applier.waited() > self.election_timeouts(STALL)
+    }
+
+    pub(crate) fn is_store_stuck(&self) -> bool {
+        self.applier.waited() > self.election_timeouts(STUCK)
+    }
+
+    pub(crate) fn is_full_or_log_stalled(&self) -> bool {
         let stalled = |(_, since): &(_, Instant)| self.now - *since > self.election_timeouts(STALL);
         self.is_disk_full() || self.syncer.job.as_ref().is_some_and(stalled)
     }

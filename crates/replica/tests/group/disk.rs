@@ -28,6 +28,10 @@ pub(crate) struct Image {
     pub(crate) set_aside: Vec<Vec<u64>>,
     pub(crate) has_no_room_aside: bool,
     pub(crate) full: bool,
+    /// The store finishes no write, though the log does.
+    pub(crate) is_store_stuck: bool,
+    /// The store alone has no room.
+    pub(crate) is_store_full: bool,
     /// Every read of the log fails.
     pub(crate) is_unreadable: bool,
     pub(crate) overstates_checkpoints: bool,
@@ -134,8 +138,11 @@ impl ReplicaStore for Disk {
 
     fn finish_apply(&mut self) -> Option<Result<(), StoreError>> {
         let mut image = self.0.borrow_mut();
+        if image.is_store_stuck {
+            return None;
+        }
         let (entries, through) = std::mem::take(&mut image.applying);
-        if image.full {
+        if image.full || image.is_store_full {
             return Some(Err(StoreError::Full));
         }
         assert_eq!(image.store.0.index.0 + entries.len() as u64, through.index.0, "entries are applied in order");

@@ -123,3 +123,49 @@ fn a_primary_whose_disk_alone_stays_slow_hands_over() {
         assert_eq!(group.primary() == Some(primary), all_are_slow);
     }
 }
+
+#[test]
+fn a_primary_whose_store_alone_is_stuck_hands_over_even_to_its_only_backup() {
+    for (all_are_stuck, has_one_backup) in [(false, false), (false, true), (true, false)] {
+        let mut group = Group::new(10, |_| {});
+        let [primary, away, _] = group.roles();
+        if has_one_backup {
+            group.crash(away);
+        }
+        let stuck = ALL.into_iter().filter(|&it| all_are_stuck || it == primary);
+        stuck.for_each(|it| group.members[it].disk.0.borrow_mut().is_store_stuck = true);
+        group.write_every_ms = Some(5);
+        group.run(4000);
+        assert_eq!(group.primary(), Some(primary));
+        assert!(group.status(primary).waiting_for.is_some_and(|wait| wait.contains("its store")));
+        group.run(3000);
+        assert_eq!(group.primary() == Some(primary), all_are_stuck);
+        if !all_are_stuck {
+            group.write(10);
+        }
+    }
+}
+
+#[test]
+fn a_primary_whose_store_alone_is_full_hands_over() {
+    let mut group = Group::new(11, |_| {});
+    let [primary, ..] = group.roles();
+    group.members[primary].disk.0.borrow_mut().is_store_full = true;
+    group.write_every_ms = Some(5);
+    group.run(3000);
+    assert!(group.primary().is_some_and(|successor| successor != primary));
+}
+
+#[test]
+fn a_pause_of_the_whole_member_is_not_blamed_on_its_store() {
+    let mut group = Group::new(12, |_| {});
+    let [primary, ..] = group.roles();
+    group.members[primary].disk.0.borrow_mut().is_store_stuck = true;
+    group.propose(primary);
+    group.run(100);
+    for (paused, ms) in [(true, 10_000), (false, 1000)] {
+        group.members.iter_mut().for_each(|member| member.paused = paused);
+        group.run(ms);
+    }
+    assert_eq!(group.status(primary).counters.handovers, 0);
+}
