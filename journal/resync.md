@@ -9,7 +9,7 @@ fetches 256 KiB chunks, eight at a time, at `resync_mib_per_s`. The same path re
 
 **Keeping the log.** One option was to restart the member's log at the checkpoint and stream entries during the copy.
 But it would then count towards majorities while it held none of the earlier data. Instead both other members keep their
-logs from the checkpoint on, for as long as it keeps asking, unless their disks fill.
+logs from the checkpoint on, for as long as it keeps asking, unless [its disk is full or theirs nearly so](bug-one_full_disk_fills_the_other_two.md).
 
 **Resuming by content.** Before it fetches a chunk, the member sends the checksum of what it has staged there, and gets
 bytes only if they differ. A record of progress would need syncing, and would be void when the donor made a new

@@ -26,6 +26,8 @@ pub(crate) struct Resync {
     failed: Option<MemberId>,
     /// It has asked the others to keep their logs, and has not yet caught up.
     pinning: bool,
+    /// The last chunk that it tried to stage did not fit.
+    lacks_room: bool,
 }
 
 struct Source {
@@ -130,10 +132,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn tend_resync(&mut self) {
         self.wipe_if_log_is_whole();
         let Some(need) = self.resync_need() else {
-            self.resync.source = None;
+            (self.resync.source, self.resync.lacks_room) = (None, false);
             if self.resync.pinning {
                 self.resync.pinning = !self.following.caught_up;
-                self.send_to_all(&Body::Pin(self.resync.pinning.then_some(self.majority_committed())));
+                self.pin(self.majority_committed());
             }
             return;
         };
@@ -161,10 +163,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 }
             }
         }
-        self.send_to_all(&Body::Pin(Some(from.max(committed.index))));
+        self.pin(from.max(committed.index));
         for request in requests {
             self.send(donor, request);
         }
+    }
+
+    /// Nothing is kept for a member that waits for space: it may wait for ever, and would fill the others' disks too.
+    fn pin(&mut self, index: LogIndex) {
+        let is_moving = self.resync.pinning && !self.resync.lacks_room && !self.is_stopped_for_space();
+        self.send_to_all(&Body::Pin(is_moving.then_some(index)));
     }
 
     pub(crate) fn handle_preparing(&mut self, from: MemberId) {
@@ -243,12 +251,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let rate = self.resync_rate();
         let Some(Source { copy: Some(copy), .. }) = self.resync.heard_from(from, self.now) else { return };
         let Some(&Fetch { length, staged, .. }) = copy.outstanding.get(&chunk) else { return };
+        let is_new = bytes.is_some();
         match bytes {
             None if staged == Some(checksum) => self.counters.resync_bytes_reused += u64::from(length),
             Some(bytes) if bytes.len() == length as usize && crc32c::crc32c(&bytes) == checksum => {
                 if let Err(error) = self.store.write_staged(&copy.offer.files[chunk.file].name, chunk.offset, &bytes) {
                     // The write may have spoilt what was staged.
                     copy.outstanding.entry(chunk).and_modify(|fetch| fetch.staged = None);
+                    self.resync.lacks_room = matches!(error, StoreError::Full);
                     return self.handle_store_error(error);
                 }
                 if staged.is_some() {
@@ -260,6 +270,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         copy.outstanding.remove(&chunk);
         copy.done_bytes += u64::from(length);
+        self.resync.lacks_room &= !is_new;
     }
 
     fn install(&mut self) {

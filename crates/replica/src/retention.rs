@@ -3,7 +3,8 @@
 //! Invariant: no entry is dropped until the store would hold it after a power loss.
 //!
 //! Beyond that, the log is kept for other members: little while all are level, up to the configured retention for one
-//! that is away, and more for one that is resyncing, or a slow copy would never finish.
+//! that is away, and more for one that is resyncing, or a slow copy would never finish. All that is beyond the retention
+//! goes well before this member's own disk would make the group refuse writes.
 
 use std::time::Duration;
 
@@ -37,10 +38,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let Some(persisted) = self.check(persisted).map(|persisted| persisted.min(self.applied())) else { return };
 
         let pins = self.peers.iter().filter_map(|peer| peer.pin).filter(|(_, until)| self.now < *until);
-        let limit =
-            if self.is_disk_full() { persisted } else { pins.map(|(index, _)| index).fold(persisted, Ord::min) };
-        let answering =
-            self.leading.iter().flat_map(|leading| &leading.backups).filter(|backup| backup.is_responsive());
+        let has_room = !self.has_less_free_than(self.config.disk_reserve_bytes.saturating_mul(2));
+        let limit = pins.filter(|_| has_room).map(|(index, _)| index).fold(persisted, Ord::min);
+        // The log is of no use to one that is out of its reach, beyond what that one pins.
+        let backups = self.leading.iter().flat_map(|leading| &leading.backups);
+        let answering = backups.filter(|backup| has_room && backup.is_responsive() && !backup.health.out_of_reach);
         let answering = answering.map(|backup| self.matched(backup.member)).fold(limit, Ord::min);
         let base = self.log().base();
         for (limit, kept_bytes) in [

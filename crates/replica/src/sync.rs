@@ -18,7 +18,8 @@ pub(crate) struct Syncer {
     /// The job has met a full disk.
     full: bool,
     retry_due: bool,
-    below_reserve: bool,
+    /// As last measured.
+    free_bytes: Option<u64>,
     /// Time spent in slow syncs, which drains away by degrees: a slow disk has the odd quick sync.
     slow_for: Duration,
     was_last_slow: bool,
@@ -129,11 +130,20 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub fn handle_free_space(&mut self, free_bytes: u64) {
-        self.syncer.below_reserve = free_bytes < self.config.disk_reserve_bytes;
+        self.syncer.free_bytes = Some(free_bytes);
+    }
+
+    /// The log or the store has met a disk with no byte left.
+    pub(crate) fn is_stopped_for_space(&self) -> bool {
+        self.syncer.full || self.applier.lacks_space()
+    }
+
+    pub(crate) fn has_less_free_than(&self, bytes: u64) -> bool {
+        self.is_stopped_for_space() || self.syncer.free_bytes.is_some_and(|free_bytes| free_bytes < bytes)
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {
-        self.syncer.below_reserve || self.syncer.full || self.applier.lacks_space()
+        self.has_less_free_than(self.config.disk_reserve_bytes)
     }
 
     pub(crate) fn has_disk_trouble(&self) -> bool {

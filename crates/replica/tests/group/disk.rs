@@ -32,11 +32,19 @@ pub(crate) struct Image {
     pub(crate) is_store_stuck: bool,
     /// The store alone has no room.
     pub(crate) is_store_full: bool,
+    /// For the store and the staged files together. Only staging heeds it.
+    pub(crate) capacity_bytes: Option<usize>,
     /// Every read of the log fails.
     pub(crate) is_unreadable: bool,
     pub(crate) overstates_checkpoints: bool,
     /// The test has told the replica that this store is damaged, and nothing has replaced it since.
     pub(crate) is_said_damaged: bool,
+}
+
+impl Image {
+    pub(crate) fn used_bytes(&self) -> usize {
+        encode(&self.store).len() + self.staged.values().map(Vec::len).sum::<usize>()
+    }
 }
 
 /// The store is the list of the writes applied to it, so two histories are easy to compare; and the row that says whose
@@ -190,7 +198,12 @@ impl ReplicaStore for Disk {
     }
 
     fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError> {
-        write_at(self.0.borrow_mut().staged.entry(name.to_owned()).or_default(), offset, bytes);
+        let mut image = self.0.borrow_mut();
+        let growth = (offset as usize + bytes.len()).saturating_sub(image.staged.get(name).map_or(0, Vec::len));
+        if growth > 0 && image.capacity_bytes.is_some_and(|capacity| image.used_bytes() + growth > capacity) {
+            return Err(StoreError::Full);
+        }
+        write_at(image.staged.entry(name.to_owned()).or_default(), offset, bytes);
         Ok(())
     }
 

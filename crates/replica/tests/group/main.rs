@@ -10,4 +10,5 @@ mod given_up;
 mod harness;
 mod identity;
 mod resync;
+mod room;
 mod unwell;
