@@ -21,8 +21,8 @@ pub(crate) struct Applier {
     pub(crate) full: bool,
     /// It did so before the last tick, and may be about to again.
     was_full: bool,
-    /// The store is left alone until a copy replaces it. It is not wiped: were a bug to make every member's store
-    /// look damaged in turn, that would destroy the data.
+    /// The store is left alone until a copy replaces it. It is wiped only as `room` allows: a bug might make every
+    /// member's store look damaged in turn.
     pub(crate) damage: Option<String>,
     applying: Option<Applying>,
     /// When a backlog was last cleared, and how much the log had been given by then.

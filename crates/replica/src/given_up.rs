@@ -38,6 +38,13 @@ pub(crate) enum Parting {
 }
 
 impl Parting {
+    fn first(self) -> Option<LogIndex> {
+        match self {
+            Self::At(first) => Some(first),
+            Self::Unknown => None,
+        }
+    }
+
     /// Nothing if appending these would cut no entry.
     pub(crate) fn from_append<F: LogFiles>(
         log: &Log<F>,
@@ -61,18 +68,20 @@ impl Parting {
 }
 
 impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
+    /// Whether someone has vouched between the history from `parting` on, and that of `term`.
+    pub(crate) fn is_given_up(&self, parting: Parting, term: Term) -> bool {
+        let own = parting.first().and_then(|first| self.log().term(first));
+        term.was_vouched_since(own.unwrap_or(self.log().base().term))
+    }
+
     /// Says whether the history from `parting` on may now be replaced with that of `term`. If not, the disk is full or
     /// failing, and the caller's work comes round again.
     pub(crate) fn set_aside_if_given_up(&mut self, parting: Parting, term: Term) -> bool {
-        let log = &self.raft.store().log;
-        let (base, end) = (log.base(), log.end());
-        let first = match parting {
-            Parting::At(first) => Some(first),
-            Parting::Unknown => None,
-        };
-        if !term.was_vouched_since(first.and_then(|first| log.term(first)).unwrap_or(base.term)) {
+        if !self.is_given_up(parting, term) {
             return true;
         }
+        let log = &self.raft.store().log;
+        let (first, end) = (parting.first(), log.end());
         if self.applier.full {
             return false;
         }

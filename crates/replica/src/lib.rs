@@ -30,6 +30,7 @@ mod replica;
 mod replication;
 mod resync;
 mod retention;
+mod room;
 mod silence;
 mod status;
 mod sync;

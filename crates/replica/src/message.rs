@@ -139,6 +139,15 @@ pub(crate) enum Body {
         checksum: u32,
         bytes: Option<Bytes>,
     },
+    /// The sender would discard its store. Only a member of that term answers, whose own is sound and holds that much.
+    RequestAssurance {
+        nonce: u64,
+        term: Term,
+        at_least: LogIndex,
+    },
+    Assurance {
+        nonce: u64,
+    },
 }
 
 impl Body {

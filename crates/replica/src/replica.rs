@@ -22,6 +22,7 @@ use crate::message::{Body, Incarnation, PeerMessage};
 use crate::peers::{Outbox, Peer};
 use crate::replication::{Following, Leading};
 use crate::resync::Resync;
+use crate::room::Room;
 use crate::silence::Silence;
 use crate::sync::Syncer;
 use crate::{Counters, Relayed, ReplicaConfig};
@@ -58,6 +59,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) confirmations: Confirmations,
     pub(crate) handover: Handover,
     pub(crate) resync: Resync,
+    pub(crate) room: Room,
     pub(crate) donation: Option<Donation>,
 
     next_tick: Instant,
@@ -113,6 +115,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             confirmations: Confirmations::default(),
             handover: Handover::default(),
             resync: Resync::default(),
+            room: Room::default(),
             donation: None,
             next_tick: now,
             counters: Counters::default(),
@@ -182,6 +185,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             Body::NoCheckpoint { checkpoint } => self.handle_no_checkpoint(from, checkpoint),
             Body::Fetch { chunk, length, staged } => self.handle_fetch(from, chunk, length, staged),
             Body::Chunk { chunk, checksum, bytes } => self.handle_chunk(from, chunk, checksum, bytes),
+            Body::RequestAssurance { nonce, term, at_least } => {
+                self.handle_assurance_request(from, nonce, term, at_least)
+            }
+            Body::Assurance { nonce } => self.handle_assurance(from, nonce),
         }
         self.silence.hear(now, from, self.raft.leader_id == from.0);
         relayed

@@ -17,6 +17,7 @@ use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError}
 use crate::given_up::Parting;
 use crate::message::{Body, ChunkId, Offer};
 use crate::progress::{Progress, Start, Unit};
+use crate::room::Room;
 use crate::{Replica, ResyncProgress};
 
 #[derive(Default)]
@@ -26,8 +27,6 @@ pub(crate) struct Resync {
     failed: Option<MemberId>,
     /// It has asked the others to keep their logs, and has not yet caught up.
     pinning: bool,
-    /// The last chunk that it tried to stage did not fit.
-    lacks_room: bool,
 }
 
 struct Source {
@@ -68,6 +67,10 @@ impl Resync {
     pub(crate) fn next_fetch(&self) -> Option<Instant> {
         let copy = self.source.as_ref()?.copy.as_ref()?;
         (copy.next.file < copy.offer.files.len() && copy.outstanding.len() < WINDOW_CHUNKS).then_some(copy.paid_until)
+    }
+
+    pub(crate) fn offer(&self) -> Option<&Offer> {
+        Some(&self.source.as_ref()?.copy.as_ref()?.offer)
     }
 
     fn copy_mut(&mut self) -> Option<(MemberId, &mut Copy)> {
@@ -132,10 +135,15 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn tend_resync(&mut self) {
         self.wipe_if_log_is_whole();
         let Some(need) = self.resync_need() else {
-            (self.resync.source, self.resync.lacks_room) = (None, false);
+            (self.resync.source, self.room) = (None, Room::default());
             if self.resync.pinning {
                 self.resync.pinning = !self.following.caught_up;
                 self.pin(self.majority_committed());
+                if self.following.caught_up {
+                    // It may have done so from a new primary's log, and left a copy unfinished.
+                    let pruned = self.store.prune_staged(&[]);
+                    self.check(pruned);
+                }
             }
             return;
         };
@@ -167,11 +175,12 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         for request in requests {
             self.send(donor, request);
         }
+        self.make_room();
     }
 
     /// Nothing is kept for a member that waits for space: it may wait for ever, and would fill the others' disks too.
     fn pin(&mut self, index: LogIndex) {
-        let is_moving = self.resync.pinning && !self.resync.lacks_room && !self.is_stopped_for_space();
+        let is_moving = self.resync.pinning && !self.room.is_lacking && !self.is_stopped_for_space();
         self.send_to_all(&Body::Pin(is_moving.then_some(index)));
     }
 
@@ -198,6 +207,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             && let Some(source @ Source { copy: None, .. }) = self.resync.heard_from(from, self.now)
         {
             tracing::info!(donor = from.0, applied = offer.applied.0, files = offer.files.len(), "resyncing");
+            let pruned = self.store.prune_staged(&offer.files);
             let next = ChunkId { checkpoint: offer.checkpoint, file: 0, offset: 0 };
             source.copy = Some(Copy {
                 offer,
@@ -208,6 +218,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 total_bytes,
                 began: self.now,
             });
+            self.check(pruned);
         }
     }
 
@@ -258,7 +269,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 if let Err(error) = self.store.write_staged(&copy.offer.files[chunk.file].name, chunk.offset, &bytes) {
                     // The write may have spoilt what was staged.
                     copy.outstanding.entry(chunk).and_modify(|fetch| fetch.staged = None);
-                    self.resync.lacks_room = matches!(error, StoreError::Full);
+                    self.room.is_lacking = matches!(error, StoreError::Full);
                     return self.handle_store_error(error);
                 }
                 if staged.is_some() {
@@ -270,7 +281,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         copy.outstanding.remove(&chunk);
         copy.done_bytes += u64::from(length);
-        self.resync.lacks_room &= !is_new;
+        self.room.is_lacking &= !is_new;
+    }
+
+    pub(crate) fn term_of_copy(&self, offer: &Offer) -> Term {
+        offer.terms.term(offer.applied).unwrap_or_default().max(self.term())
     }
 
     fn install(&mut self) {
@@ -280,7 +295,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.resync_need().is_none_or(|need| offer.applied < need) {
             return;
         }
-        let term = offer.terms.term(offer.applied).unwrap_or_default().max(self.term());
+        let term = self.term_of_copy(&offer);
         if Parting::from_terms(self.log(), &offer.terms).is_some_and(|it| !self.set_aside_if_given_up(it, term)) {
             return;
         }
@@ -300,6 +315,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.counters.resyncs += 1;
         self.record(crate::EventKind::Resynced);
         (self.resync.source, self.resync.failed, self.applier.damage) = (None, None, None);
+        self.room = Room::default();
         if !self.log_holds(applied) {
             let differs = |index: &LogIndex| match index.cmp(&offer.applied) {
                 std::cmp::Ordering::Greater => *index == applied.index,

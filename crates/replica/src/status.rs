@@ -158,6 +158,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         }
         if self.gate.is_open() && self.resync_need().is_some() {
             let reason = match &self.applier.damage {
+                _ if self.room.has_discarded => "it has discarded its store to make room for the copy".to_owned(),
                 Some(why) => format!("its store is damaged ({why})"),
                 None if self.following.given_up_before.is_some() => "it holds writes that were given up".to_owned(),
                 None => "the log no longer reaches back to its store".to_owned(),

@@ -5,6 +5,7 @@
 //! live/            the store
 //! staged/          a peer's checkpoint, as it arrives
 //! next/            the successor of `live`. Making it is the moment of replacement: whoever finds it finishes the job
+//! discarded/       what was `live`, while it is being deleted
 //! checkpoints/N/   a frozen copy of `live`, for a peer
 //! given-up/        histories that are kept for an operator; see `given_up`
 //! ```
@@ -66,6 +67,10 @@ impl Directories {
         self.root.join("checkpoints")
     }
 
+    fn discarded(&self) -> PathBuf {
+        self.root.join("discarded")
+    }
+
     fn next(&self) -> PathBuf {
         self.root.join("next")
     }
@@ -79,14 +84,26 @@ impl Directories {
         Ok(())
     }
 
+    pub(crate) fn prune_staged(&self, files: &[CheckpointFile]) -> io::Result<()> {
+        if !self.staged().try_exists()? {
+            return Ok(());
+        }
+        for found in list(&self.staged())? {
+            match files.iter().find(|file| file.name == found.name) {
+                Some(file) if file.size_bytes < found.size_bytes => {
+                    self.open_staged(&file.name)?.set_len(file.size_bytes)?
+                }
+                Some(_) => {}
+                None => fs::remove_file(self.staged().join(found.name))?,
+            }
+        }
+        Ok(())
+    }
+
     /// Leaves exactly `files` staged, durably.
     pub(crate) fn seal_staged(&self, files: &[CheckpointFile]) -> io::Result<()> {
         fs::create_dir_all(self.staged())?;
-        for found in list(&self.staged())? {
-            if !files.iter().any(|file| file.name == found.name) {
-                fs::remove_file(self.staged().join(found.name))?;
-            }
-        }
+        self.prune_staged(files)?;
         for CheckpointFile { name, size_bytes } in files {
             let file = self.open_staged(name)?;
             file.set_len(*size_bytes)?;
@@ -101,13 +118,20 @@ impl Directories {
         self.finish_replacing()
     }
 
-    /// A crash leaves what is left of a damaged store, which is as damaged as before.
+    /// It is renamed first, so that a crash cannot leave half a store to be opened.
     pub(crate) fn replace_with_empty(&self) -> io::Result<()> {
-        remove(&self.live())?;
+        remove(&self.discarded())?;
+        if self.live().try_exists()? {
+            fs::rename(self.live(), self.discarded())?;
+        }
         self.finish_replacing()
     }
 
     pub(crate) fn finish_replacing(&self) -> io::Result<()> {
+        if self.discarded().try_exists()? {
+            sync(&self.root)?;
+            remove(&self.discarded())?;
+        }
         if self.next().try_exists()? {
             sync(&self.root)?;
             remove(&self.live())?;

@@ -243,6 +243,10 @@ impl ReplicaStore for RocksStore {
         self.directories.write_staged(name, offset, bytes).map_err(io_error)
     }
 
+    fn prune_staged(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
+        self.directories.prune_staged(files).map_err(io_error)
+    }
+
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
         self.directories.seal_staged(files).map_err(io_error)?;
         // What it replaces is gone for good, so the copy must first show that it opens.

@@ -377,6 +377,31 @@ fn a_checkpoint_is_frozen_and_installs_durably_over_whatever_was_there() {
 }
 
 #[test]
+fn room_is_made_for_a_copy_without_losing_what_is_staged_of_it() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut source, mut target] = [0, 1].map(|index| open(directories[index].path()));
+    fill(&mut source, 100);
+    fill(&mut target, 40);
+    persist(&mut target);
+    target.write_staged("999999.sst", 0, b"from an earlier attempt").unwrap();
+    target.write_staged("CURRENT", 0, &[7; 1000]).unwrap();
+    let files = copy_checkpoint(&mut source, &mut target);
+    target.prune_staged(&files).unwrap();
+    assert!(target.read_staged("999999.sst", 0, 1).unwrap().is_empty());
+    assert!(target.read_staged("CURRENT", 100, 1).unwrap().is_empty());
+
+    // As a crash in the middle of a wipe leaves it.
+    drop(target);
+    let root = directories[1].path();
+    std::fs::rename(root.join("live"), root.join("discarded")).unwrap();
+    let mut target = open(root);
+    assert!(target.applied().unwrap() == LogPosition::default() && !root.join("discarded").exists());
+    target.wipe().unwrap();
+    target.install(&files).unwrap();
+    assert_same(&target, &model(100));
+}
+
+#[test]
 fn a_bad_copy_is_damage_and_replaces_nothing() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut source, mut target] = [0, 1].map(|index| open(directories[index].path()));

@@ -6,7 +6,7 @@ use waybill_protocol::{LogIndex, Term};
 
 use crate::{Store, StoreError};
 
-/// All calls come from the thread that runs the node. Only `install`, `wipe` and `set_aside` may take long.
+/// All calls come from the thread that runs the node. Only `install`, `wipe`, `prune_staged` and `set_aside` may take long.
 ///
 /// A crash may lose any suffix of the applied entries, as long as rows and `applied` go back together. A store that is
 /// too damaged to open is kept, and says so to every call, until the node replaces it from its log or its peers.
@@ -45,12 +45,16 @@ pub trait ReplicaStore: Store {
     /// it. Parts arrive roughly in order; syncing now and then keeps `install` short.
     fn write_staged(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<(), StoreError>;
 
+    /// Frees whatever is staged and has no part in a copy of these files.
+    fn prune_staged(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError>;
+
     /// Replaces the store with the staged `files`, each cut to its listed size (or created, if that is 0), and discards
     /// any others. Durable on return; a crash leaves the old store or the new one. If the copy is no good, returns
     /// `StoreError::Damaged`, having kept the old store if it could tell in time, and the node will copy again.
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError>;
 
-    /// Durably replaces a damaged store with an empty one, when the log holds all that it did. Staged files stay.
+    /// Durably replaces the store with an empty one, when the log or the other members hold all that it did. A crash
+    /// leaves all of the old store or none. Staged files stay.
     fn wipe(&mut self) -> Result<(), StoreError>;
 
     /// Durably keeps a copy of the store and these log entries, for an operator to read. Neither `install` nor `wipe`

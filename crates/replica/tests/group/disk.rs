@@ -34,6 +34,10 @@ pub(crate) struct Image {
     pub(crate) is_store_full: bool,
     /// For the store and the staged files together. Only staging heeds it.
     pub(crate) capacity_bytes: Option<usize>,
+    /// Staging has been refused since the last copy was installed.
+    pub(crate) has_lacked_room: bool,
+    /// Stores that were wiped to make room.
+    pub(crate) discards: u32,
     /// Every read of the log fails.
     pub(crate) is_unreadable: bool,
     pub(crate) overstates_checkpoints: bool,
@@ -201,9 +205,15 @@ impl ReplicaStore for Disk {
         let mut image = self.0.borrow_mut();
         let growth = (offset as usize + bytes.len()).saturating_sub(image.staged.get(name).map_or(0, Vec::len));
         if growth > 0 && image.capacity_bytes.is_some_and(|capacity| image.used_bytes() + growth > capacity) {
+            image.has_lacked_room = true;
             return Err(StoreError::Full);
         }
         write_at(image.staged.entry(name.to_owned()).or_default(), offset, bytes);
+        Ok(())
+    }
+
+    fn prune_staged(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
+        self.0.borrow_mut().staged.retain(|name, _| files.iter().any(|file| file.name == *name));
         Ok(())
     }
 
@@ -212,13 +222,18 @@ impl ReplicaStore for Disk {
         let staged = std::mem::take(&mut image.staged);
         image.store = decode(&staged[CHECKPOINT_FILE][..files[1].size_bytes as usize]).unwrap();
         image.flushed = image.store.clone();
-        image.is_said_damaged = false;
+        (image.is_said_damaged, image.has_lacked_room) = (false, false);
         Ok(())
     }
 
     fn wipe(&mut self) -> Result<(), StoreError> {
-        // A store that is found damaged before anything is committed starts again from the log.
         let mut image = self.0.borrow_mut();
+        if image.has_lacked_room {
+            (image.store, image.flushed, image.is_said_damaged) = Default::default();
+            image.discards += 1;
+            return Ok(());
+        }
+        // A store that is found damaged before anything is committed starts again from the log.
         assert!(std::mem::take(&mut image.is_said_damaged), "every copy here is good");
         assert_eq!(image.store.0.index, LogIndex(0), "a store that holds writes is replaced, never wiped");
         Ok(())

@@ -248,6 +248,11 @@ impl ReplicaStore for SimulatedStore {
         Ok(())
     }
 
+    fn prune_staged(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
+        self.disk.drive().contents.store.staged.retain(|name, _| files.iter().any(|file| file.name == *name));
+        Ok(())
+    }
+
     /// These files have no checksums, so a copy that the node failed to verify shows up as replicas that differ.
     fn install(&mut self, files: &[CheckpointFile]) -> Result<(), StoreError> {
         let mut state = State::default();
