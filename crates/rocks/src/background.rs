@@ -8,7 +8,7 @@ use rust_rocksdb::CompactionDecision;
 use rust_rocksdb::compaction_filter::CompactionFilter;
 use rust_rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rust_rocksdb::event_listener::{
-    BackgroundErrorRecoveryInfo, DBBackgroundErrorReason, EventListener, MutableStatus,
+    BackgroundErrorRecoveryInfo, DBBackgroundErrorReason, EventListener, MutableStatus, StatusSeverity,
 };
 use waybill_protocol::Timestamp;
 use waybill_storage::{StoreError, Sweeper, Table};
@@ -52,7 +52,13 @@ pub(crate) struct Listener(pub Arc<Background>);
 impl EventListener for Listener {
     fn on_background_error(&self, _: DBBackgroundErrorReason, status: MutableStatus) {
         if let Err(error) = status.result() {
-            self.0.report(store_error(error.clone()));
+            let is_final =
+                matches!(status.severity(), StatusSeverity::KFatalError | StatusSeverity::KUnrecoverableError);
+            self.0.report(match store_error(error.clone()) {
+                // RocksDB will not look for space, so the node must not wait for it: it stops, and a restart resumes.
+                StoreError::Full if is_final => StoreError::Failed(error.to_string()),
+                error => error,
+            });
         }
     }
 

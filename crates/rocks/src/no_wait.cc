@@ -24,6 +24,9 @@ struct rocksdb_options_t {
   Options rep;
 };
 
+// In quota.cc.
+std::shared_ptr<FileSystem> FilesThatTakeQuotaForFullDisk();
+
 namespace {
 
 thread_local bool may_wait = true;
@@ -111,7 +114,7 @@ class File : public FSRandomAccessFile {
 };
 
 struct Files : FileSystemWrapper {
-  Files() : FileSystemWrapper(FileSystem::Default()) {}
+  Files() : FileSystemWrapper(FilesThatTakeQuotaForFullDisk()) {}
 
   IOStatus NewRandomAccessFile(const std::string& name, const FileOptions&, std::unique_ptr<FSRandomAccessFile>* file,
                                IODebugContext*) override {
