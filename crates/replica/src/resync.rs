@@ -25,6 +25,8 @@ pub(crate) struct Resync {
     source: Option<Source>,
     /// The donor that last failed it, so that another is tried.
     failed: Option<MemberId>,
+    /// Where the last copy came from. If that turns out damaged, the fault may be the donor's.
+    last_donor: Option<MemberId>,
     /// It has asked the others to keep their logs, and has not yet caught up.
     pinning: bool,
 }
@@ -155,7 +157,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         let (index, term) = self.raft.raft_log.commit_info();
         let committed = LogPosition { term: Term(term), index: LogIndex(index) };
         // A backup has more time to spare than the primary.
-        let preference = |member: &MemberId| (Some(*member) == self.resync.failed, member.0 == self.raft.leader_id);
+        let suspect = self.resync.failed.or(self.resync.last_donor.filter(|_| self.applier.damage.is_some()));
+        let preference = |member: &MemberId| (Some(*member) == suspect, member.0 == self.raft.leader_id);
         let Some(donor) = self.peers.iter().map(|peer| peer.member).min_by_key(preference) else { return };
         let source = self.resync.source.get_or_insert(Source { donor, heard_at: now, copy: None });
         source.copy.take_if(|copy| copy.offer.applied < need);
@@ -314,7 +317,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         tracing::info!(applied = applied.index.0, "installed a checkpoint");
         self.counters.resyncs += 1;
         self.record(crate::EventKind::Resynced);
-        (self.resync.source, self.resync.failed, self.applier.damage) = (None, None, None);
+        self.resync.last_donor = self.resync.source.take().map(|source| source.donor);
+        (self.resync.failed, self.applier.damage) = (None, None);
         self.room = Room::default();
         if !self.log_holds(applied) {
             let differs = |index: &LogIndex| match index.cmp(&offer.applied) {

@@ -7,6 +7,7 @@
 mod background;
 mod blob_garbage;
 mod by_key;
+mod checksums;
 mod database;
 mod directories;
 mod given_up;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType,
-    DEFAULT_COLUMN_FAMILY_NAME, Env, Error, LogLevel, Options, SliceTransform,
+    DEFAULT_COLUMN_FAMILY_NAME, Env, Error, FileChecksumGenFactory, LogLevel, Options, SliceTransform,
 };
 use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
@@ -47,6 +47,8 @@ pub(crate) fn database(background: &Arc<Background>) -> Result<Options, Error> {
     options.set_atomic_flush(true);
     // A store is closed only to be replaced; a stopping process just exits.
     options.set_avoid_flush_during_shutdown(true);
+    // So that a file can be checked while it is copied, without being parsed; see `checksums`.
+    options.set_file_checksum_gen_factory(&FileChecksumGenFactory::crc32c());
     options.set_max_background_jobs(3);
     options.set_max_file_opening_threads(4);
     // Keeping every file open is quickest, but a store that outgrew a low limit would stop at its next flush.

@@ -10,6 +10,7 @@ use rust_rocksdb::ReadTier;
 use waybill_protocol::LogIndex;
 use waybill_storage::{CheckpointFile, GivenUp, LogPosition, Miss, ReplicaStore, Rows, Scan, Store, StoreError, Table};
 
+use crate::checksums::CheckedFiles;
 use crate::database::Database;
 use crate::directories::{self, Directories};
 use crate::no_wait::Reach;
@@ -45,8 +46,8 @@ struct Open {
 
 struct Checkpoint {
     path: PathBuf,
-    made: Receiver<Result<Vec<CheckpointFile>, StoreError>>,
-    files: Option<Vec<CheckpointFile>>,
+    made: Receiver<Result<CheckedFiles, StoreError>>,
+    files: Option<CheckedFiles>,
 }
 
 impl RocksStore {
@@ -213,17 +214,13 @@ impl ReplicaStore for RocksStore {
             Ok(Err(error)) => return self.drop_checkpoint().and(Err(error)),
             Err(_) => {}
         }
-        Ok(checkpoint.files.clone())
+        Ok(checkpoint.files.as_ref().map(CheckedFiles::list))
     }
 
     fn read_checkpoint(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError> {
-        let checkpoint = self.open.as_ref().map_err(Clone::clone)?.checkpoint.as_ref();
-        let checkpoint = checkpoint.ok_or_else(|| StoreError::Failed("it has no checkpoint".into()))?;
-        let bytes = directories::read(&checkpoint.path, name, offset, length).map_err(io_error)?;
-        if bytes.len() < length {
-            return Err(StoreError::Damaged(format!("the checkpoint's {name} has shrunk")));
-        }
-        Ok(bytes)
+        let checkpoint = self.open.as_mut().map_err(|error| error.clone())?.checkpoint.as_mut();
+        let files = checkpoint.and_then(|checkpoint| checkpoint.files.as_mut());
+        files.ok_or_else(|| StoreError::Failed("it has no checkpoint".into()))?.read(name, offset, length)
     }
 
     fn drop_checkpoint(&mut self) -> Result<(), StoreError> {

@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 
 use rust_rocksdb::ReadOptions;
 use rust_rocksdb::checkpoint::Checkpoint;
-use waybill_storage::{CheckpointFile, StoreError, Table};
+use waybill_storage::{StoreError, Table};
 
 use crate::blob_garbage::BlobGarbage;
+use crate::checksums::CheckedFiles;
 use crate::database::Database;
 use crate::{directories, io_error, store_error};
 
@@ -30,7 +31,7 @@ pub(crate) struct Upkeep {
 }
 
 pub(crate) enum Chore {
-    Checkpoint(PathBuf, Sender<Result<Vec<CheckpointFile>, StoreError>>),
+    Checkpoint(PathBuf, Sender<Result<CheckedFiles, StoreError>>),
     Remove(PathBuf),
 }
 
@@ -63,7 +64,7 @@ fn run(database: &Database, inbox: &Receiver<Chore>) {
             Ok(Chore::Checkpoint(path, reply)) => {
                 let made = Checkpoint::new(&database.rocks).and_then(|maker| maker.create_checkpoint(&path));
                 // The node may have lost interest.
-                let _ = reply.send(made.map_err(store_error).and_then(|()| directories::list(&path).map_err(io_error)));
+                let _ = reply.send(made.map_err(store_error).and_then(|()| CheckedFiles::open(path)));
             }
             Ok(Chore::Remove(path)) => {
                 if let Err(error) = directories::remove(&path) {

@@ -402,6 +402,36 @@ fn room_is_made_for_a_copy_without_losing_what_is_staged_of_it() {
 }
 
 #[test]
+fn a_file_that_has_rotted_is_never_served_whole_to_a_peer_in_any_order() {
+    for (suffix, is_reversed) in [(".blob", false), (".blob", true), (".sst", false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = open(directory.path());
+        fill_with_large_versions(&mut store);
+        let files = eventually(|| store.checkpoint().unwrap());
+        let file = files.iter().filter(|file| file.name.ends_with(suffix)).max_by_key(|file| file.size_bytes).unwrap();
+        let mut serve = || {
+            let mut offsets: Vec<_> = (0..file.size_bytes).step_by(500).collect();
+            if is_reversed {
+                offsets[1..].reverse();
+            }
+            let length = |offset: u64| (file.size_bytes - offset).min(500) as usize;
+            offsets
+                .into_iter()
+                .try_for_each(|offset| store.read_checkpoint(&file.name, offset, length(offset)).map(drop))
+        };
+        serve().unwrap();
+
+        // In a copy of the file, which the scrub cannot come upon.
+        let path = directory.path().join("checkpoints/1").join(&file.name);
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[file.size_bytes as usize / 2] ^= 1;
+        std::fs::remove_file(&path).unwrap();
+        std::fs::write(&path, bytes).unwrap();
+        assert!(matches!(serve(), Err(StoreError::Damaged(_))), "{suffix}");
+    }
+}
+
+#[test]
 fn a_bad_copy_is_damage_and_replaces_nothing() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut source, mut target] = [0, 1].map(|index| open(directories[index].path()));

@@ -31,7 +31,7 @@ pub trait ReplicaStore: Store {
     /// that is applied now. Returns `None` until it is ready; the node asks again.
     fn checkpoint(&mut self) -> Result<Option<Vec<CheckpointFile>>, StoreError>;
 
-    /// Exactly `length` bytes of a file that `checkpoint` listed.
+    /// Exactly `length` bytes of a file that `checkpoint` listed. If the file has rotted, reading its end is damage.
     fn read_checkpoint(&mut self, name: &str, offset: u64, length: usize) -> Result<Vec<u8>, StoreError>;
 
     /// Discards the checkpoint, finished or not, if there is one. One left over from before a restart is never reused.

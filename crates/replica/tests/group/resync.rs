@@ -1,6 +1,7 @@
 //! Members that the log no longer reaches.
 
 use waybill_replica::ReplicaConfig;
+use waybill_storage::StoreError;
 
 use crate::harness::{ALL, Group};
 
@@ -75,4 +76,18 @@ fn an_offer_of_more_than_any_disk_holds_is_refused_and_another_donor_asked() {
     group.start(away);
     group.run_until("it is installed", |group| group.status(away).counters.resyncs == 1);
     assert_eq!([liar, primary].map(|member| group.status(member).counters.checkpoints_served), [1, 1]);
+}
+
+#[test]
+fn a_copy_that_turns_out_damaged_is_replaced_from_the_other_member() {
+    let mut group = Group::new(5, tiny);
+    let [primary, away, donor] = group.roles();
+    group.crash(away);
+    group.write(3000);
+    group.start(away);
+    group.run_until("it is installed", |group| group.status(away).counters.resyncs == 1);
+    assert_eq!([donor, primary].map(|member| group.status(member).counters.checkpoints_served), [1, 0]);
+    group.replica(away).handle_store_error(StoreError::Damaged("a block".into()));
+    group.run_until("it is installed again", |group| group.status(away).counters.resyncs == 2);
+    assert_eq!(group.status(primary).counters.checkpoints_served, 1);
 }
