@@ -25,7 +25,7 @@ pub struct ReplicaConfig {
     pub log_retention_bytes: u64,
     /// Recent entries kept in memory for backups that lag. Older ones are read from the log's files.
     pub entry_cache_bytes: usize,
-    /// With less free space than this, the group refuses new client writes, and keeps the rest for decisions.
+    /// With less free space than this, the group refuses new client writes, and with half of it new votes.
     pub disk_reserve_bytes: u64,
 
     pub heartbeat: Duration,

@@ -221,6 +221,7 @@ pub(crate) struct Health {
     pub(crate) disk_trouble: bool,
     pub(crate) disk_slow: bool,
     pub(crate) disk_full: bool,
+    pub(crate) free_bytes: Option<u64>,
     /// Its log ends before the primary's begins, so entries are no use to it yet.
     pub(crate) out_of_reach: bool,
     /// It has timed the other backups' echoes, as a sluggish primary asked, and they are prompt.

@@ -20,6 +20,8 @@ pub(crate) struct Syncer {
     retry_due: bool,
     /// As last measured.
     free_bytes: Option<u64>,
+    /// What the log had been given at the last measurement but one, and at the last.
+    appended_when_measured: [u64; 2],
     /// Time spent in slow syncs, which drains away by degrees: a slow disk has the odd quick sync.
     slow_for: Duration,
     was_last_slow: bool,
@@ -131,6 +133,23 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
 
     pub fn handle_free_space(&mut self, free_bytes: u64) {
         self.syncer.free_bytes = Some(free_bytes);
+        self.syncer.appended_when_measured = [self.syncer.appended_when_measured[1], self.log().appended_bytes()];
+    }
+
+    /// Absent until it has been measured.
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        if self.is_stopped_for_space() { Some(0) } else { self.syncer.free_bytes }
+    }
+
+    /// What a majority with this member in it can still take, and yet keep half its reserve for its stores' buffers and
+    /// for reads. Recent entries count twice, for the log and the store, since the measurements may have missed them.
+    pub fn room_bytes(&self) -> u64 {
+        let backups = self.leading.iter().flat_map(|leading| &leading.backups);
+        let backups = backups.filter(|backup| backup.is_responsive() && !backup.health.out_of_reach);
+        let roomiest = backups.filter_map(|backup| backup.health.free_bytes).max();
+        let free_bytes = self.free_bytes().into_iter().chain(roomiest).min().unwrap_or(u64::MAX);
+        let recent_bytes = self.log().appended_bytes() - self.syncer.appended_when_measured[0];
+        free_bytes.saturating_sub(self.config.disk_reserve_bytes / 2 + 2 * recent_bytes)
     }
 
     /// The log or the store has met a disk with no byte left.

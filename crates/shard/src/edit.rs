@@ -94,6 +94,17 @@ impl Edit {
 }
 
 impl StoredEdit {
+    /// At least what its rows take.
+    pub(crate) fn bytes(&self) -> usize {
+        let row = match &self.row {
+            VersionRow::Whole(document) | VersionRow::Successor(document) => document.len(),
+            VersionRow::Delta(delta) => delta.len(),
+            VersionRow::Deleted => 0,
+        };
+        let entries = self.entries.iter().map(|change| ROW_OVERHEAD_BYTES + change.entry.bytes().len());
+        ROW_OVERHEAD_BYTES + self.key.bytes().len() + row + entries.sum::<usize>()
+    }
+
     pub(crate) fn restore(self, before: Version) -> Result<SealedEdit, StoreError> {
         let after = match &self.row {
             VersionRow::Whole(document) | VersionRow::Successor(document) => Some(document.clone()),

@@ -58,6 +58,7 @@ mod read;
 mod read_locks;
 mod receipts;
 mod replaced;
+mod reserve;
 mod rota;
 mod routers;
 mod salvage;

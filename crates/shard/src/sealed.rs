@@ -214,6 +214,8 @@ pub(crate) struct SealedTransactions {
     by_id: FxHashMap<TransactionId, Attempt>,
     /// The edits of those that are prepared, until they are staged, each with its prepare time.
     edits: BTreeMap<DocumentKey, (SealedEdit, Timestamp)>,
+    /// What those will add to the store.
+    unwritten_bytes: usize,
     /// The retryable statements that prepared transactions are carrying out.
     receipts: BTreeSet<(TransactionId, u32)>,
     prepared: usize,
@@ -224,6 +226,10 @@ pub(crate) struct SealedTransactions {
 impl SealedTransactions {
     pub(crate) fn prepared(&self) -> usize {
         self.prepared
+    }
+
+    pub(crate) fn unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
     }
 
     pub(crate) fn outcomes(&self) -> usize {
@@ -308,6 +314,7 @@ impl SealedTransactions {
 
     pub(crate) fn add_edit(&mut self, attempt: Attempt, edit: SealedEdit) {
         let prepared_at = self.held(attempt).prepared_at;
+        self.unwritten_bytes += edit.stored.bytes();
         self.edits.insert(edit.stored.key.clone(), (edit, prepared_at));
     }
 
@@ -330,6 +337,7 @@ impl SealedTransactions {
             }
             // A successor has none for a collection whose documents are gone.
             if let Some((edit, _)) = self.edits.remove(&key) {
+                self.unwritten_bytes -= edit.stored.bytes();
                 return Some(PreparedWrite::Edit(edit));
             }
         }

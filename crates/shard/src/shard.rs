@@ -103,6 +103,8 @@ pub struct Shard {
     enrolment: Enrolment,
     pub(crate) counters: ShardCounters,
     pub(crate) disk_full: bool,
+    /// See `reserve`.
+    pub(crate) room_bytes: u64,
     testimony: Testimony,
     pub(crate) drain: Drain,
     /// First statements that this drain has refused, counting repeats.
@@ -220,6 +222,7 @@ impl Shard {
             enrolment: Enrolment::load(store)?,
             counters: ShardCounters::default(),
             disk_full: false,
+            room_bytes: u64::MAX,
             testimony: Testimony::default(),
             drain: Drain::Off,
             turned_away: 0,
@@ -402,11 +405,6 @@ impl Shard {
         self.testimony.stamp(self.now)
     }
 
-    /// While set, statements fail. Votes and decisions still go through, so that no lock is stranded.
-    pub fn set_disk_full(&mut self, full: bool) {
-        self.disk_full = full;
-    }
-
     pub fn cluster_time(&self) -> Timestamp {
         self.timeline.cluster_time(self.now.instant)
     }
@@ -520,7 +518,9 @@ impl Shard {
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
             }
-            Request::Claim(claim) if !claim.insists && self.is_short_of_room() => (Reply::Done, Gate::default()),
+            Request::Claim(claim) if !claim.insists && self.is_short_of_room() || !self.has_room() => {
+                (Reply::Done, Gate::default())
+            }
             Request::Claim(claim) => {
                 let rulings = self.seats.rule(cached, &mut self.overlay, claim)?;
                 if claim.is_contended {

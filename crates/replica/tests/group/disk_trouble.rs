@@ -169,3 +169,24 @@ fn a_pause_of_the_whole_member_is_not_blamed_on_its_store() {
     }
     assert_eq!(group.status(primary).counters.handovers, 0);
 }
+
+#[test]
+fn room_is_what_a_majority_has_beyond_half_its_reserve_and_what_was_logged_since_it_was_measured() {
+    let mut group = Group::new(13, |config| config.disk_reserve_bytes = 200_000);
+    let [primary, roomy, tight] = group.roles();
+    let measure = |group: &mut Group, member, free_bytes| {
+        (0..2).for_each(|_| group.replica(member).handle_free_space(free_bytes));
+    };
+    for (member, free_bytes) in [(primary, 900_000), (roomy, 500_000), (tight, 300_000)] {
+        measure(&mut group, member, free_bytes);
+    }
+    group.run(1000);
+    assert_eq!(group.replica(primary).room_bytes(), 400_000);
+    group.crash(roomy);
+    group.run(1000);
+    assert_eq!(group.replica(primary).room_bytes(), 200_000);
+    group.write(100);
+    assert!(group.replica(primary).room_bytes() < 180_000);
+    measure(&mut group, primary, 250_000);
+    assert_eq!(group.replica(primary).room_bytes(), 150_000);
+}

@@ -32,7 +32,7 @@ use self::sizes::Sizes;
 use self::throttle::Throttle;
 use self::walk::{Limits, Stretch, Walk};
 use crate::collections::{CollectionState, Collections};
-use crate::halt::Result;
+use crate::halt::{Result, disk_full};
 use crate::keys::{self, DocumentKey};
 use crate::outbox::Gate;
 use crate::rota::Rota;
@@ -137,6 +137,8 @@ impl Shard {
             Transfer::ListOutcomes { with_prepared, resume } => {
                 self.list_outcomes(store, *with_prepared, resume.as_deref())?
             }
+            Transfer::KeepLedger { .. } if !self.has_room() => return Err(disk_full()),
+            Transfer::TakeSeats { rows, .. } if !rows.is_empty() && !self.has_room() => return Err(disk_full()),
             Transfer::KeepLedger { of, rows } => self.keep_ledger(*of, rows)?,
             Transfer::YieldSeats { version, seats, resume } => {
                 self.seats.close(&mut self.overlay, *version, seats);

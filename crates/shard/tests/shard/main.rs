@@ -13,6 +13,7 @@ mod prepared;
 mod primary;
 mod queries;
 mod read_locks;
+mod reserve;
 mod transactions;
 mod uncommitted;
 mod undecodable;

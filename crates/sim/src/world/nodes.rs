@@ -295,7 +295,9 @@ impl World {
         if let Some(damage) = process.core.store().stumble_on_damage().filter(|_| self.dice.chance(0.1)) {
             process.core.handle_store_error(damage);
         }
-        let free_bytes = if host.disk.drive().short_of_space { 0 } else { u64::MAX };
+        // Some groups are left with none of their reserve, and others with enough to finish their transactions.
+        let little = if host.group.0.is_multiple_of(2) { 200 << 20 } else { 0 };
+        let free_bytes = if host.disk.drive().short_of_space { little } else { u64::MAX };
         self.ledger.borrow_mut().coverage.add(Path::RowCompacted, dropped);
         self.tell_node(node, Input::FreeSpace(free_bytes));
         self.watch_status(node)

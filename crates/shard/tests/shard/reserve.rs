@@ -1,0 +1,62 @@
+//! Nothing uses up the last of a nearly full disk.
+
+use bson::rawdoc;
+use waybill_document::Code;
+use waybill_protocol::*;
+use waybill_shard::ShardConfig;
+
+use crate::prepared::{TWO_GROUPS, prepare};
+use crate::primary::*;
+
+const SCAN_BYTES: u64 = 100_000;
+
+fn open_with_a_scan(primary: &mut Primary, id: i32) -> Transaction {
+    let mut transaction = primary.begin();
+    let scan = rawdoc! { "_id": id, "image": "x".repeat(SCAN_BYTES as usize) };
+    primary.write_in(&mut transaction, Change::Insert(bytes(scan)));
+    transaction
+}
+
+fn lacks_space(vote: Vote) -> bool {
+    matches!(vote, Vote::Refused { reason } if reason.contains("disks are nearly full"))
+}
+
+#[test]
+fn a_vote_needs_room_for_its_writes_and_for_all_that_is_prepared_even_by_an_earlier_primary() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let first = open_with_a_scan(&mut primary, 0);
+    let decision = prepare(&mut primary, &first);
+    primary.fail_over();
+    let [second, third, fourth] = [1, 2, 3].map(|id| open_with_a_scan(&mut primary, id));
+    let mut small = primary.begin();
+    primary.write_in(&mut small, Change::Insert(bytes(rawdoc! { "_id": 4 })));
+    primary.shard.set_disk_full(true);
+    primary.shard.set_room(5 * SCAN_BYTES);
+    assert!(lacks_space(primary.seal(&second, &TWO_GROUPS)) && lacks_space(primary.seal(&third, &[GROUP])));
+    assert!(matches!(primary.seal(&small, &[GROUP]), Vote::Committed { .. }));
+
+    // A vote that has been given stands, and is carried out, with no room at all.
+    primary.shard.set_room(0);
+    assert!(matches!(primary.seal(&first, &TWO_GROUPS), Vote::Prepared { .. }));
+    primary.call(decision).unwrap();
+    primary.pass(1);
+    primary.shard.set_room(5 * SCAN_BYTES);
+    prepare(&mut primary, &fourth);
+}
+
+#[test]
+fn with_no_room_no_row_is_written_for_a_claim_or_a_status_and_doubts_are_still_settled() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let (committed, open) = (open_with_a_scan(&mut primary, 0), open_with_a_scan(&mut primary, 1));
+    primary.seal(&committed, &[GROUP]);
+    primary.shard.set_disk_full(true);
+    primary.shard.set_room(0);
+    let Participation { id, attempt, .. } = open.participation;
+    let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: true };
+    assert!(matches!(primary.call(Request::Claim(claim)), Ok(Reply::Done)));
+    let status = primary.call(Request::Poll { id, attempt: None });
+    assert!(matches!(status, Err(Failure::Error(error)) if error.code == Code::OutOfDiskSpace));
+    let status = primary.call(Request::Poll { id: committed.participation.id, attempt: None });
+    assert!(matches!(vote(status), Vote::Committed { .. }));
+    assert!(matches!(vote(primary.call(Request::Poll { id, attempt: Some(attempt) })), Vote::Refused { .. }));
+}

@@ -1,0 +1,17 @@
+# Commits used up the disk reserve, and then reads stopped
+
+**How it showed.** Ten open transactions of 30 MiB committed while the disks were just under their reserve. The first few took all of it on all three members. No ceiling could be logged after that, so no read was answered.
+
+**The cause.** Only statements were refused. Nothing counted what a vote would need. Claims of IDs, and the refusals that a question about a status leaves, were let through without limit too.
+
+**The fix.** Members now report their free bytes. A group's *room* is what the primary and its roomier backup have, less half the reserve, and less what was logged too recently to have been
+measured (`Replica::room_bytes`). A vote is refused unless there is room for its writes, prepared and then committed, and for all that is prepared already (`crates/shard/src/reserve.rs`). With no
+room, a group ignores claims, takes no seats or ledgers, and fails a question about a status if it would have to record the answer. Each of those already had to cope with a silent group.
+Decisions, and the polls that settle a ballot, are never refused.
+
+**Test.** `group/disk_trouble.rs` has one of the arithmetic, and `shard/reserve.rs` two of the rules.
+
+**The cost.** A field in a heartbeat's reply. An open transaction may be aborted on a nearly full disk, and one whose statements fit but whose vote does not is run again until its driver gives up; with the usual reserve
+that takes others being prepared or written at the time. If three of a session's seats are in groups with no room, it can start no transaction, even to read: the router waits as for an election, and then hangs up.
+
+**What is not counted.** Definitions of collections, receipts handed on by a drop, and an increment whose turn it is to store its whole document. Nor is compaction, or another program's use of the disk. They have the other half of the reserve.
