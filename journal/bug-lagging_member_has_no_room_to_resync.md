@@ -29,3 +29,8 @@ One thing is given up. If the same rows have rotted unseen on *both* other membe
 
 **The cost.** Two new messages between members. While the third member is down, one that lacks room still waits, and the group with it. The disk is filled once before
 the store is discarded, and that is done even if it will not make enough room.
+
+## Independent check
+
+The argument was read against the code for answers that come late, two members that lack room at once, a restart between the discard and the install, a store too damaged to
+open, and an offer from a donor whose own history was given up. None discards a last copy: the log stays, and the donor holds all that comes before it. The script passes.
