@@ -15,6 +15,7 @@ import pytest
 from bson import Int64
 import raw
 from harness import TRANSIENT, WAYBILL, Cluster, eventually, fails, free_ports
+from pymongo.errors import OperationFailure
 
 PASSWORD = "admin-s3cret"
 LIMITS = {"connections_max": 40, "cursors_max": 10, "client_timeout_s": 2, "transaction_lifetime_s": 2}
@@ -199,6 +200,16 @@ def test_a_transaction_that_writes_too_much_is_refused_whole(plain):
             for _ in range(5):
                 client.db.large.insert_one({"a": bytes(8 << 20)}, session=session)
         assert client.db.large.count_documents({}) == 0
+
+
+def test_an_aborted_transaction_keeps_little_of_its_error(plain):
+    with plain.router(0) as client, client.start_session() as session:
+        session.start_transaction()
+        with fails(168, mentioning="x" * 10_000):
+            client.db.aggregate([{"$documents": [{}]}, {"$set": {"a": {"$" + "x" * 100_000: 1}}}], session=session)
+        with pytest.raises(OperationFailure, match="has been aborted.*xxx") as later:
+            session.commit_transaction()
+        assert len(later.value.details["errmsg"]) < 1000
 
 
 def test_unfinished_messages_and_unread_replies_cannot_fill_a_router(plain):

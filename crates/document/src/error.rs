@@ -16,8 +16,15 @@ pub struct Error {
 }
 
 impl Error {
+    /// A message may quote its input, and errors are kept and sent in many places.
+    pub const MESSAGE_BYTES_MAX: usize = 16 << 10;
+
     pub fn new(code: Code, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), details: None }
+        let mut message = message.into();
+        if message.len() > Self::MESSAGE_BYTES_MAX {
+            message = message[..message.floor_char_boundary(Self::MESSAGE_BYTES_MAX)].to_owned();
+        }
+        Self { code, message, details: None }
     }
 
     /// For a MongoDB feature that Waybill lacks, which must never be silently ignored.
@@ -173,4 +180,10 @@ named_codes! {
     PermitRevoked = 900_020,
     OutcomeUnknown = 900_021,
     Undecodable = 900_010,
+}
+
+#[test]
+fn a_long_message_is_cut_where_it_is_made() {
+    let error = Error::new(Code::BadValue, "€".repeat(1 << 20));
+    assert!(error.message.starts_with('€') && error.message.capacity() <= Error::MESSAGE_BYTES_MAX);
 }

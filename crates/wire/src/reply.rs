@@ -14,9 +14,6 @@ pub(crate) const TRANSIENT: &str = "TransientTransactionError";
 pub(crate) const RETRYABLE_WRITE: &str = "RetryableWriteError";
 const UNKNOWN_COMMIT: &str = "UnknownTransactionCommitResult";
 
-/// An error may quote its input, and a reply must stay within the size of a document.
-const MESSAGE_BYTES_MAX: usize = 16 << 10;
-
 /// Drivers act on labels, not codes, so each is a promise that only the router's core can make.
 pub(crate) fn labels(error: &waybill_router::Error) -> &'static [&'static str] {
     let is_overloaded = error.cause.code == Code::IngressRequestRateLimitExceeded;
@@ -56,7 +53,7 @@ pub(crate) fn error(reply: &mut Writer, error: &Error) {
 /// An entry of `writeErrors`, which has no `codeName`.
 pub(crate) fn write_error(reply: &mut Writer, error: &Error) {
     reply.int("code", error.code.0);
-    reply.string("errmsg", &error.message[..error.message.floor_char_boundary(MESSAGE_BYTES_MAX)]);
+    reply.string("errmsg", &error.message);
     if let Some(Ok(details)) = error.details.as_ref().map(RawDocument::from_bytes) {
         reply.fields(details);
     }

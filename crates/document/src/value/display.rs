@@ -55,7 +55,7 @@ fn container(value: Value, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             break;
         }
         if value.is_document() {
-            write!(f, "{name}: ")?;
+            write!(f, "{name:.CHARACTERS_SHOWN_MAX$}: ")?;
         }
         write!(f, "{item}")?;
     }

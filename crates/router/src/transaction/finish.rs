@@ -137,7 +137,7 @@ impl Worker {
                 } else {
                     self.discard(open);
                     self.process().aborted.increment();
-                    Stage::Aborted { attempt: Some(open.attempt), reason: "its client aborted it".to_owned() }
+                    Stage::aborted(Some(open.attempt), "its client aborted it")
                 };
                 match std::mem::replace(&mut session.stage, next) {
                     Stage::Open(transaction) => Found::Open(transaction),
@@ -177,7 +177,7 @@ impl Worker {
                 }
                 Outcome::Aborted(reason) => {
                     process.aborted.increment();
-                    (Stage::Aborted { attempt: Some(attempt), reason: reason.clone() }, Ok(Verdict::Aborted(reason)))
+                    (Stage::aborted(Some(attempt), &reason), Ok(Verdict::Aborted(reason)))
                 }
                 Outcome::Unknown(ballot, cause) => (Stage::InDoubt(ballot), Err(cause)),
             };

@@ -20,6 +20,8 @@ use crate::{Advice, Error, Grounds, Result, Worker};
 
 /// Threads never wake each other, so a command that finds its transaction in use looks again after this.
 pub(super) const IN_USE_PAUSE: Duration = Duration::from_millis(1);
+/// An idle session keeps the reason for its abort for half an hour, and no budget counts it.
+const REASON_BYTES_MAX: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Sessions(pub(super) Sharded<SessionId, Session>);
@@ -128,6 +130,10 @@ impl Session {
 }
 
 impl Stage {
+    pub(super) fn aborted(attempt: Option<Attempt>, reason: &str) -> Self {
+        Self::Aborted { attempt, reason: reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].to_owned() }
+    }
+
     pub(super) fn attempt(&self) -> Option<Attempt> {
         match self {
             Stage::Open(transaction) => Some(transaction.attempt),
@@ -266,8 +272,7 @@ impl Worker {
                 session.stage = Stage::Claiming(attempt);
                 return Ok(CheckOut::Claim(attempt));
             }
-            let reason = "this router did not see its first statement".to_owned();
-            session.stage = Stage::Aborted { attempt: None, reason };
+            session.stage = Stage::aborted(None, "this router did not see its first statement");
         }
         let running = match &session.stage {
             Stage::Open(open) => Stage::Running {
@@ -314,7 +319,7 @@ impl Worker {
         }
         let mut shard = self.process().sessions.0.shard(&transaction.id.session);
         if let Some(session) = shard.get_mut(&transaction.id.session).filter(|s| is_running(s, &transaction)) {
-            session.stage = Stage::Aborted { attempt: Some(transaction.attempt), reason: cause.message.clone() };
+            session.stage = Stage::aborted(Some(transaction.attempt), &cause.message);
             session.age = is_transient(cause.code).then_some(transaction.age);
             session.was_crowded_out = matches!(cause.code, Code::WriteConflict | Code::IngressRequestRateLimitExceeded);
             self.process().aborted.increment();
@@ -325,7 +330,7 @@ impl Worker {
     /// The statement must not then open a transaction, and take locks, that nobody will ever end.
     pub(super) fn forestall(&self, id: TransactionId, reason: &str) {
         let now = self.now().instant;
-        let aborted = || Stage::Aborted { attempt: None, reason: reason.to_owned() };
+        let aborted = || Stage::aborted(None, reason);
         let mut shard = self.process().sessions.0.shard(&id.session);
         let session = shard.entry(id.session).or_insert_with(|| Session::new(id.number, aborted(), now));
         if self.move_on(session, id.number) == Ok(true) {
@@ -479,7 +484,7 @@ impl Worker {
             Stage::Claiming(_) => {}
             _ => return,
         }
-        session.stage = Stage::Aborted { attempt: session.stage.attempt(), reason: reason.to_owned() };
+        session.stage = Stage::aborted(session.stage.attempt(), reason);
         self.process().aborted.increment();
     }
 }
