@@ -212,6 +212,30 @@ def test_an_aborted_transaction_keeps_little_of_its_error(plain):
         assert len(later.value.details["errmsg"]) < 1000
 
 
+def test_a_batchs_errors_are_bounded_though_each_statement_goes_alone(plain):
+    with plain.router(0) as client:
+        client.db.taken.insert_many([{"_id": 1, "a": "x" * 500_000}, {"_id": 2}])
+        client.db.taken.create_index("a", unique=True)
+        copy = {"filter": {"_id": 2}, "updateMods": [{"$set": {"a": "$$long"}}], "multi": True}
+        # Every other write is to another collection, so each is a run of its own.
+        writes = {"ops": [{"update": place % 2, **copy} for place in range(120)], "nsInfo": [{"ns": "db.taken"}, {"ns": "db.none"}]}
+        results = client.admin.cursor_command("bulkWrite", 1, **writes, let={"long": "x" * 500_000}, ordered=False, errorsOnly=True)
+        errors = list(results)
+    assert [error["code"] for error in errors] == [11000] * 60
+    assert "keyValue" in errors[0] and sum("keyValue" in error for error in errors) < 40
+
+
+def test_a_batch_stops_before_its_upserted_ids_fill_a_router(plain):
+    long = {"$reduce": {"input": {"$range": [0, 12]}, "initialValue": "x" * 15, "in": {"$concat": ["$$value", "$$value"]}}}
+    upsert = {"filter": {"_id": {"$lt": 0}}, "upsert": True}
+    # Each hundred is a request of its own, and well within what a group allows.
+    ops = [{"update": n // 100 % 2, **upsert, "updateMods": [{"$set": {"_id": {"$concat": [str(n), long]}}}]} for n in range(1200)]
+    with plain.router(0) as client:
+        with fails(10334, mentioning="64 MiB"):
+            client.admin.command("bulkWrite", 1, ops=ops, nsInfo=[{"ns": "computed.even"}, {"ns": "computed.odd"}])
+        client.drop_database("computed")
+
+
 def test_unfinished_messages_and_unread_replies_cannot_fill_a_router(plain):
     router = plain.process("router-1")
     with plain.router(0) as client:

@@ -12,6 +12,7 @@ use crate::global::Poster;
 use crate::memory::{Borrower, Loan};
 use crate::runtime::{TimeLimit, Watch};
 use crate::transaction::Transaction;
+use crate::write::Haul;
 use crate::{Advice, CursorId, Error, RecoveryToken, ReplyMemory, Result, Tenant, Worker};
 
 /// One command in progress. A `namespace` is `database.collection`.
@@ -50,6 +51,7 @@ pub struct Operation {
     /// For the documents that it has gathered for its reply.
     pub(crate) batch_loan: Loan,
     pub(crate) poster: Poster,
+    pub(crate) haul: Haul,
     pub(crate) opened_cursor: Option<CursorId>,
     /// For a part of a command that runs outside the command's transaction, while that holds locks.
     pub(crate) watch: Option<Watch>,
@@ -181,6 +183,7 @@ impl Worker {
             borrower: OnceCell::new(),
             batch_loan: Loan::default(),
             poster: Poster::default(),
+            haul: Haul::default(),
             opened_cursor: None,
             watch: None,
         }

@@ -10,6 +10,7 @@ use waybill_catalog::{Route, Standing};
 use waybill_document::{Code, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
+use super::Haul;
 use super::op::Path;
 use super::send::{Round, RunResult};
 use crate::error::{Cause, Fault, is_transient, unexpected_reply};
@@ -32,6 +33,7 @@ struct Batch {
     /// Earlier writes that have not run after all, and whether each must be searched for.
     again: BTreeMap<usize, bool>,
     outcomes: Vec<WriteOutcome>,
+    haul: Haul,
     stopped: bool,
     /// The catalog has been asked whether the route is current.
     route_checked: bool,
@@ -71,6 +73,7 @@ impl Operation {
         self.read_only = false;
         let mut batch = Batch {
             outcomes: Vec::with_capacity(writes.len()),
+            haul: self.haul,
             writes,
             first_number,
             strict: ordered || self.transaction().is_some(),
@@ -122,6 +125,7 @@ impl Operation {
             Box::pin(self.appoint_witness(routed_by)).await?;
         }
 
+        self.haul = batch.haul;
         let mut outcomes = batch.outcomes;
         outcomes.sort_by_key(|outcome| outcome.index);
         if let Some(place) = outcomes.iter().position(|outcome| batch.strict && outcome.result.is_err()) {
@@ -362,7 +366,11 @@ impl Batch {
             Err(_) => self.stopped = self.strict,
             Ok(_) => {}
         }
-        self.outcomes.push(WriteOutcome { index, result, before_failing: Applied::default() });
+        self.outcomes.push(WriteOutcome {
+            index,
+            result: self.haul.admit(result)?,
+            before_failing: Applied::default(),
+        });
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 mod batch;
 mod defer;
 mod families;
+mod haul;
 mod many;
 mod missing;
 mod op;
@@ -16,6 +17,7 @@ mod rivals;
 mod search;
 mod send;
 
+pub(crate) use haul::Haul;
 pub use op::{Applied, WriteOp, WriteOutcome};
 pub(crate) use rivals::Rivals;
 pub(crate) use send::{Ahead, LockAnswer};
