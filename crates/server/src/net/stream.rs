@@ -21,7 +21,7 @@ pub(crate) struct Stream {
     output: Vec<u8>,
     /// How much of `output`, or with TLS of what it was sealed into, the kernel has taken.
     sent: usize,
-    /// An empty buffer larger than this is given back.
+    /// A buffer larger than this is given back once most of it is unused.
     kept_bytes_max: usize,
     /// Readiness is edge-triggered, so it is remembered until a call uses it up.
     readable: bool,
@@ -164,8 +164,17 @@ impl Stream {
     }
 }
 
+/// Keeps a buffer's size near to what `held_bytes` counts. One that is only growing is at least half full, and is left alone.
 fn release(buffer: &mut Vec<u8>, kept_bytes_max: usize) {
-    if buffer.is_empty() && buffer.capacity() > kept_bytes_max {
-        *buffer = Vec::new();
+    if buffer.capacity() > kept_bytes_max && buffer.len() < buffer.capacity().div_ceil(3) {
+        *buffer = buffer.to_vec();
     }
+}
+
+#[test]
+fn a_leftover_byte_does_not_keep_a_large_buffer() {
+    let mut buffer = vec![7; SCRATCH_BYTES];
+    buffer.drain(1..);
+    release(&mut buffer, 0);
+    assert!(buffer == [7] && buffer.capacity() < 64);
 }
