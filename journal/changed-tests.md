@@ -47,3 +47,6 @@ just deleted a file that it had listed. It now asks `CURRENT`, which is always t
 The script demanded that `$out` copy two documents with one `_id` into an unsharded collection, where `_id` is unique, as it is in MongoDB. That
 could pass only by dropping one or by breaking that promise. It now demands that `$out` is refused and leaves its target alone in each of three
 placements, and that the change of shard key succeeds, there and back, in all three, where it tried two. It still fails at 8d0580a. Not yet checked independently.
+
+`Rig::run_for`, in `wire/tests/frontend.rs`, ran its worker exactly twice, and so demanded that 32 queued frames be answered in one turn, which was
+[the bug](bug-pipelined_commands_freeze_a_router.md). It now also runs it whenever `poll_timeout` is within a microsecond, as a server does. No assertion changed.

@@ -39,7 +39,7 @@ pub use read::{Batch, Batching, CursorId, Find, Listing, NO_COLLECTION, Snapshot
 pub use reshape::{BalancerSettings, BalancerStatus, MoveProgress, Removal, RemovalState, Share, Sparing};
 pub use router::{Config, Router, Stats};
 pub use routing::Permit;
-pub use runtime::{Effect, NodeId, TaskId};
+pub use runtime::{Effect, NodeId, Pacer, TaskId};
 pub use survey::{GroupSurvey, MemberSurvey, Reach};
 pub use transaction::{HoldPoint, OpenTransaction, RecoveryToken, Status};
 pub use waybill_catalog::{IndexChoice, Modification, RangeChoice, View};

@@ -1,4 +1,6 @@
 //! One client's connection: a task that runs its frames one at a time, in the order that they came.
+//!
+//! Invariant: it starts at most one frame in each turn of its thread, so frames that come together hold up nobody else.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -106,10 +108,15 @@ impl Connection {
 
     pub(crate) async fn serve(self: Rc<Self>) {
         while let Some(frame) = self.next_frame().await {
+            let mut pacer = self.host.worker.pacer();
             if let Err(cause) = self.run(&frame).await {
                 return self.emit(Effect::Close { connection: self.id, cause });
             }
             self.owes_reply.set(false);
+            // However cheap it seemed: not all that a command can cost is counted.
+            if !self.inbox.borrow().frames.is_empty() {
+                Box::pin(pacer.pause()).await;
+            }
         }
     }
 

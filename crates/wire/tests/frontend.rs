@@ -13,6 +13,7 @@ const CLIENT: ConnectionId = ConnectionId(1);
 const OP_COMPRESSED: i32 = 2012;
 const OP_MSG: i32 = 2013;
 const EXHAUST_ALLOWED: i32 = 1 << 16;
+const TURN: Duration = Duration::from_micros(1);
 
 struct Rig {
     worker: Worker,
@@ -37,6 +38,15 @@ impl Rig {
         self.worker.run(self.now);
         self.now.instant = self.now.instant + span;
         self.worker.run(self.now);
+        // As a driver does, come back at once for work that has only given way.
+        while let Some(due) = self.worker.poll_timeout().filter(|due| *due <= self.now.instant + TURN) {
+            self.now.instant = self.now.instant.max(due);
+            self.worker.run(self.now);
+        }
+        self.effects()
+    }
+
+    fn effects(&mut self) -> Vec<Effect> {
         let mut effects = Vec::new();
         self.frontend.drain_effects(|_, effect| effects.push(effect));
         effects
@@ -103,6 +113,20 @@ fn a_client_that_runs_ahead_is_paused_and_answered_in_order() {
     assert_eq!((resumes.len(), replies.len()), (1, 1 + pings));
     assert_eq!(document(replies[0]).get_str("msg").unwrap(), "isdbgrid");
     assert!(rig.send(ping()));
+}
+
+#[test]
+fn frames_that_come_together_take_turns_with_other_clients() {
+    let (mut rig, other) = (Rig::new(), ConnectionId(2));
+    rig.frontend.handle_opened(other, std::net::Ipv4Addr::LOCALHOST.into());
+    (0..20).for_each(|_| assert!(rig.send(ping())));
+    rig.worker.run(rig.now);
+    assert_eq!(rig.effects().len(), 1);
+
+    assert!(rig.frontend.handle_frame(other, ping().into()));
+    let effects = rig.run_for(Duration::ZERO);
+    assert!(matches!(effects[0], Effect::Send { connection, .. } if connection == other));
+    assert_eq!(effects.len(), 20);
 }
 
 #[test]

@@ -21,7 +21,8 @@ pub use executor::TaskId;
 pub(crate) use group::Introduction;
 pub(crate) use links::{Answer, Links, Watch, cut_off, usurped};
 pub use links::{Effect, NodeId};
-pub(crate) use pacer::{Pace, Pacer};
+pub(crate) use pacer::Pace;
+pub use pacer::Pacer;
 pub(crate) use sharded::Sharded;
 pub(crate) use timers::{TimeLimit, Timers};
 

@@ -27,14 +27,14 @@ pub(crate) enum Pace {
 }
 
 /// Tells a task that has worked for long without waiting to pause. That is also when its time limit is noticed.
-pub(crate) struct Pacer {
+pub struct Pacer {
     worker: Worker,
     /// It counts other tasks' work too while this one waits, which costs only an early pause.
     meter: WorkMeter,
 }
 
 impl Worker {
-    pub(crate) fn pacer(&self) -> Pacer {
+    pub fn pacer(&self) -> Pacer {
         Pacer { worker: self.clone(), meter: WorkMeter::start() }
     }
 }
@@ -51,7 +51,7 @@ impl Pacer {
     }
 
     /// Any sleep lasts until the next `Worker::run`, and so lets the thread see to its sockets.
-    pub(crate) async fn pause(&mut self) {
+    pub async fn pause(&mut self) {
         let (pace, mut span) = (&self.worker.0.pace, Duration::ZERO);
         if self.meter.read() >= LONG_STEP_WORK {
             pace.set(Pace::Overran(self.worker.now().instant));
