@@ -61,6 +61,31 @@ def test_a_client_beyond_the_limit_is_told_why(strict):
         later.admin.command("ping")
 
 
+def test_a_full_router_frees_the_locks_of_a_client_that_cannot_come_back():
+    settings = {"connections_max": 20, "transaction_lifetime_s": 240}
+    with Cluster.running(groups=1, settings=settings) as cluster, cluster.router(1) as bystander, contextlib.ExitStack() as stack:
+        bystander.db.stock.insert_many({"_id": name} for name in ("hub", "riga"))
+        kept, sessions = stack.enter_context(raw.Connection(cluster.ports[0])), {"hub": raw.new_session(), "riga": raw.new_session()}
+
+        def send(name, database="db", **command):
+            return kept.command(database, {**command, "lsid": sessions[name], "txnNumber": Int64(1), "autocommit": False})
+
+        def take(name, **more):
+            return send(name, findAndModify="stock", query={"_id": name}, update={"$set": {"held": True}}, **more)
+
+        assert all(take(name, startTransaction=True)["ok"] for name in sessions)
+        while stack.enter_context(raw.Connection(cluster.ports[0])).command("admin", {"hello": 1})["ok"]:
+            pass
+
+        def is_free():
+            assert take("riga")["ok"]
+            return bystander.db.command("findAndModify", "stock", query={"_id": "hub"}, remove=True, maxTimeMS=200, check=False)["ok"]
+
+        eventually(is_free, "the idle transaction is aborted", seconds=40)
+        assert send("riga", "admin", commitTransaction=1)["ok"]
+        assert send("hub", "admin", commitTransaction=1)["errorLabels"] == [TRANSIENT]
+
+
 def test_strangers_at_one_address_leave_room_for_others():
     with contextlib.ExitStack() as stack:
         with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):

@@ -320,6 +320,7 @@ impl Worker {
             *due = now + HOUSEKEEPING_INTERVAL;
         }
         process.clock.age_leads(self.now());
+        self.abort_shut_out();
         self.expire_sessions();
         self.forget_dropped_if_due();
         self.publish_expired_if_due();

@@ -215,6 +215,7 @@ async fn execute(command: &Command, call: &mut Call<'_>) -> Result<()> {
             let mut operation = worker.begin(context).await?;
             call.options.check(call.name, command.kind, context.mode)?;
             operation.tenant = Some(call.connection.tenant());
+            operation.note_client(call.connection.address);
             call.options.permit().into_iter().for_each(|permit| operation.require_permit(permit));
             handler(call, &mut operation).await?;
             call.bind_to_rights(&operation);

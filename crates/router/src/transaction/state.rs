@@ -12,6 +12,7 @@ use waybill_protocol::{
 use super::copies::Copies;
 use super::habits::WatchedReads;
 use super::shown::{Hold, Limit, Shown};
+use super::shut_out::Client;
 use super::turnstile::Pass;
 use crate::runtime::Watch;
 use crate::worker::Chore;
@@ -26,6 +27,7 @@ pub(crate) struct Transaction {
     pub(super) age: Timestamp,
     pub(super) pass: Option<Pass>,
     pub(super) expires: Instant,
+    pub(super) client: Client,
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
     pub(crate) shown: Shown,
@@ -89,6 +91,7 @@ impl Transaction {
             age,
             pass: None,
             expires: worker.now().instant + worker.process().config.transaction_lifetime,
+            client: Client::default(),
             participants: SmallVec::new(),
             shown: Shown::default(),
             unheard: Groups::new(),

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use prometheus_client::metrics::gauge::Gauge;
+use waybill_router::Router;
 use waybill_wire::Refusal;
 
 use super::strangers::{Stranger, Strangers};
@@ -56,7 +57,13 @@ impl Told {
 }
 
 /// Gives each new client to the worker that has fewest, of those in use.
-pub(super) fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThread], settings: &Settings) -> ! {
+pub(super) fn deal(
+    mut poll: Poll,
+    mut listener: Listener,
+    router: &Router,
+    workers: &[WorkerThread],
+    settings: &Settings,
+) -> ! {
     let mut events = Events::with_capacity(1);
     let (mut complaints, strangers) = (Complaints::default(), Strangers::default());
     let mut told = Told { since: Instant::now(), count: 0 };
@@ -67,7 +74,7 @@ pub(super) fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThre
             let clients: i64 = workers.iter().map(|worker| worker.connections.get()).sum();
             let (seats, (descriptors, reserve)) =
                 (settings.connections_max as i64 - clients, spare_descriptors(socket.as_raw_fd()));
-            let address = socket.peer_addr().ok().map(|peer| peer.ip());
+            let address = socket.peer_addr().ok().map(|peer| peer.ip().to_canonical());
             let admission = match (seats, descriptors, address.filter(|_| settings.auth)) {
                 (..=0, ..) => Err(Refusal::TooManyConnections),
                 (_, ..=0, _) => Err(Refusal::OutOfDescriptors),
@@ -78,10 +85,11 @@ pub(super) fn deal(mut poll: Poll, mut listener: Listener, workers: &[WorkerThre
                     strangers.admit(address, room).map(Some).ok_or(Refusal::TooManyStrangers)
                 }
             };
-            if let Err(refusal) = admission
-                && let Some(unlogged) = complaints.allow(now)
-            {
-                tracing::error!(clients, ?address, unlogged, "turning a client away: {refusal}");
+            if let Err(refusal) = admission {
+                router.note_turned_away(address.filter(|_| refusal == Refusal::TooManyStrangers));
+                if let Some(unlogged) = complaints.allow(now) {
+                    tracing::error!(clients, ?address, unlogged, "turning a client away: {refusal}");
+                }
             }
             // Those that are turned away take room too, until they have been told why.
             let may_stay = !matches!(admission, Err(Refusal::TooManyStrangers)) || told.allows(now);

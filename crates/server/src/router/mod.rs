@@ -120,7 +120,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
     let logins = settings.auth.then(console::Logins::new).transpose()?;
     let console = Console { cluster, listen: config.listen, http: config.http, worker, traffic, logins };
     let drain = Drain { router: router.clone(), service: service.clone(), workers: workers.clone() };
-    let admin = Admin { router, service, links, connections, workers: mailboxes, console };
+    let admin = Admin { router: router.clone(), service, links, connections, workers: mailboxes, console };
     http::serve(config.http, settings, move |request| admin.respond(&request))?;
     // Whatever the drain leaves, the groups settle once the links close.
     let drain_time = Duration::from_secs(settings.drain_s);
@@ -132,5 +132,5 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         process::exit(0)
     })?;
     tracing::info!(listen = %config.listen, version = env!("CARGO_PKG_VERSION"), "started as a router");
-    door::deal(poll, listener, &workers, settings)
+    door::deal(poll, listener, &router, &workers, settings)
 }

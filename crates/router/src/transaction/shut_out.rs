@@ -1,0 +1,64 @@
+//! Ending the transactions of clients that this router has turned away.
+//!
+//! A driver holds no connection between two statements. If it is refused one, it can neither go on nor abort, and its
+//! locks would stay for the transaction's whole lifetime. The router cannot tell whose connection it refused. So a
+//! transaction that was idle then, and stays idle for a while, is aborted, which its client may always be told.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use waybill_protocol::Instant;
+
+use super::session::Stage;
+use crate::runtime::lock;
+use crate::{Operation, Router, Worker};
+
+/// With a second to notice and a second to act, this is well within the ten that an outage may cost.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Since the last review. `None` stands for every address.
+#[derive(Default)]
+pub(crate) struct TurnedAway(Mutex<BTreeSet<Option<IpAddr>>>);
+
+/// The sender of a transaction's latest statement.
+#[derive(Default)]
+pub(super) struct Client {
+    address: Option<IpAddr>,
+    shut_out_at: Option<Instant>,
+}
+
+impl Router {
+    /// A connection has been refused. Give its address only if one from any other would have been let in.
+    pub fn note_turned_away(&self, address: Option<IpAddr>) {
+        lock(&self.0.turned_away.0).insert(address);
+    }
+}
+
+impl Operation {
+    pub fn note_client(&mut self, address: IpAddr) {
+        if let Some(transaction) = self.transaction_mut() {
+            transaction.client = Client { address: Some(address), shut_out_at: None };
+        }
+    }
+}
+
+impl Worker {
+    pub(crate) fn abort_shut_out(&self) {
+        let (refused, now) = (std::mem::take(&mut *lock(&self.process().turned_away.0)), self.now().instant);
+        for mut shard in self.process().sessions.0.shards() {
+            for session in shard.values_mut() {
+                let Stage::Open(transaction) = &mut session.stage else { continue };
+                let client = &mut transaction.client;
+                if client.address.is_some() && (refused.contains(&None) || refused.contains(&client.address)) {
+                    client.shut_out_at.get_or_insert(now);
+                }
+                if client.shut_out_at.is_some_and(|then| now >= then + PATIENCE) {
+                    let reason = format!("it was idle for {PATIENCE:?} after its router had refused a connection");
+                    self.abort_session(session, &reason);
+                }
+            }
+        }
+    }
+}
