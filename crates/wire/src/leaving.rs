@@ -15,6 +15,8 @@ use crate::frontend::{Frontend, Service};
 
 /// Drivers smooth their timings, with a new one counting for a fifth or a tenth.
 const SLOW_HELLO: Duration = Duration::from_millis(500);
+/// A connection's first is all that a new driver goes by, so it counts in full. It may hold up a pinned transaction.
+const SLOW_FIRST_HELLO: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leaving {
@@ -56,9 +58,10 @@ impl Frontend {
 pub(crate) async fn delay(command: &Command, call: &Call<'_>) {
     call.connection.is_working.set(false);
     if command.kind == Kind::Handshake {
-        // A new connection may be for a pinned transaction, and a monitor's long wait is not timed.
-        if ["client", "maxAwaitTimeMS"].iter().all(|field| call.arguments.peek(field).is_none()) {
-            call.worker().sleep(SLOW_HELLO).await;
+        // A monitor's long wait is not timed.
+        if call.arguments.peek("maxAwaitTimeMS").is_none() {
+            let is_first = call.arguments.peek("client").is_some();
+            call.worker().sleep(if is_first { SLOW_FIRST_HELLO } else { SLOW_HELLO }).await;
         }
     } else if call.connection.host.shared.leaving.0.load(Relaxed) == Leaving::Closing as u8 {
         let mode = call.options.context(call.connection.time_shown.get()).map(|context| context.mode);

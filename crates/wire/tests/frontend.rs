@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use waybill_protocol::{Instant, Now, Timestamp};
 use waybill_router::{Config, Router, Worker};
-use waybill_wire::{ConnectionId, Effect, Frontend, MESSAGE_BYTES_MAX, Service, frame_length};
+use waybill_wire::{ConnectionId, Effect, Frontend, Leaving, MESSAGE_BYTES_MAX, Service, frame_length};
 
 const CLIENT: ConnectionId = ConnectionId(1);
 const OP_COMPRESSED: i32 = 2012;
@@ -23,9 +23,13 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
+        Self::of(&Service::default())
+    }
+
+    fn of(service: &Service) -> Self {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
         let worker = Router::new(Config::new(vec!["catalog:1".into()]), 1).worker(now);
-        let mut frontend = Frontend::new(&Service::default(), worker.clone());
+        let mut frontend = Frontend::new(service, worker.clone());
         frontend.handle_opened(CLIENT, std::net::Ipv4Addr::LOCALHOST.into());
         Self { worker, frontend, now }
     }
@@ -127,6 +131,16 @@ fn frames_that_come_together_take_turns_with_other_clients() {
     let effects = rig.run_for(Duration::ZERO);
     assert!(matches!(effects[0], Effect::Send { connection, .. } if connection == other));
     assert_eq!(effects.len(), 20);
+}
+
+#[test]
+fn a_router_that_is_leaving_seems_slow_to_a_new_driver_too() {
+    let service = Service::default();
+    let mut rig = Rig::of(&service);
+    service.leave(Leaving::Steering);
+    assert!(rig.send(message(0, &rawdoc! { "hello": 1, "client": {}, "$db": "admin" })));
+    assert!(rig.run_for(Duration::from_millis(200)).is_empty());
+    assert_eq!(document(&rig.run_for(Duration::from_secs(1))[0]).get_str("msg").unwrap(), "isdbgrid");
 }
 
 #[test]
