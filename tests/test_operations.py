@@ -123,6 +123,12 @@ def test_vouching_needs_consent_and_frees_a_rebooted_node(own):
         assert "lose acknowledged writes" in refusal("cluster", "vouch", "--dir", own.directory, rebooted["name"])
         with pytest.raises(urllib.error.HTTPError, match="403"):
             urllib.request.urlopen(rebooted["http"] + "/vouch", data=b"", timeout=30)
+        for from_a_page in ({"Host": "rebound.example:7401"}, {"Origin": "http://rebound.example:7401"}):
+            vouch = urllib.request.Request(rebooted["http"] + "/vouch", b"", {"Waybill-Cluster": own.name, **from_a_page})
+            with pytest.raises(urllib.error.HTTPError, match="403"):
+                urllib.request.urlopen(vouch, timeout=30)
+        with pytest.raises(urllib.error.HTTPError, match="403"):
+            urllib.request.urlopen(urllib.request.Request(rebooted["http"] + "/status", headers={"Host": "rebound.example"}), timeout=30)
         assert own.process(rebooted["name"])["state"] == "recovering"
 
         own.run("vouch", rebooted["name"], "--accept-data-loss")

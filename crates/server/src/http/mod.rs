@@ -61,6 +61,15 @@ impl Request<'_> {
     pub(crate) fn header(&self, name: &str) -> Option<&str> {
         str::from_utf8(self.headers.get(name)?.as_bytes()).ok()
     }
+
+    /// For a port on loopback. Any other name that leads there is a web site's, which has pointed it here so that a
+    /// browser takes this port for its own.
+    pub(crate) fn names_another_host(&self) -> bool {
+        self.header("Host").is_some_and(|host| {
+            let name = host.rsplit_once(':').filter(|(_, port)| !port.ends_with(']')).map_or(host, |(name, _)| name);
+            name != "localhost" && name.trim_matches(['[', ']']).parse::<IpAddr>().is_err()
+        })
+    }
 }
 
 pub(crate) struct Response {

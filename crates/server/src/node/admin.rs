@@ -77,11 +77,19 @@ pub(super) struct Admin {
     links: LinkMetrics,
     vitals: Vitals,
     opened: Arc<AtomicBool>,
+    /// Nothing guards the port but its being on loopback.
+    trusts_loopback: bool,
 }
 
 impl Admin {
-    pub(super) fn new(cluster: &str, mailbox: Mailbox<Mail>, links: LinkMetrics, vitals: Vitals) -> Self {
-        Self { cluster: cluster.into(), mailbox, links, vitals, opened: Arc::default() }
+    pub(super) fn new(
+        cluster: &str,
+        mailbox: Mailbox<Mail>,
+        links: LinkMetrics,
+        vitals: Vitals,
+        trusts_loopback: bool,
+    ) -> Self {
+        Self { cluster: cluster.into(), mailbox, links, vitals, opened: Arc::default(), trusts_loopback }
     }
 
     /// To be set once the core is there to be asked.
@@ -94,6 +102,13 @@ impl Admin {
         match (request.method, request.path) {
             (_, path) if !request.is_monitor && !PROBES.contains(&path) => Response::not_a_monitor(),
             (method, _) if method != "GET" && !request.is_operator => Response::not_an_operator(),
+            (_, "/status" | "/vouch") if self.trusts_loopback && request.names_another_host() => {
+                Response::text("403 Forbidden", "On loopback, ask for this by the node's address or as localhost.")
+            }
+            // A browser sends this with every such request, and a node has no pages of its own.
+            (method, _) if method != "GET" && request.header("Origin").is_some() => {
+                Response::text("403 Forbidden", "A web page may not act on a node.")
+            }
             ("GET", "/status") if !is_open => {
                 let waiting_for = Some("its disk: it is opening the store and reading the log".into());
                 Response::json(&NodeStatus { state: NodeState::Recovering, waiting_for, ..NodeStatus::default() })

@@ -61,7 +61,8 @@ pub(crate) fn run(config: NodeConfig, settings: &Settings) -> anyhow::Result<()>
     let (mailbox, inbox) = Mailbox::register(poll.registry())?;
     let metrics = LinkMetrics::default();
     let vitals = Vitals::new(&config);
-    let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone(), vitals.clone());
+    let trusts_loopback = !settings.tls && config.http.ip().to_canonical().is_loopback();
+    let admin = Admin::new(&config.cluster, mailbox.clone(), metrics.clone(), vitals.clone(), trusts_loopback);
     let opened = admin.opened();
     http::serve(config.http, settings, move |request| admin.respond(&request))?;
 

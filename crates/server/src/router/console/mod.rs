@@ -5,7 +5,7 @@
 
 mod login;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ type Caller = Option<Arc<Account>>;
 impl Console {
     pub(super) fn respond(&self, request: &Request<'_>) -> Response {
         let is_open_to_loopback = self.logins.is_none() && self.http.ip().is_loopback();
-        if is_open_to_loopback && request.header("Host").is_some_and(|host| !names_this_machine(host)) {
+        if is_open_to_loopback && request.names_another_host() {
             return Response::text("403 Forbidden", "On loopback, open the console by its address or as localhost.");
         }
         match self.logins.as_ref().map(|logins| logins.admit(request, &self.worker)) {
@@ -133,10 +133,4 @@ fn status_command(id: &str, user: Option<&str>) -> Option<RawDocumentBuf> {
     }
     command.append(cstr!("$db"), "admin");
     Some(command)
-}
-
-/// Any other name that leads to loopback is a web site's, which has pointed it here so as to read the answers.
-fn names_this_machine(host: &str) -> bool {
-    let name = host.rsplit_once(':').filter(|(_, port)| !port.ends_with(']')).map_or(host, |(name, _)| name);
-    name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
 }
