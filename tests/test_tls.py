@@ -139,6 +139,21 @@ def test_http_needs_a_certificate_to_read_and_the_operators_password_to_act(clus
     assert "not waiting" in waybill("cluster", "vouch", "--dir", cluster.directory, "g0-a", "--accept-data-loss").stderr
 
 
+def test_a_stranger_is_not_told_why_a_node_is_not_ready(cluster):
+    def reason(tls):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+        with pytest.raises(urllib.error.HTTPError, match="503") as refusal:
+            opener.open(cluster.process("g1-c")["http"] + "/ready", timeout=30)
+        return refusal.value.read().decode()
+
+    with cluster.killed("g1-a"), cluster.killed("g1-b"):
+        cluster.restart("g1-c")
+        eventually(lambda: cluster.process("g1-c")["state"] == "recovering", "it has started")
+        eventually(lambda: "waiting for" in reason(context(cluster, cluster.secrets / "monitor.pem")), "a monitor is told")
+        assert "waiting for" not in reason(context(cluster))
+    eventually(lambda: all(cluster.process(f"g1-{it}")["state"] in ("primary", "backup") for it in "abc"), "the group is back")
+
+
 def test_the_status_command_speaks_tls(cluster):
     uri = cluster.uri.replace("//", "//admin@")
     assert "primary" in waybill("cluster", "status", "--uri", uri, WAYBILL_PASSWORD=PASSWORD).stdout

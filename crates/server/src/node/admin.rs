@@ -15,7 +15,6 @@ use crate::http::{PROBES, Request, Response};
 use crate::mailbox::Mailbox;
 use crate::metrics::{LinkMetrics, Page};
 
-/// An orchestrator has no certificate, and these tell it nothing but yes or no.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// A node's `/status`. The default is what is said of one that does not answer.
@@ -118,7 +117,10 @@ impl Admin {
             _ if !is_open => Response::text("503 Service Unavailable", "The node is starting."),
             ("GET", "/status") => self.visit(|core, _| Response::json(&summary(core.status()))),
             ("GET", "/health" | "/healthz") => self.visit(|_, _| Response::text("200 OK", "alive")),
-            ("GET", "/ready" | "/readyz") => self.visit(readiness),
+            ("GET", "/ready" | "/readyz") => {
+                let may_explain = request.is_monitor && !(self.trusts_loopback && request.names_another_host());
+                self.visit(move |core, _| readiness(core, may_explain))
+            }
             ("GET", "/metrics") => {
                 let mut page = Page::new(&self.links);
                 self.vitals.write(&mut page);
@@ -159,11 +161,13 @@ fn vouch(core: &mut Core, now: Now) -> Response {
     Response::text("200 OK", "The node now trusts its disk.")
 }
 
-/// Ready is what a rolling restart waits for: the member votes, and has caught up.
-fn readiness(core: &mut Core, _: Now) -> Response {
+/// Ready is what a rolling restart waits for: the member votes, and has caught up. The reason is for those who may
+/// read `/status`, since it can quote an error of the store's.
+fn readiness(core: &Core, may_explain: bool) -> Response {
     let status = summary(core.status());
     match status.waiting_for.filter(|_| status.state == NodeState::Recovering) {
         None => Response::text("200 OK", status.state.name()),
+        Some(_) if !may_explain => Response::text("503 Service Unavailable", status.state.name()),
         Some(need) => Response::text("503 Service Unavailable", &format!("waiting for {need}")),
     }
 }
