@@ -1,6 +1,7 @@
 """What one client, or a crowd of them, can make a router or a node hold, and for how long."""
 
 import contextlib
+import json
 import os
 import resource
 import socket
@@ -95,6 +96,32 @@ def test_strangers_at_one_address_leave_room_for_others():
         with cluster.router(1, username="admin", password=PASSWORD, serverSelectionTimeoutMS=10_000) as user:
             user.shop.things.insert_one({})
         logs(cluster, "router-1", "have not logged in")
+
+
+def test_a_dropped_users_connections_are_strangers():
+    settings = {"auth": "true", "router_threads": 1, "client_timeout_s": 2}
+    with contextlib.ExitStack() as stack:
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+            cluster = stack.enter_context(Cluster.running(groups=1, settings=settings))
+        admin = stack.enter_context(cluster.router(0, username="admin", password=PASSWORD))
+        admin.db.command("createUser", "leaver", pwd=PASSWORD, roles=["read"])
+        login = {"username": "leaver", "password": PASSWORD, "authSource": "db"}
+        one = stack.enter_context(cluster.router(0, **login))
+        assert one.admin.command("ping", comment="x" * 100_000)["ok"]
+        stack.enter_context(cluster.router(1, **login, minPoolSize=100, maxConnecting=8)).admin.command("ping")
+
+        def connections():
+            with urllib.request.urlopen(cluster.process("router-1")["http"] + "/status", timeout=30) as page:
+                return json.load(page)["connections"]
+
+        eventually(lambda: connections() >= 100, "its pool is full")
+        with raw.Connection(cluster.ports[1]) as silent:
+            assert silent.receive() is None, "a review closes this, and sees that the others have logged in"
+        admin.db.command("dropUser", "leaver")
+        with fails(13, mentioning="16384 bytes"):
+            one.admin.command("ping", comment="x" * 100_000)
+        logs(cluster, "router-1", "too many connections that have not logged in")
+        eventually(lambda: connections() < 80, "most are closed")
 
 
 def test_silent_and_slow_clients_are_closed_and_idle_ones_are_not(strict, admin):

@@ -119,7 +119,7 @@ impl Frontend {
         assert!(earlier.is_none(), "{id:?} was opened twice");
     }
 
-    /// Whether the connection must log in, and has not.
+    /// Whether the connection must log in, and has no user.
     pub fn is_stranger(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(|(connection, _)| connection.is_stranger())
     }

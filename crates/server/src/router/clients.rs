@@ -48,7 +48,7 @@ struct Client {
     unsent: Vec<ReplyMemory>,
     /// It is here only to be told why it cannot stay.
     turned_away: Option<Refusal>,
-    /// Dropped at the first review after it has logged in.
+    /// Absent without logins.
     stranger: Option<Stranger>,
     /// What is still to come of a message that has been refused unread.
     skipped_bytes: usize,
@@ -167,7 +167,10 @@ impl Clients {
 
     fn review(&mut self, frontend: &Frontend) {
         for (&id, client) in &mut self.clients {
-            client.stranger.take_if(|_| !frontend.is_stranger(id));
+            if client.stranger.as_mut().is_some_and(|stranger| !stranger.review(frontend.is_stranger(id))) {
+                client.failure.get_or_insert_with(|| net::invalid(Refusal::TooManyStrangers));
+                client.settle(id, &mut self.ready, &mut self.allowance);
+            }
         }
         let all = self.clients.iter().map(|(id, client)| (*id, &client.usage, !client.unsent.is_empty()));
         for (id, reason) in self.allowance.review(all, frontend.is_short_of_memory(), |id| frontend.is_stranger(id)) {

@@ -15,10 +15,11 @@ const ALWAYS_ALLOWED: i64 = 64;
 #[derive(Clone, Default)]
 pub(super) struct Strangers(Arc<Mutex<HashMap<IpAddr, i64>>>);
 
-/// Counts one connection, until it is dropped.
+/// Counts one connection for as long as it has no login.
 pub(super) struct Stranger {
     all: Strangers,
     origin: IpAddr,
+    is_counted: bool,
 }
 
 impl Strangers {
@@ -29,21 +30,41 @@ impl Strangers {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         };
-        let mut counts = self.0.lock();
-        let count = counts.entry(origin).or_default();
-        (*count < room.max(ALWAYS_ALLOWED)).then(|| {
-            *count += 1;
-            Stranger { all: self.clone(), origin }
-        })
+        let mut stranger = Stranger { all: self.clone(), origin, is_counted: false };
+        stranger.count(room).then_some(stranger)
+    }
+}
+
+impl Stranger {
+    /// Whether the connection may stay. One that has lost its login may only if its address has few strangers.
+    pub(super) fn review(&mut self, is_stranger: bool) -> bool {
+        if !is_stranger {
+            self.uncount();
+        }
+        !is_stranger || self.is_counted || self.count(0)
+    }
+
+    fn count(&mut self, room: i64) -> bool {
+        let mut counts = self.all.0.lock();
+        let count = counts.entry(self.origin).or_default();
+        self.is_counted = *count < room.max(ALWAYS_ALLOWED);
+        *count += i64::from(self.is_counted);
+        self.is_counted
+    }
+
+    fn uncount(&mut self) {
+        if std::mem::take(&mut self.is_counted) {
+            let mut counts = self.all.0.lock();
+            counts.entry(self.origin).and_modify(|count| *count -= 1);
+            if counts.get(&self.origin) == Some(&0) {
+                counts.remove(&self.origin);
+            }
+        }
     }
 }
 
 impl Drop for Stranger {
     fn drop(&mut self) {
-        let mut counts = self.all.0.lock();
-        counts.entry(self.origin).and_modify(|count| *count -= 1);
-        if counts.get(&self.origin) == Some(&0) {
-            counts.remove(&self.origin);
-        }
+        self.uncount();
     }
 }

@@ -45,8 +45,9 @@ impl Connection {
         self.host.worker.router().config().access.is_enforced
     }
 
+    /// It has not logged in, or its user has been dropped.
     pub(crate) fn is_stranger(&self) -> bool {
-        self.enforces_access() && self.login.borrow().account.is_none()
+        self.enforces_access() && !self.ask_user(|_| true)
     }
 
     /// Without authentication, sessions are everyone's.
