@@ -12,6 +12,7 @@ from drills.cluster import Cluster, run
 pytestmark = pytest.mark.waybill_only
 
 PROMISED_SECONDS = 10
+PASSWORD = "admin-s3cret"
 
 
 @pytest.fixture(scope="module")
@@ -94,3 +95,24 @@ def test_drivers_leave_a_router_that_is_cut_off(cluster, clients):
             eventually(lambda: cluster.process(lost.name).state == "cut off", "the status shows it")
             assert "NO PRIMARY" in run(cluster.binary, "cluster", "status", "--uri", f"mongodb://127.0.0.1:{lost.port}")
     write(clients[0])
+
+
+def test_a_router_that_alone_is_cut_off_from_the_catalog_stops_honouring_roles(monkeypatch):
+    monkeypatch.setenv("WAYBILL_ADMIN_PASSWORD", PASSWORD)
+    settings = {"cache_mib": 64, "auth": True, "stale_roles_s": 2}
+    with free_ports() as port, Cluster(port, groups=1, settings=settings) as cluster, contextlib.ExitStack() as stack:
+        if why := cluster.firewall.why_unavailable():
+            pytest.skip(why)
+        routers = cluster.routers()
+        lost, well = (stack.enter_context(MongoClient("127.0.0.1", it.port, username="admin", password=PASSWORD)) for it in routers)
+        lost.freight.pallets.insert_one({})
+
+        def find(client):
+            return client.freight.command("find", "pallets", check=False)
+
+        with cluster.firewall.cut(routers[:1], cluster.members("catalog")):
+            eventually(lambda: not find(lost)["ok"], "it refuses")
+            with fails(6, mentioning="stale_roles_s"):
+                lost.freight.command("find", "pallets")
+            assert find(well)["ok"] and lost.admin.command("ping")["ok"]
+        eventually(lambda: find(lost)["ok"], "it serves again")

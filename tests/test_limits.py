@@ -124,6 +124,20 @@ def test_a_dropped_users_connections_are_strangers():
         eventually(lambda: connections() < 80, "most are closed")
 
 
+def test_a_long_outage_of_the_catalog_refuses_no_user():
+    with contextlib.ExitStack() as stack:
+        with mock.patch.dict(os.environ, WAYBILL_ADMIN_PASSWORD=PASSWORD):
+            cluster = stack.enter_context(Cluster.running(groups=1, settings={"auth": "true", "stale_roles_s": 5}))
+        admins = [stack.enter_context(cluster.router(it, username="admin", password=PASSWORD)) for it in range(2)]
+        for admin in admins:
+            admin.db.things.insert_one({})
+        with cluster.killed("catalog-a"), cluster.killed("catalog-b"):
+            until = time.monotonic() + 10
+            while time.monotonic() < until:
+                assert all(admin.db.command("find", "things")["ok"] for admin in admins)
+                time.sleep(0.2)
+
+
 def test_silent_and_slow_clients_are_closed_and_idle_ones_are_not(strict, admin):
     created = admin.admin.command("hello")["connectionId"]
     with raw.Connection(strict.ports[0]) as silent, raw.Connection(strict.ports[0]) as slow:

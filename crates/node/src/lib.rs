@@ -16,6 +16,7 @@ mod primary;
 mod tunnels;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waybill_protocol::{
@@ -36,6 +37,8 @@ use crate::primary::Primary;
 use crate::tunnels::Tunnels;
 
 const WORKING_SHARE: f64 = 1.0 / 3.0;
+/// Two of a router's pings.
+const CATALOG_NEWS_LIFETIME: Duration = Duration::from_millis(500);
 
 pub struct Node<S, F: LogFiles, M> {
     group: GroupId,
@@ -54,6 +57,8 @@ pub struct Node<S, F: LogFiles, M> {
     to_tell: BTreeSet<LinkId>,
     wall_clock: WallClock,
     fastest_router: FastestRouter,
+    /// By the word of the last router to say so.
+    catalog_serves_until: Instant,
     /// As of the last flush.
     date: Timestamp,
     /// What follows the `Leadership` that was polled last, and what is being relayed.
@@ -115,6 +120,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             announced_roster: 0,
             wall_clock: WallClock::default(),
             fastest_router: FastestRouter::default(),
+            catalog_serves_until: now.instant,
             to_tell: BTreeSet::new(),
             date: now.wall,
             postscripts: VecDeque::new(),
@@ -132,7 +138,14 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
             RouterMessage::Relay { .. } if Tunnels::owns(link) => return,
             RouterMessage::Relay { to, message } => return self.replica.relay_from_router(link, to, message),
             RouterMessage::Unanswered { term } => return self.replica.handle_complaint(now.instant, term),
-            RouterMessage::Ping { wall, .. } => self.fastest_router.hear(wall, now),
+            RouterMessage::Ping { wall, reaches_catalog, .. } => {
+                self.fastest_router.hear(wall, now);
+                if reaches_catalog {
+                    self.catalog_serves_until = now.instant + CATALOG_NEWS_LIFETIME;
+                } else if now.instant < self.catalog_serves_until {
+                    self.postscripts.push_back((link, NodeMessage::CatalogServes));
+                }
+            }
             _ => {}
         }
         self.drop_deposed_primary();

@@ -22,6 +22,8 @@ pub enum RouterMessage {
         oldest_snapshot: Option<Timestamp>,
         /// The router's own wall clock. It also sends this message when that jumps ahead.
         wall: Timestamp,
+        /// The catalog has a primary that answers this router.
+        reaches_catalog: bool,
     },
     /// May be resent under the same `id`, and may then be answered more than once.
     Request { id: RequestId, request: Request },
@@ -200,6 +202,8 @@ pub enum NodeMessage {
         from: MemberId,
         message: Bytes,
     },
+    /// Answers the `Ping` of a router that does not reach the catalog, if another has just said that it does.
+    CatalogServes,
 }
 
 /// Which group a node is a member of. Its name and its address do not say: both can be used again.

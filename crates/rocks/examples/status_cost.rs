@@ -121,7 +121,12 @@ impl Primary {
 
     fn pass(&mut self, time: Duration) {
         self.now = Now { instant: self.now.instant + time, wall: self.now.wall.after(time) };
-        self.tell(RouterMessage::Ping { router: ROUTER, oldest_snapshot: None, wall: Default::default() });
+        self.tell(RouterMessage::Ping {
+            router: ROUTER,
+            oldest_snapshot: None,
+            wall: Default::default(),
+            reaches_catalog: true,
+        });
         self.shard.handle_timeout(&self.store, self.now).unwrap();
         while let Some((number, entry)) = self.shard.take_entry(self.now) {
             self.serial += 1;

@@ -145,7 +145,11 @@ impl Worker {
                 }
             }
             // These come unasked, so they may be from a stranger.
-            NodeMessage::Roster(_) | NodeMessage::Lead(_) | NodeMessage::Date(_) | NodeMessage::InDoubt(_)
+            NodeMessage::Roster(_)
+            | NodeMessage::Lead(_)
+            | NodeMessage::Date(_)
+            | NodeMessage::InDoubt(_)
+            | NodeMessage::CatalogServes
                 if !self.0.links.borrow().is_trusted(NodeId { member: via.unwrap_or(from.member), ..from }) => {}
             NodeMessage::InDoubt(_) if self.process().foundings.of(from.group).is_none() => {}
             NodeMessage::Reply { id, clock, result } => {
@@ -164,6 +168,7 @@ impl Worker {
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
             NodeMessage::Date(date) => self.0.witnesses.borrow_mut().hear(now.instant, from.group, date),
+            NodeMessage::CatalogServes => self.handle_catalog_serves(),
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
             NodeMessage::Report { id, report } => self.0.inspections.borrow_mut().handle_report(from, id, report),

@@ -32,6 +32,7 @@ pub struct Settings {
     pub client_buffers_mib: u64,
     pub transaction_lifetime_s: u64,
     pub drain_s: u64,
+    pub stale_roles_s: u64,
     pub log_format: LogFormat,
     pub log_file_mib: u64,
     pub slow_command_ms: u64,
@@ -76,6 +77,7 @@ impl Default for Settings {
             transaction_lifetime_s: 60,
             // Drivers take up to ten to notice.
             drain_s: 15,
+            stale_roles_s: 900,
             log_format: LogFormat::Text,
             log_file_mib: 32,
             slow_command_ms: 100,
@@ -113,6 +115,7 @@ client_timeout_s     for a client to send its first message, finish one, or take
 client_buffers_mib   unfinished messages and unread replies of one router; stalled clients go at a quarter [2048]
 transaction_lifetime_s  the age at which an open transaction is aborted [60]
 drain_s              the longest that a router, on SIGTERM, waits for its clients to move to others [15]
+stale_roles_s        how long a router honours users' roles while the catalog serves only other routers [900]
 log_format           text or json; the environment's WAYBILL_LOG sets the level [text]
 log_file_mib         if standard error is a file, it is renamed NAME.1 at this size; 0 for never [32]
 cursor_history_hours the longest that old versions are kept for a cursor or a backup [48]
@@ -188,6 +191,7 @@ test_commands        allow fail points; never in production [false]";
             ("client_buffers_mib", settings.client_buffers_mib, 64..=1 << 24),
             ("transaction_lifetime_s", settings.transaction_lifetime_s, 1..=240),
             ("drain_s", settings.drain_s, 0..=3600),
+            ("stale_roles_s", settings.stale_roles_s, 2..=1 << 24),
             ("connections_max", settings.connections_max as u64, 1..=1 << 24),
         ];
         for (name, value, range) in ranges {

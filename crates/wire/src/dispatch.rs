@@ -129,6 +129,10 @@ async fn run(
         Call { connection, name, subject, database, options, arguments, sequences, reply, is_repeat, streams, grounds };
 
     if connection.enforces_access() {
+        if let Some(account) = call.stale_account(command) {
+            let mode = call.options.context(connection.time_shown.get())?.mode;
+            Box::pin(call.worker().await_current(&account, mode)).await?;
+        }
         call.authorize(command.name, trusted(&message.body))?;
         if let Some(owner) = connection.owner() {
             call.options.bind_to(&owner);

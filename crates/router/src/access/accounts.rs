@@ -1,7 +1,7 @@
 //! The users that have logged in to this router, kept current by asking the catalog four times a second.
 //!
 //! No command waits for the catalog to learn what its user may do. While the catalog cannot be reached, the last
-//! answer stands, so that its elections stop nobody.
+//! answer stands, so that its elections and outages stop nobody. `stale` limits that, if it is serving other routers.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,6 +15,7 @@ use waybill_protocol::Instant;
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
+use super::stale::Staleness;
 use super::{Grounds, OPERATOR, Owner};
 use crate::error::Cause;
 use crate::router::Counter;
@@ -23,6 +24,8 @@ use crate::worker::Chore;
 use crate::{Result, Worker};
 
 pub(super) const REFRESH_EVERY: Duration = Duration::from_millis(250);
+/// So that no number of users makes a query that the catalog would refuse.
+const REFRESHED_AT_ONCE: usize = 1000;
 
 /// One user as this router knows it. Connections that have logged in hold on to it.
 pub struct Account {
@@ -40,9 +43,15 @@ pub(crate) struct Accounts {
     reads: Counter,
     refresh_due: Mutex<Instant>,
     has_seen_users: AtomicBool,
+    pub(super) staleness: Staleness,
 }
 
 impl Account {
+    /// It is not in the catalog, and so is always current.
+    pub(super) fn is_operator(&self) -> bool {
+        self.name.user == OPERATOR && self.name.database == ADMIN_DATABASE
+    }
+
     /// Asks something of the user as it is now. `None` if it has been dropped.
     pub fn with_user<T>(&self, ask: impl FnOnce(&User) -> T) -> Option<T> {
         lock(&self.user).1.as_ref().map(ask)
@@ -97,11 +106,14 @@ impl Worker {
         let accounts = &self.process().accounts;
         let mut known: Vec<_> = lock(&accounts.known).values().cloned().collect();
         known.sort_by(|one, other| one.name.cmp(&other.name));
-        let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
-        let read = accounts.reads.increment();
-        let found = self.read_users(rawdoc! { "_id": { "$in": keys } }).await?;
-        let mut found: FxHashMap<_, _> = found.into_iter().map(|user| (user.name.clone(), user)).collect();
-        known.iter().for_each(|account| self.update_account(account, read, found.remove(&account.name)));
+        for known in known.chunks(REFRESHED_AT_ONCE) {
+            let keys: RawArrayBuf = known.iter().map(|account| account.name.key()).collect();
+            let read = accounts.reads.increment();
+            let found = self.read_users(rawdoc! { "_id": { "$in": keys } }).await?;
+            let mut found: FxHashMap<_, _> = found.into_iter().map(|user| (user.name.clone(), user)).collect();
+            known.iter().for_each(|account| self.update_account(account, read, found.remove(&account.name)));
+        }
+        accounts.staleness.clear();
         Ok(())
     }
 

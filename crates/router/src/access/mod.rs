@@ -4,6 +4,7 @@ mod accounts;
 mod grounds;
 mod key;
 mod owner;
+mod stale;
 mod times;
 mod users;
 
@@ -28,6 +29,8 @@ pub struct AccessConfig {
     pub admin_password: Option<String>,
     /// The password of [`OPERATOR`].
     pub operator_password: Option<String>,
+    /// How long a user's roles are honoured while the catalog serves other routers and not this one.
+    pub stale_roles_max: Option<std::time::Duration>,
 }
 
 impl std::fmt::Debug for AccessConfig {

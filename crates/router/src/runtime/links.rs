@@ -548,7 +548,9 @@ impl Links {
 
     /// `wall` is for the pings.
     pub(crate) fn drain(&mut self, wall: Timestamp, mut apply: impl FnMut(Effect<'_>)) {
-        let ping = RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot, wall };
+        let reaches_catalog = self.serving_term(GroupId::CATALOG).is_some();
+        let ping =
+            RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot, wall, reaches_catalog };
         for outgoing in self.outbox.drain(..) {
             let (id, member, message) = match &outgoing {
                 &Outgoing::Dial(group) => {

@@ -62,6 +62,7 @@ pub(crate) fn run(config: &RouterConfig, settings: &Settings) -> anyhow::Result<
         entropy: process::secret_bytes(),
         admin_password: crate::admin_password()?,
         operator_password: settings.secrets().map(|secrets| secrets.operator_password()).transpose()?,
+        stale_roles_max: Some(Duration::from_secs(settings.stale_roles_s)),
     };
     let mut core_config = Config {
         access,

@@ -84,7 +84,12 @@ fn a_crowd_of_waiting_writers_is_reviewed_a_turns_worth_at_a_time() {
     assert_eq!(primary.shard.status().waiting, 500);
     // All are now past their patience, so each that is reviewed gives up.
     primary.now.instant = primary.now.instant + Duration::from_secs(3);
-    primary.tell(RouterMessage::Ping { router: ROUTER, oldest_snapshot: None, wall: Default::default() });
+    primary.tell(RouterMessage::Ping {
+        router: ROUTER,
+        oldest_snapshot: None,
+        wall: Default::default(),
+        reaches_catalog: true,
+    });
     primary.shard.handle_timeout(&primary.store, primary.now).unwrap();
     assert!((500 - TURN..500).contains(&primary.shard.status().waiting));
     primary.pass(500);

@@ -161,6 +161,7 @@ impl Primary {
                 router: ROUTER,
                 oldest_snapshot: self.oldest_snapshot,
                 wall: Default::default(),
+                reaches_catalog: true,
             });
             self.shard.handle_timeout(&self.store, self.now).unwrap();
             self.replicate();

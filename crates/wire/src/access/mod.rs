@@ -19,6 +19,7 @@ use waybill_router::{Account, Operation, Owner, Tenant};
 use waybill_scram::Challenge;
 
 use crate::call::Call;
+use crate::commands::{Command, Kind};
 use crate::connection::Connection;
 use privileges::{Need, need_of};
 pub(crate) use ration::Ration;
@@ -121,6 +122,15 @@ impl Call<'_> {
             Some(Need::Nothing) => Ok(()),
             need => self.require(|user| need.is_some_and(|need| self.is_met(need, body, user))),
         }
+    }
+
+    /// The user, if this command needs one whose roles the router has not confirmed for too long. The end of a
+    /// transaction never does: its statements were allowed, and a refusal would hide its outcome.
+    pub(crate) fn stale_account(&self, command: &Command) -> Option<Arc<Account>> {
+        let login = self.connection.login.borrow();
+        let stale = login.account.as_ref().filter(|account| !self.worker().is_current(account))?;
+        let is_exempt = command.kind == Kind::EndTransaction || need_of(command.name) == Some(Need::Nothing);
+        (!is_exempt && !self.connection.is_stranger()).then(|| stale.clone())
     }
 
     /// Whether a filter of the user's may be tried on the database's documents. Whatever then differs, be it a count, a
