@@ -1,13 +1,17 @@
 """No one machine's clock may get a document deleted."""
 
+import contextlib
 import datetime
 import glob
 import os
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import WAYBILL, Cluster, eventually, ids
+from pymongo.errors import PyMongoError
 
 pytestmark = pytest.mark.waybill_only
 
@@ -30,10 +34,14 @@ def await_return(cluster, name):
 
 
 def restart_with_clock(cluster, name, offset):
+    kill(cluster, name)
+    start_with_clock(cluster, name, offset)
+
+
+def start_with_clock(cluster, name, offset):
     library, *_ = glob.glob(f"/usr/lib/*/{LIBRARY}") + glob.glob(f"/usr/lib64/{LIBRARY}")
     clock = {"LD_PRELOAD": library, "FAKETIME": offset}
     clock |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    kill(cluster, name)
     subprocess.run([WAYBILL, "cluster", "start", "--dir", cluster.directory, name], env=os.environ | clock, check=True)
     await_return(cluster, name)
 
@@ -50,6 +58,14 @@ def elect(cluster, group, name):
         await_return(cluster, third)
         cluster.run("start", primary)
         await_return(cluster, primary)
+
+
+def until_answered(write, leases):
+    """A router that hears from nobody for two seconds sends its clients away."""
+    for _ in range(5):
+        with contextlib.suppress(PyMongoError):
+            return write(leases)
+    return write(leases)
 
 
 def await_a_whole_pass(leases):
@@ -75,6 +91,35 @@ def test_one_slow_clock_expires_nothing_that_it_has_renewed(own, slow):
         leases.create_index("at", expireAfterSeconds=HOUR)
         await_a_whole_pass(leases)
         assert sorted(ids(leases.find())) == ["counted", "merged", "piped", "updated", "upserted"]
+
+
+def test_nor_does_a_slow_router_that_has_yet_to_hear_from_a_primary(own):
+    with own.router(1) as client:
+        client.db.leases.insert_many([{"_id": "piped"}, {"_id": "modified"}])
+    writes = [
+        lambda leases: leases.update_one({"_id": "piped"}, [{"$set": {"at": "$$NOW"}}]),
+        lambda leases: leases.find_one_and_update({"_id": "modified"}, [{"$set": {"at": "$$NOW"}}]),
+        lambda leases: leases.aggregate([{"$limit": 1}, {"$set": {"_id": "new", "at": "$$NOW"}}, {"$merge": "leases"}]),
+    ]
+    nodes = [process["pid"] for process in own.processes() if not process["name"].startswith("router")]
+    kill(own, "router-0")
+    eventually(lambda: own.process("router-0")["pid"] is None, "the router is gone")
+    began = datetime.datetime.now(datetime.timezone.utc)
+    with ThreadPoolExecutor(4) as threads, own.router(0, tz_aware=True, heartbeatFrequencyMS=500) as client:
+        try:
+            for pid in nodes:
+                os.kill(pid, signal.SIGSTOP)
+            pending = [threads.submit(start_with_clock, own, "router-0", "-2h")]
+            pending += [threads.submit(until_answered, write, client.db.leases) for write in writes]
+            # Long enough for them to arrive, as a rule. If they do not, nothing is shown.
+            time.sleep(1.2)
+        finally:
+            for pid in nodes:
+                os.kill(pid, signal.SIGCONT)
+        for each in pending:
+            each.result()
+        ages = {lease["_id"]: began - lease["at"] for lease in client.db.leases.find()}
+    assert len(ages) == 3 and max(ages.values()) < datetime.timedelta(hours=1), ages
 
 
 def test_one_fast_machine_expires_nothing_early(own):

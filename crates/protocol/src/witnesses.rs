@@ -64,6 +64,10 @@ impl<K: Ord> Witnesses<K> {
 }
 
 impl Testimony {
+    pub fn is_empty(self) -> bool {
+        self.latest.is_none()
+    }
+
     /// For a date that may be stored: this machine's own, unless most witnesses say that it is slow. It is never
     /// raised past a time that some clock has really shown, so where all are right it is exact.
     pub fn stamp(self, now: Now) -> Timestamp {

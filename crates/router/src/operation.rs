@@ -202,6 +202,17 @@ impl Operation {
         Some(token)
     }
 
+    /// Comes before `time`, if that may be stored. A router that has heard from no primary cannot tell that its clock
+    /// is slow. Each tells its date before any reply, and nothing can be written without the catalog's key.
+    pub async fn check_clock(&mut self) -> Result<()> {
+        if self.worker.key().is_some() {
+            return Ok(());
+        }
+        let worker = self.worker.clone();
+        let loaded = self.limit.clone().apply(std::pin::pin!(Box::pin(worker.load_key()))).await;
+        loaded.map(drop).map_err(|cause| self.fail(cause))
+    }
+
     /// `$$NOW` and `$$CLUSTER_TIME`, which are the same throughout a command and the views that it reads.
     pub fn time(&self) -> UpdateContext {
         *self.time.get_or_init(|| {

@@ -167,8 +167,12 @@ impl Worker {
             }
             NodeMessage::Roster(roster) => self.handle_roster(from.group, roster),
             NodeMessage::Lead(lead) => self.handle_lead(from.group, lead),
-            NodeMessage::Date(date) => self.0.witnesses.borrow_mut().hear(now.instant, from.group, date),
             NodeMessage::CatalogServes => self.handle_catalog_serves(),
+            NodeMessage::Date(date) => {
+                let mut witnesses = self.0.witnesses.borrow_mut();
+                witnesses.hear(now.instant, from.group, date);
+                *self.process().testimony.lock().unwrap() = witnesses.testimony();
+            }
             NodeMessage::InDoubt(doubt) => self.handle_doubt(doubt),
             NodeMessage::StillOpen(attempts) => self.release_ended(from.group, attempts),
             NodeMessage::Report { id, report } => self.0.inspections.borrow_mut().handle_report(from, id, report),
@@ -241,7 +245,8 @@ impl Worker {
 
     /// The wall clock, for whatever may be stored. It is put forward if the groups say that it is slow.
     fn stamp(&self) -> Timestamp {
-        self.0.witnesses.borrow().testimony().stamp(self.now())
+        let own = Some(self.0.witnesses.borrow().testimony()).filter(|own| !own.is_empty());
+        own.unwrap_or_else(|| *self.process().testimony.lock().unwrap()).stamp(self.now())
     }
 
     pub fn random(&self) -> u64 {

@@ -11,6 +11,12 @@ pub(super) fn take(call: &mut Call, operation: &Operation) -> Result<Variables> 
     Variables::new(call.arguments.optional::<&RawDocument>("let")?, operation.time())
 }
 
+/// For a command that may store them.
+pub(super) async fn take_to_store(call: &mut Call<'_>, operation: &mut Operation) -> waybill_router::Result<Variables> {
+    operation.check_clock().await?;
+    Ok(take(call, operation)?)
+}
+
 pub(super) fn bind_filter(variables: &Variables, filter: &mut Document) -> Result<()> {
     replace(filter, |filter| variables.bind_filter(filter))
 }
