@@ -50,3 +50,12 @@ placements, and that the change of shard key succeeds, there and back, in all th
 
 `Rig::run_for`, in `wire/tests/frontend.rs`, ran its worker exactly twice, and so demanded that 32 queued frames be answered in one turn, which was
 [the bug](bug-pipelined_commands_freeze_a_router.md). It now also runs it whenever `poll_timeout` is within a microsecond, as a server does. No assertion changed.
+
+## Checks that had been loosened before this round
+
+- **`check_tidy`** (17102c9) could wait 90 s for each late move. All its waits for moves share one 90 s again.
+- **Abandoned transactions.** In `SILENT_SEEDS`, clients walk away from open transactions, and nobody asks about them. Their locks must be gone after the promised 60 s.
+  Seeds 90,000,000 to 90,000,299 pass, and with 1 s in place of the 60, 12 of the first 40 fail.
+- **`long-partition`** (b204e91) starts again if the lead moves before the cut. Only `drills/fleet.py` raises that, so on one machine it never does. The version for several machines
+  could not be run, and is left as it is.
+- **`failed-seeds.txt`** cannot be kept from drifting, since a seed replays its story only on the same code. It says so, and [the stories that mattered](bugs-found-by-simulation.md) have scripts or tests of their own.
