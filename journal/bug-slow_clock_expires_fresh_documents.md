@@ -6,13 +6,17 @@ A router with a slow clock did the same to upserts and to `$$NOW` in a `$merge`,
 **The cause.** One machine stamped the date, and others judged it. Letting the stamper judge would only put the deletion off until the next election.
 
 **The fix.** A date is stamped by the machine's own clock, unless most of its witnesses say that this is slow (`protocol/src/witnesses.rs`). A primary's
-witnesses are its backups, and a router's are the groups' primaries. It is then stamped with the latest time that they have shown, which is a heartbeat or two old, so expiry
-waits a second longer. Where all clocks are right, every date is as it was.
+witnesses are its backups, and a router's are the groups' primaries. It is then stamped with their time, carried forward by the stopwatch. A clock that is slow by under a quarter of a second is
+left alone, so expiry waits a second longer. Where all clocks are right, every date is as it was.
 
 **Tests.** `test_one_slow_clock_expires_nothing_that_it_has_renewed`, for a primary and for a router, and those in `witnesses.rs`.
 
 **The cost.** Documents expire a second later. A primary adds a small message to each answer to a ping; speed was not measured. A primary that has heard from only one
-backup since it started cannot tell which of them is wrong, and stamps by the faster clock. A slow machine's stamps are as old as its messages, so
-if those take more than a second, a document can expire early by the difference.
+backup since it started cannot tell which of them is wrong, and stamps by the faster clock.
+If every clock is put back at once, dates follow them only after ten seconds.
+
+**What was left at first.** A slow machine's stamps were as old as its latest messages, so a pause or a held-up link made them expire early.
+`a_slow_clocks_stamps_keep_up_while_every_message_is_held_up` failed on that. A link on which *every* message takes most of a second, for ten seconds on end, still
+cannot be told from witnesses whose clocks were put back. And see [a router that has heard from nobody](bug-slow-router-stamps-before-it-has-heard.md).
 
 **An independent check** ran the script and read the fix, and found nothing. It staged nothing else.

@@ -1,9 +1,9 @@
 //! Checking a machine's wall clock against those of others, wherever a date could get a document deleted.
 //!
 //! A TTL index compares a date that one machine stamped with the time on another, so either clock could delete a live
-//! document. While only one clock is wrong, a stamp is no earlier than the true time, less the age of the latest
-//! message, and the time that is surely past is no later. The cluster's logical time would not do: it follows the
-//! fastest clock of all.
+//! document. While only one clock is wrong, a stamp is no earlier than the true time, less `SLOWNESS_MAX` and the delay
+//! of the quickest message, and the time that is surely past is no later. The cluster's logical time would not do: it
+//! follows the fastest clock of all.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub struct Testimony {
     origin: Duration,
 }
 
+/// A clock that is less slow than this is left as it is. Expiry waits for longer.
+const SLOWNESS_MAX: Duration = Duration::from_millis(250);
 /// A witness that stays behind for this long has had its clock put back.
 const DELAY_MAX: Duration = Duration::from_secs(10);
 
@@ -68,11 +70,12 @@ impl Testimony {
         self.latest.is_none()
     }
 
-    /// For a date that may be stored: this machine's own, unless most witnesses say that it is slow. It is never
-    /// raised past a time that some clock has really shown, so where all are right it is exact.
+    /// For a date that may be stored: this machine's own, unless most witnesses say that it is slow. Their time is
+    /// carried forward by the stopwatch, since their messages may be held up.
     pub fn stamp(self, now: Now) -> Timestamp {
-        let theirs = Timestamp::from_unix(self.origin.saturating_add(now.instant.0));
-        now.wall.max(theirs.min(self.latest.unwrap_or_default()))
+        let theirs = self.origin.saturating_add(now.instant.0);
+        let is_slow = !self.is_empty() && theirs > now.wall.to_unix() + SLOWNESS_MAX;
+        if is_slow { Timestamp::from_unix(theirs) } else { now.wall }
     }
 
     /// Like `stamp`, but not ahead of every witness either.
@@ -110,6 +113,17 @@ mod tests {
                 assert!(testimony.surely_past(own) <= truth, "{case}");
                 assert_eq!(testimony.stamp(own), own.wall.max(truth), "{case}");
             }
+        }
+    }
+
+    #[test]
+    fn a_slow_clocks_stamps_keep_up_while_every_message_is_held_up() {
+        for error in [-7200, -5, 0] {
+            let mut witnesses = Witnesses::default();
+            for (second, peer, delay) in [(0, 1, 0), (0, 2, 0), (30, 1, 29), (30, 2, 29)] {
+                witnesses.hear(at(second, 0).instant, peer, at(second, -delay).wall);
+            }
+            assert_eq!(witnesses.testimony().stamp(at(31, error)), at(31, 0).wall, "off by {error}");
         }
     }
 

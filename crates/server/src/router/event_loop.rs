@@ -48,7 +48,7 @@ impl EventLoop {
         loop {
             let (instant, now) = self.clocks.read();
             self.note(&events);
-            self.read_links(instant, now, &mut scratch);
+            let now = self.read_links(instant, now, &mut scratch);
             self.clients.receive(instant, &mut self.frontend, &mut scratch);
             self.core.run(now);
             // Nodes first, so that they work while the replies to clients are written.
@@ -81,7 +81,8 @@ impl EventLoop {
         }
     }
 
-    fn read_links(&mut self, instant: Instant, now: Now, scratch: &mut [u8]) {
+    /// Returns the latest time that the core has been given.
+    fn read_links(&mut self, instant: Instant, mut now: Now, scratch: &mut [u8]) -> Now {
         self.links.receive(instant, scratch, |link, party, event| {
             let Party::Node(group, member) = party else { unreachable!("a router only dials nodes") };
             let node = NodeId { group, member };
@@ -91,7 +92,12 @@ impl EventLoop {
                     self.core.handle_link_up(now, node);
                 }
                 LinkEvent::Message(bytes) => {
-                    self.core.handle_message(now, node, NodeMessage::decode(bytes).map_err(net::invalid)?)
+                    let message = NodeMessage::decode(bytes).map_err(net::invalid)?;
+                    // Or, after a pause, a date that has just been read would make its sender's clock seem ahead.
+                    if matches!(message, NodeMessage::Date(_) | NodeMessage::Relayed { .. }) {
+                        now = self.clocks.read().1;
+                    }
+                    self.core.handle_message(now, node, message);
                 }
                 LinkEvent::Down => {
                     self.nodes.remove(&node);
@@ -100,6 +106,7 @@ impl EventLoop {
             }
             Ok(())
         });
+        now
     }
 
     fn send_to_nodes(&mut self, instant: Instant) {
