@@ -10,7 +10,7 @@ them at half speed, so it trailed the times of the group's next writes.
 at full speed, for as long as it goes on hearing it (`router/src/runtime/clock.rs`). So it trails by one message's delay, whatever the
 size of the error, and whichever groups the transaction reads, in any order. A write takes longer than that to be acknowledged.
 
-**What remains.** This rests on that delay, so it is not a proof. A snapshot can still miss another driver's write if its router
+**What remained**, until [the roll call](bug-clock_jump_behind_a_cut_hides_a_write.md). This rests on that delay, so it is not a proof. A snapshot can still miss another driver's write if its router
 hears from the fast primary more slowly than that write was replicated and answered.
 
 Two ways to close that were worked through, and not built:
@@ -27,4 +27,4 @@ Two ways to close that were worked through, and not built:
 before it took a read or a write. Speed was not measured.
 
 **An independent check** reran the script, which passed, and broke the fix in three ways on real processes. [A fast router](bug-transaction_misses_a_write_through_a_fast_router.md)
-and [a router that is cut off](bug-cut_off_router_sees_later_write_without_earlier.md) are mended. A jump behind a new cut is still open; the second page describes it.
+and [a router that is cut off](bug-cut_off_router_sees_later_write_without_earlier.md) are mended. A jump behind a new cut was mended later.

@@ -125,6 +125,11 @@ pub enum Request {
     BarExpired(Vec<TransactionId>),
     /// Every group has barred these. Answered with `Done`.
     NotePublished(Vec<TransactionId>),
+    /// Answered with `Acknowledged`, by a primary that has confirmed that it still leads.
+    RollCall,
+    /// A transaction that is prepared here is about to be acknowledged, with this commit time. Answered with `Done`, once
+    /// any later primary's answer to a `RollCall` would cover it too.
+    Foretell(Timestamp),
 }
 
 impl Request {
@@ -249,6 +254,8 @@ pub enum Reply {
         ids: Vec<TransactionId>,
         next: Option<SessionId>,
     },
+    /// No write here that had been acknowledged when the request arrived is later than this.
+    Acknowledged(Timestamp),
 }
 
 /// Why a request was not served. It speaks of this copy of the request only: an earlier copy may have taken effect.

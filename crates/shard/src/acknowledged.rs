@@ -2,7 +2,8 @@
 //!
 //! Invariant: every such write is at or beneath `time`, or belongs to a transaction that is still prepared here at or
 //! beneath it. A reply waits until its entry is majority-committed, so the writes and votes of later entries are nobody's
-//! knowledge yet. A decision is another matter: its client was told before this group was.
+//! knowledge yet. A decision is another matter: its client was told before this group was. Its time is *foretold* first,
+//! so `bound` needs no exception for prepared transactions.
 
 use std::collections::VecDeque;
 
@@ -14,17 +15,26 @@ pub(crate) struct Acknowledged {
     /// The clock when the latest majority-committed entry was proposed.
     committed: Timestamp,
     decided: Timestamp,
+    foretold: Timestamp,
     proposed: VecDeque<(EntryNumber, Timestamp)>,
 }
 
 impl Acknowledged {
     /// A new primary's clock is above all that its predecessors wrote.
     pub(crate) fn starting_at(clock: Timestamp) -> Self {
-        Self { committed: clock, decided: Timestamp::ZERO, proposed: VecDeque::new() }
+        Self { committed: clock, decided: Timestamp::ZERO, foretold: Timestamp::ZERO, proposed: VecDeque::new() }
     }
 
     pub(crate) fn time(&self) -> Timestamp {
         self.committed.max(self.decided)
+    }
+
+    pub(crate) fn bound(&self) -> Timestamp {
+        self.time().max(self.foretold)
+    }
+
+    pub(crate) fn foretell(&mut self, commit_time: Timestamp) {
+        self.foretold = self.foretold.max(commit_time);
     }
 
     /// The latest commit time that a decision has brought.

@@ -630,6 +630,17 @@ impl Shard {
                 let gate = self.gate_on_seen();
                 (Reply::Entries(entries), self.confirmed_if(is_fresh && Rule::ConfirmKeeper.holds(), gate))
             }
+            Request::RollCall => {
+                (Reply::Acknowledged(self.acknowledged.bound()), self.confirmed_if(true, Gate::default()))
+            }
+            Request::Foretell(time) => {
+                self.acknowledged.foretell(*time);
+                // A successor starts from the ceiling.
+                (
+                    Reply::Done,
+                    Gate { entry: self.timeline.cover(&mut self.overlay, self.now, *time), ..Gate::default() },
+                )
+            }
             Request::TakeIndexTraffic => (Reply::IndexTraffic(self.traffic.take(&self.collections)), Gate::default()),
             Request::WallClock => (Reply::WallClock(self.testimony.surely_past(self.now)), Gate::default()),
             Request::Whereabouts(key) => (Reply::Whereabouts(self.sightings.whereabouts(*key)), Gate::default()),

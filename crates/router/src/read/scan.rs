@@ -487,11 +487,8 @@ impl Scan {
 /// If that moves the snapshot, the scan must be planned again, since the ranges may be elsewhere by then.
 async fn catch_up(operation: &mut Operation, groups: &[GroupId]) -> Result<(), Fault> {
     let unheard = operation.unheard_among(groups.iter().copied());
-    if unheard.is_empty() {
-        return Ok(());
-    }
-    Box::pin(operation.catch_up_with(&unheard)).await?;
-    Err(Fault::Moved)
+    let has_moved = !unheard.is_empty() && Box::pin(operation.catch_up_with(&unheard)).await?;
+    if has_moved { Err(Fault::Moved) } else { Ok(()) }
 }
 
 fn first_time(operation: &Operation) -> ReadTime {

@@ -225,13 +225,7 @@ impl Links {
     }
 
     pub(crate) fn any_troubled(&self) -> bool {
-        self.troubled().next().is_some()
-    }
-
-    /// The groups in which no primary has been answering.
-    pub(crate) fn troubled(&self) -> impl Iterator<Item = GroupId> {
-        let troubled = self.groups.iter().filter(|(_, group)| group.troubled_since.is_some());
-        troubled.map(|(&id, _)| id).filter(|id| !self.removed.contains(id))
+        self.groups.iter().any(|(id, group)| group.troubled_since.is_some() && !self.removed.contains(id))
     }
 
     pub(crate) fn is_cut_off(&self) -> bool {

@@ -27,7 +27,9 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         Request::Seal(seal) => return poll(seal.participation.id),
         Request::Namesakes(session) => return StandIn::Catalog(Request::Namesakes(session.kept_for(group))),
         // It may have closed while a transaction that had only read was open there.
-        Request::Read(_) | Request::Install(_) | Request::Release { .. } if still_running => return StandIn::Itself,
+        Request::Read(_) | Request::RollCall | Request::Install(_) | Request::Release { .. } if still_running => {
+            return StandIn::Itself;
+        }
         Request::Read(_)
         | Request::Write(_)
         | Request::Recall { .. }
@@ -35,6 +37,7 @@ pub(super) fn stand_in(group: GroupId, request: &Request, still_running: bool) -
         | Request::LookUp(_)
         | Request::Tally(_) => Err(Failure::StaleRouting),
         Request::Decide { .. }
+        | Request::Foretell(_)
         | Request::Release { .. }
         | Request::AwaitIndex { .. }
         | Request::AdoptSessions(_)

@@ -13,6 +13,7 @@ use waybill_protocol::{Attempt, Ballot, GroupId, Instant, Rule, Ruling, SessionI
 
 use super::Transaction;
 use super::claim::defeat;
+use super::roll_call::Hearing;
 use crate::error::{Cause, is_transient};
 use crate::operation::in_transaction;
 use crate::runtime::Sharded;
@@ -175,11 +176,12 @@ impl Worker {
                 CheckOut::Wait => self.sleep(IN_USE_PAUSE).await,
                 CheckOut::Claim(attempt) => {
                     let _claimant = Claimant { worker: self, id, attempt };
+                    let hearing = Hearing::new(Box::pin(self.join_roll_call()).await);
                     let ruling = match Rule::ClaimToStart.holds() {
                         true => Box::pin(self.claim(id, attempt)).await.map_err(hang_up)?,
                         false => Ruling::Granted,
                     };
-                    if ruling != Ruling::Granted || !self.open(id, attempt, at) {
+                    if ruling != Ruling::Granted || !self.open(id, attempt, at, hearing) {
                         return Err(in_transaction(self.concede(id, attempt, ruling)));
                     }
                 }
@@ -189,7 +191,7 @@ impl Worker {
     }
 
     /// For an attempt that has won its ID. False if it has been aborted meanwhile.
-    fn open(&self, id: TransactionId, attempt: Attempt, at: Option<Timestamp>) -> bool {
+    fn open(&self, id: TransactionId, attempt: Attempt, at: Option<Timestamp>, hearing: Hearing) -> bool {
         let mut shard = self.process().sessions.0.shard(&id.session);
         let Some(session) = shard.get_mut(&id.session).filter(|session| is_claiming(session, attempt)) else {
             return false;
@@ -205,7 +207,7 @@ impl Worker {
         if at.is_some() {
             transaction.shown.fix_snapshot();
         } else {
-            transaction.unheard = self.0.links.borrow().troubled().collect();
+            transaction.hearing = Some(hearing);
         }
         session.stage = Stage::Open(transaction);
         true

@@ -1,9 +1,11 @@
 //! From votes to a decision, and from a decision to every participant. The coordinator, a repeated commit, a status
 //! query and a primary's call for help all come through here, so they cannot disagree.
 //!
-//! Invariant: outcomes are forgotten only after every listed group has stored its own.
+//! Invariant: outcomes are forgotten only after every listed group has stored its own. And nobody learns of a
+//! commit until every listed group knows its time, which a `roll_call` relies on.
 
-use waybill_catalog::GroupEntry;
+use smallvec::SmallVec;
+use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{Attempt, Ballot, Decision, GroupId, InDoubt, Reply, Request, Timestamp, TransactionId, Vote};
 
@@ -61,12 +63,13 @@ impl Worker {
         attempt: Attempt,
         mut votes: Calls<'w>,
     ) -> Result<Tally, Cause> {
-        let (mut latest, mut is_prepared) = (Timestamp::ZERO, false);
+        let mut prepared = SmallVec::<[(GroupId, Timestamp); 5]>::new();
         let (mut superseded, mut missing) = (false, None);
         while let Some((group, answer)) = votes.next().await {
             let sealing = matches!(answer.request, Request::Seal(_));
+            let is_prepared = !prepared.is_empty();
             match vote_of(answer) {
-                Ok(Vote::Prepared { time, .. }) => (latest, is_prepared) = (latest.max(time), true),
+                Ok(Vote::Prepared { time, .. }) => prepared.push((group, time)),
                 Ok(Vote::Committed { time: Some(time) }) => {
                     return Ok(Tally { decision: Decision::Commit(time), refusal: None, is_prepared });
                 }
@@ -82,8 +85,17 @@ impl Worker {
                 Err(cause) => missing = Some(cause),
             }
         }
-        let decision = if superseded { Decision::Superseded } else { Decision::Commit(latest) };
-        missing.map_or(Ok(Tally { decision, refusal: None, is_prepared }), Err)
+        missing.map_or(Ok(()), Err)?;
+        let decision = if superseded {
+            Decision::Superseded
+        } else {
+            let latest = prepared.iter().map(|&(_, time)| time).max().unwrap_or_default();
+            let earlier: Groups =
+                prepared.iter().filter(|&&(_, time)| time < latest).map(|&(group, _)| group).collect();
+            self.call_each(&earlier, |_| Request::Foretell(latest)).all().await?;
+            Decision::Commit(latest)
+        };
+        Ok(Tally { decision, refusal: None, is_prepared: !prepared.is_empty() })
     }
 
     /// If a group cannot be reached, the others keep the outcome, and report it in doubt until it can.

@@ -11,6 +11,7 @@ use waybill_protocol::{
 
 use super::copies::Copies;
 use super::habits::WatchedReads;
+use super::roll_call::Hearing;
 use super::shown::{Hold, Limit, Shown};
 use super::shut_out::Client;
 use super::turnstile::Pass;
@@ -31,8 +32,8 @@ pub(crate) struct Transaction {
     /// Every group that has been sent a write, entered before it is sent, so that an abort reaches it.
     pub(super) participants: SmallVec<[Participant; 5]>,
     pub(crate) shown: Shown,
-    /// The snapshot must move before it reaches any of these; see `unheard`.
-    pub(super) unheard: Groups,
+    /// Absent if its client, or the router's own work, chose the snapshot.
+    pub(super) hearing: Option<Hearing>,
     /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
     pub(crate) witness: Option<GroupId>,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
@@ -94,7 +95,7 @@ impl Transaction {
             client: Client::default(),
             participants: SmallVec::new(),
             shown: Shown::default(),
-            unheard: Groups::new(),
+            hearing: None,
             witness: None,
             has_written: false,
             may_share: false,

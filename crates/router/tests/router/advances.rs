@@ -3,11 +3,11 @@
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_catalog::View;
 use waybill_document::Code;
-use waybill_protocol::{Document, GroupId, Image};
+use waybill_protocol::{Document, GroupId, Image, Request};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Lose};
 
 const TARIFFS: &str = "freight.tariffs";
 
@@ -436,4 +436,62 @@ fn a_snapshot_catches_up_with_a_group_that_its_router_was_not_hearing_from() {
             if has_changed { Err(Advice::RerunTransaction) } else { Ok(1) }
         );
     }
+}
+
+/// Until the next `heal`, router 0 hears nothing from the group but answers to pings, which here tell no time.
+fn cut_off(cluster: &mut Cluster, group: GroupId) {
+    cluster.lose(move |to, _| if to == group { Lose::Request } else { Lose::Nothing });
+}
+
+fn count_at(cluster: &mut Cluster, site: i32) -> Vec<i32> {
+    numbers(&read(cluster, 1, STOCK, find(rawdoc! { "_id": site, "site": site })), "count")
+}
+
+#[test]
+fn a_snapshot_covers_a_write_behind_a_cut_that_its_router_has_not_noticed() {
+    let mut cluster = Cluster::with_stock();
+    cluster.paused = Some(0);
+    cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));
+    write_alone(&mut cluster, STOCK, vec![add(0, 1)]);
+    cluster.paused = None;
+    cut_off(&mut cluster, G0);
+    assert_eq!(count_at(&mut cluster, 1), [0]);
+    cluster.heal();
+    assert_eq!(count_at(&mut cluster, 0), [1]);
+}
+
+#[test]
+fn a_snapshot_covers_a_commit_whose_time_came_from_a_group_that_it_never_hears() {
+    for has_election in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.write_in(1, id(2), vec![add(0, 1), add(1, 1)]).unwrap();
+        // Only its vote carries the fast clock's time.
+        cluster.lose(|_, request| if matches!(request, Request::Seal(_)) { Lose::Request } else { Lose::Nothing });
+        let commit = cluster.start(1, async |client| client.worker.commit_transaction(id(2), None, None).await);
+        cluster.pass(10);
+        cluster.paused = Some(0);
+        cluster.set_clock_ahead(G0, std::time::Duration::from_secs(30));
+        cluster
+            .lose(|_, request| if matches!(request, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing });
+        cluster.finish(commit).unwrap();
+        if has_election {
+            cluster.elect(G1);
+        }
+        cluster.paused = None;
+        cluster.lose(
+            |to, it| if to == G0 || matches!(it, Request::Decide { .. }) { Lose::Request } else { Lose::Nothing },
+        );
+        assert_eq!(count_at(&mut cluster, 2), [0]);
+        cluster.heal();
+        assert_eq!(count_at(&mut cluster, 1), [1]);
+    }
+}
+
+#[test]
+fn a_write_after_the_roll_call_moves_no_snapshot() {
+    let mut cluster = Cluster::with_stock();
+    assert_eq!(count_at(&mut cluster, 1), [0]);
+    write_alone(&mut cluster, STOCK, vec![add(0, 1), add(1, 1)]);
+    cluster.elect(G0);
+    assert_eq!(count_at(&mut cluster, 0), [0]);
 }

@@ -102,7 +102,12 @@ impl Client {
 
     pub(super) fn open(&mut self) -> Open {
         let transaction = self.driver.start_transaction();
-        let index = self.begin(Operation { id: Some(transaction.id), is_transaction: true, ..Operation::default() });
+        let index = self.begin(Operation {
+            id: Some(transaction.id),
+            is_transaction: true,
+            fresh: true,
+            ..Operation::default()
+        });
         Open { index, transaction, failed: false, unsure: false }
     }
 

@@ -1,0 +1,157 @@
+//! Making a transaction's snapshot cover every write that was acknowledged before it began, whatever the clocks say.
+//!
+//! A snapshot is taken from the router's clock, which keeps up only with the clocks that it hears of. So as a transaction
+//! begins, every group is asked how late a write it has acknowledged. Any answer to a question that was put after the
+//! transaction began will do. It is put at once because a later answer would cover later writes, and move the snapshot for
+//! nothing. Nobody waits for the answer of a group that it does not touch.
+//!
+//! Invariant: nothing is read or written in a group until the snapshot is at or above one such answer of that group's.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use rustc_hash::FxHashMap;
+use waybill_catalog::Groups;
+use waybill_protocol::{GroupId, Instant, ReadTime, Reply, Request, Timestamp};
+
+use super::advance::conflict;
+use crate::error::{Cause, is_transient, unexpected_reply};
+use crate::runtime::{Answer, lock};
+use crate::{Operation, Worker};
+
+/// A large cluster's roll calls are a millisecond apart for each this many groups, which bounds what a thread spends on them.
+const GROUPS_PER_MILLISECOND: usize = 16;
+/// So that a silent group builds up no backlog.
+const ANSWERS_WAIT: Duration = Duration::from_millis(500);
+
+/// The answers to one roll call, so far. Transactions that begin together share it.
+#[derive(Default)]
+pub(super) struct Roll(Mutex<FxHashMap<GroupId, Timestamp>>);
+
+/// One worker's.
+#[derive(Default)]
+pub(crate) struct RollCalls {
+    /// None of its requests has been made yet.
+    next: RefCell<Option<Arc<Roll>>>,
+    next_due: Cell<Instant>,
+}
+
+/// What one transaction knows of the groups.
+pub(super) struct Hearing {
+    roll: Arc<Roll>,
+    /// The snapshot covers these, whatever the roll has of them.
+    caught_up: Groups,
+}
+
+impl Roll {
+    fn answer(&self, group: GroupId) -> Option<Timestamp> {
+        lock(&self.0).get(&group).copied()
+    }
+}
+
+impl Hearing {
+    pub(super) fn new(roll: Arc<Roll>) -> Self {
+        Self { roll, caught_up: Groups::new() }
+    }
+
+    fn covers(&self, group: GroupId, snapshot: Timestamp) -> bool {
+        self.caught_up.contains(&group) || self.roll.answer(group).is_some_and(|time| time <= snapshot)
+    }
+}
+
+impl Worker {
+    /// Returns when its requests are due, without waiting for any answer.
+    pub(super) async fn join_roll_call(&self) -> Arc<Roll> {
+        let calls = &self.0.roll_calls;
+        let due = calls.next_due.get();
+        let start = || {
+            let (roll, worker) = (Arc::<Roll>::default(), self.under(None));
+            let shared = roll.clone();
+            self.spawn(async move { worker.call_roll(&shared, due).await });
+            roll
+        };
+        let roll = calls.next.borrow_mut().get_or_insert_with(start).clone();
+        self.sleep(due - self.now().instant).await;
+        roll
+    }
+
+    async fn call_roll(&self, roll: &Roll, due: Instant) {
+        self.sleep(due - self.now().instant).await;
+        let (mut groups, now) = (self.process().directory.groups(), self.now().instant);
+        groups.retain(|&group| self.0.links.borrow().serving_term(group).is_some());
+        self.0.roll_calls.next.take();
+        self.0.roll_calls.next_due.set(now + Duration::from_millis((groups.len() / GROUPS_PER_MILLISECOND) as u64));
+        let mut calls = self.call_each(&groups, |_| Request::RollCall);
+        let listen = async {
+            while let Some((group, answer)) = calls.next().await {
+                if let Ok(time) = self.heed_roll_call(answer) {
+                    lock(&roll.0).insert(group, time);
+                }
+            }
+        };
+        self.until(now + ANSWERS_WAIT, pin!(listen)).await;
+    }
+
+    fn heed_roll_call(&self, answer: Answer) -> Result<Timestamp, Cause> {
+        let Reply::Acknowledged(time) = answer.reply()? else { return Err(unexpected_reply()) };
+        self.process().clock.observe(time, self.now());
+        Ok(time)
+    }
+}
+
+impl Operation {
+    /// Those that the snapshot is not yet known to cover.
+    pub(crate) fn unheard_among(&self, groups: impl IntoIterator<Item = GroupId>) -> Groups {
+        let Some((hearing, snapshot)) = self.hearing() else { return Groups::new() };
+        groups.into_iter().filter(|&group| !hearing.covers(group, snapshot)).collect()
+    }
+
+    /// Returns whether it had to move the snapshot. If it cannot, it fails with a conflict.
+    pub(crate) async fn catch_up_with(&mut self, unheard: &[GroupId]) -> Result<bool, Cause> {
+        let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(false) };
+        let worker = &self.worker;
+        let unanswered = unheard.iter().filter(|&&group| hearing.roll.answer(group).is_none()).map(|&group| {
+            let call = worker.call(group, Request::RollCall, transaction.watch(group));
+            // The roll's own answer has usually come meanwhile, and is the earlier.
+            call.map(move |answer| worker.heed_roll_call(answer).map(|it| hearing.roll.answer(group).unwrap_or(it)))
+        });
+        let late = try_join_all(unanswered).await.map_err(or_conflict)?;
+        let answers = unheard.iter().filter_map(|&group| hearing.roll.answer(group)).chain(late);
+        let is_behind = answers.max().is_some_and(|time| time > transaction.snapshot);
+        if is_behind {
+            self.move_to_the_present_of(unheard).await?;
+        }
+        if let Some(hearing) = self.transaction_mut().and_then(|transaction| transaction.hearing.as_mut()) {
+            hearing.caught_up.extend_from_slice(unheard);
+        }
+        Ok(is_behind)
+    }
+
+    fn hearing(&self) -> Option<(&Hearing, Timestamp)> {
+        self.transaction().and_then(|transaction| Some((transaction.hearing.as_ref()?, transaction.snapshot)))
+    }
+
+    async fn move_to_the_present_of(&mut self, groups: &[GroupId]) -> Result<(), Cause> {
+        let fresh = ReadTime::Fresh { floor: self.worker.floor() };
+        try_join_all(groups.iter().map(|&group| self.read_nothing(group, fresh))).await.map_err(or_conflict)?;
+        let to = self.worker.tick();
+        let Some(transaction) = self.transaction_mut() else { return Ok(()) };
+        if !transaction.start_no_earlier_than(to) {
+            if !transaction.may_advance() {
+                return Err(conflict());
+            }
+            self.check_advance(to, &[]).await?;
+            self.move_snapshot(to);
+        }
+        Ok(())
+    }
+}
+
+/// A group may have been silent because it has been removed, which a rerun will know.
+fn or_conflict(cause: Cause) -> Cause {
+    if is_transient(cause.code) { cause } else { conflict() }
+}

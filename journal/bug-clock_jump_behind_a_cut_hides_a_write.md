@@ -1,0 +1,35 @@
+# A clock that jumped behind a new cut hid a write from a transaction
+
+**How it showed.** A primary's clock jumped 30 s ahead just as one router was cut off from it. A transaction began on that router after a write
+there and a later one elsewhere, and saw only the later.
+
+**Cause.** A snapshot is taken from the router's clock, which keeps up only with the clocks that it hears of. A transaction asked a group for its
+time only if that had [stopped answering pings](bug-cut_off_router_sees_later_write_without_earlier.md), which takes most of a second to show.
+
+**Fix.** It no longer rests on any delay. There are two parts.
+
+- *The roll call.* As a transaction begins, beside its claim, every group is asked for a time that covers all that it has acknowledged. A primary
+  confirms that it still leads before it answers. Nothing is read or written in a group until the snapshot is at or above such an answer. If it is
+  beneath, it moves, or the transaction gets a write conflict. No transaction waits for a group that it does not touch (`router/src/transaction/roll_call.rs`).
+- *Foretelling.* A commit's time is the latest of its votes, so the other participants could not cover it until the decision came, which is after
+  the client is told. Now they are told the time before anyone learns of the commit, and cover it with their ceilings (`tally` in `transaction/settle.rs`).
+
+Asking only at the first use of a group would be as safe. But on a busy group that answer is always above the snapshot, so transactions that
+only read would conflict. Saying how long ago the transaction began would save the messages, but rests on two machines' clocks keeping one rate.
+
+**Tests.** `a_snapshot_covers_a_write_behind_a_cut_that_its_router_has_not_noticed` fails without the first part, and
+`a_snapshot_covers_a_commit_whose_time_came_from_a_group_that_it_never_hears` without either. The simulator's main workload now holds every
+transaction to `FreshRead`.
+
+**Cost.**
+
+- A request to *every* group for each transaction, or for all that begin together on one thread. So that this stays bounded, a thread's roll calls
+  are a millisecond apart for each 16 groups, and a first statement waits for the next: up to 3 ms at 60 groups. That size was not measured.
+- A commit across groups takes one more round trip, with its locks held. If a participant loses its primary between its vote and that
+  message, the commit waits for the election, as it already did if the vote was lost.
+- With five groups, the main job at 3,000 writes a second needed about 5% more processor time: 621, 686 and 1,269 writes per processor-second,
+  against 652, 714 and 1,337 in alternate runs of 5 s. The machine was busy with other work, and no change in latency showed through that.
+- A transaction that touches a group which answered late, and had acknowledged a later write by then, may be run again even if it only reads.
+- Protocol: the requests `RollCall` and `Foretell`, and the reply `Acknowledged`.
+
+**Limits.** A snapshot session's later reads keep the time of its first, as before, which is fresh only for the documents that that one examined.
