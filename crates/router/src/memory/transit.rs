@@ -4,7 +4,10 @@
 //! Commands wait while they hold memory, so they could all wait for each other. To prevent that, one command of each
 //! tenant may *overdraw*: it never waits. This also means that no tenant waits for another.
 //!
-//! Invariant: the loans stay within the limit, apart from one command's for each tenant.
+//! A command that waits for a group with no primary may not end for long. So it *stands aside*: it may no longer
+//! overdraw, and its loans count against a second limit of the same size.
+//!
+//! Invariant: the loans stay within those limits, apart from one command's for each tenant.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -43,9 +46,14 @@ pub(crate) struct Loan {
 /// Counts a reply against the pool. Drop it once the reply has left the process.
 pub struct ReplyMemory(#[expect(dead_code, reason = "held for its drop")] Arc<Account>);
 
+/// A command stands aside until this is dropped.
+pub(crate) struct Aside<'a>(&'a Account, usize);
+
 struct Pool {
     bytes_max: usize,
     lent: usize,
+    /// The part of `lent` whose commands stand aside.
+    aside: usize,
     last_serial: u64,
     tenants: FxHashMap<Tenant, Share>,
 }
@@ -54,6 +62,7 @@ struct Pool {
 struct Share {
     accounts: usize,
     lent: usize,
+    aside: usize,
     overdrawer: Option<u64>,
     /// By the age of the command, and then of the wait.
     queue: BTreeSet<(u64, u64)>,
@@ -72,7 +81,7 @@ struct Waiting<'a>(&'a Account, (u64, u64));
 
 impl Transit {
     pub(crate) fn new(bytes_max: usize) -> Self {
-        Self(Arc::new(Mutex::new(Pool { bytes_max, lent: 0, last_serial: 0, tenants: FxHashMap::default() })))
+        Self(Arc::new(Mutex::new(Pool { bytes_max, lent: 0, aside: 0, last_serial: 0, tenants: FxHashMap::default() })))
     }
 
     pub(crate) fn open(&self, tenant: Tenant) -> Borrower {
@@ -125,6 +134,26 @@ impl Borrower {
         true
     }
 
+    /// `None` if too much stands aside already.
+    pub(crate) fn stand_aside(&self) -> Option<Aside<'_>> {
+        let mut pool = lock(&self.0.pool.0);
+        let bytes = self.0.lent.load(Relaxed);
+        let (own, all) = (pool.share(&self.0).aside + bytes, pool.aside + bytes);
+        if bytes > 0 && !pool.is_within_share(own, all) {
+            return None;
+        }
+        pool.aside = all;
+        let share = pool.share(&self.0);
+        share.aside = own;
+        share.overdrawer.take_if(|serial| *serial == self.0.serial);
+        Some(Aside(&self.0, bytes))
+    }
+
+    /// Whether any command of its tenant is waiting for memory.
+    pub(crate) fn is_waited_for(&self) -> bool {
+        !lock(&self.0.pool.0).share(&self.0).queue.is_empty()
+    }
+
     /// Replaces all of the command's loans with one for its reply, which exists already and so cannot be refused.
     pub(crate) fn into_reply(self, bytes: usize) -> ReplyMemory {
         let mut pool = lock(&self.0.pool.0);
@@ -167,7 +196,12 @@ impl Pool {
     }
 
     fn has_room(&self, tenant: Tenant, more: usize) -> bool {
-        self.tenants[&tenant].lent + more <= HELD_PER_FREE * self.bytes_max.saturating_sub(self.lent + more)
+        let share = &self.tenants[&tenant];
+        self.is_within_share(share.lent.saturating_sub(share.aside) + more, self.lent.saturating_sub(self.aside) + more)
+    }
+
+    fn is_within_share(&self, own_bytes: usize, all_bytes: usize) -> bool {
+        own_bytes <= HELD_PER_FREE * self.bytes_max.saturating_sub(all_bytes)
     }
 
     fn admits(&mut self, account: &Account, place: Option<(u64, u64)>, more: usize) -> bool {
@@ -207,6 +241,14 @@ impl<'a> Waiting<'a> {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         lock(&self.0.pool.0).share(self.0).queue.remove(&self.1);
+    }
+}
+
+impl Drop for Aside<'_> {
+    fn drop(&mut self) {
+        let mut pool = lock(&self.0.pool.0);
+        pool.aside -= self.1;
+        pool.share(self.0).aside -= self.1;
     }
 }
 

@@ -5,6 +5,7 @@
 //! again. To make that rare, they all stay as near to the router's time as their acknowledged writes allow.
 
 mod locking;
+mod stranded;
 
 use std::sync::Arc;
 
@@ -410,12 +411,17 @@ impl Scan {
     }
 
     async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Fetched>, Fault> {
-        try_join_all(places.iter().map(|&place| self.read(operation, place, time))).await
+        let read = || try_join_all(places.iter().map(|&place| self.read_on_loan(operation, place, time)));
+        self.outlast_outages(operation, places, time, read).await
+    }
+
+    async fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
+        self.outlast_outages(operation, &[place], time, || self.read_on_loan(operation, place, time)).await
     }
 
     /// Most first pages are small, so none is paid for in advance. One that proves too large for the memory that is free
     /// is dropped, and read again when there is room.
-    async fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
+    async fn read_on_loan(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
         // A write keeps its IDs while it waits for locks, so a lock's holder must not come to wait for their memory.
         let borrower = || operation.borrower().filter(|_| !self.plan.yields.is_ids());
         let (mut loan, mut bytes) = (Loan::default(), self.streams[place].page_bytes);

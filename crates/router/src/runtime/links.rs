@@ -224,6 +224,10 @@ impl Links {
         self.groups.get(&group).is_none_or(|group| group.is_silent(now))
     }
 
+    pub(crate) fn is_troubled(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|group| group.troubled_since.is_some()) && !self.removed.contains(&group)
+    }
+
     pub(crate) fn any_troubled(&self) -> bool {
         self.groups.iter().any(|(id, group)| group.troubled_since.is_some() && !self.removed.contains(id))
     }

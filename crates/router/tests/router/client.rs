@@ -53,7 +53,11 @@ pub(crate) fn id(session: u32) -> TransactionId {
 impl Cluster {
     /// Three groups, where `gN` owns site N.
     pub(crate) fn with_sites() -> Self {
-        let mut cluster = Cluster::new(3);
+        Cluster::new(3).split_by_site()
+    }
+
+    pub(crate) fn split_by_site(self) -> Self {
+        let mut cluster = self;
         cluster.run(0, async |client| {
             let mut operation = client.begin().await.unwrap();
             operation.shard_collection(STOCK, bytes(rawdoc! { "site": 1 }), false).await.unwrap();

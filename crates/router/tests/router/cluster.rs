@@ -70,6 +70,10 @@ impl Cluster {
     }
 
     pub(crate) fn with_balancer(groups: u32, balancer_period: Option<Duration>) -> Self {
+        Self::configured(groups, |config| Config { balancer_period, ..config })
+    }
+
+    pub(crate) fn configured(groups: u32, change: impl Fn(Config) -> Config) -> Self {
         let mut cluster = Self {
             now: Now { instant: Instant::default(), wall: Timestamp::new(1_000_000, 0) },
             groups: BTreeMap::new(),
@@ -89,11 +93,10 @@ impl Cluster {
                 resources: waybill_document::Resources::new(1 << 30, 50_000, None),
                 sessions_ample: 100,
                 documents_per_fill_step: 100,
-                balancer_period,
                 retry_window: SESSION_TIMEOUT,
                 ..Config::new(vec!["catalog".into()])
             };
-            cluster.workers.push(Some(Router::new(config, seed).worker(cluster.now)));
+            cluster.workers.push(Some(Router::new(change(config), seed).worker(cluster.now)));
         }
         (0..groups).for_each(|group| cluster.add_group(group));
         cluster.pass(1500);

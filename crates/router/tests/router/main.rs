@@ -14,6 +14,7 @@ mod global;
 mod livelocks;
 mod lookups;
 mod medley;
+mod memory;
 mod moves;
 mod outages;
 mod permits;
