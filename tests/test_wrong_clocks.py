@@ -1,4 +1,4 @@
-"""No one machine's clock may get a document deleted."""
+"""No one machine's clock may get a document deleted, or use up the cluster's time."""
 
 import contextlib
 import datetime
@@ -6,6 +6,7 @@ import glob
 import os
 import signal
 import subprocess
+import time
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -132,3 +133,14 @@ def test_one_fast_machine_expires_nothing_early(own):
         leases.create_index("at", expireAfterSeconds=HOUR)
         await_a_whole_pass(leases)
         assert ids(leases.find()) == ["fresh"]
+
+
+def test_a_clock_past_the_end_of_time_does_not_take_the_cluster_there(own):
+    for name in ("g0-a", "router-1"):
+        restart_with_clock(own, name, "+100y")
+    elect(own, "g0", "g0-a")
+    with own.router(1) as client, client.start_session() as session:
+        session.with_transaction(lambda _: client.db.steps.insert_one({"_id": 1}, session=session))
+        client.db.steps.update_one({"_id": 1}, {"$currentDate": {"at": True}}, session=session)
+        assert session.operation_time.time < time.time() + HOUR
+        assert abs(client.db.steps.find_one()["at"].replace(tzinfo=datetime.timezone.utc).timestamp() - time.time()) < HOUR

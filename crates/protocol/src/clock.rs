@@ -31,6 +31,13 @@ impl Timestamp {
         Self::new(since_epoch.as_secs().try_into().unwrap_or(u32::MAX), since_epoch.subsec_nanos())
     }
 
+    /// Cluster time follows the fastest clock, never goes back, and ends in 2106. So a reading from 2090 on is not believed,
+    /// and counts as a clock that is slow. From any earlier one, `Coasting` takes over 30 years to reach the end.
+    pub fn from_wall_clock(since_epoch: Duration) -> Self {
+        const YEAR_2090: Duration = Duration::from_secs(3_786_912_000);
+        if since_epoch < YEAR_2090 { Self::from_unix(since_epoch) } else { Self::ZERO }
+    }
+
     pub fn seconds(self) -> u32 {
         (self.0 >> 32) as u32
     }

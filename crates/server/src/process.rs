@@ -194,7 +194,7 @@ impl Clocks {
 
     pub(crate) fn read(self) -> (Instant, Now) {
         let instant = Instant::now();
-        let wall = Timestamp::from_unix(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let wall = Timestamp::from_wall_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         (instant, Now { instant: waybill_protocol::Instant(instant - self.started), wall })
     }
 
