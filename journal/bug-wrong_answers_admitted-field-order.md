@@ -5,8 +5,7 @@ of documents heeds order.
 
 **Cause.** MongoDB keeps a hole where a field was, and each stage here gave plain BSON to the next.
 
-**Fix.** An update's stages keep a second copy with holes. **An aggregation's do not**, so there the field still goes
-last, also in what `$out` and `$merge` store.
+**Fix.** An update's stages keep a second copy with holes. An aggregation's did not at first.
 
 **Test.** Cases in `tests/differential/cases/found.jsonl`.
 
@@ -14,5 +13,5 @@ last, also in what `$out` and `$merge` store.
 
 **An independent check** tried 1,100 random updates against MongoDB 6.0.5. A `$project` that includes fields left no
 holes, which is mended (`test_a_field_that_an_updates_project_leaves_empty_keeps_its_place`). MongoDB also keeps holes
-for an array's dropped items, and for some fields that never were there. The latter, and aggregations, are still open:
-`tests/bugs/aggregation_forgets_a_removed_fields_place.py`.
+for an array's dropped items, and for some fields that never were there. The latter, and aggregations, were
+[mended later](bug-aggregation_forgets_a_removed_fields_place.md).

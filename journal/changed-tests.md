@@ -59,3 +59,9 @@ placements, and that the change of shard key succeeds, there and back, in all th
 - **`long-partition`** (b204e91) starts again if the lead moves before the cut. Only `drills/fleet.py` raises that, so on one machine it never does. The version for several machines
   could not be run, and is left as it is.
 - **`failed-seeds.txt`** cannot be kept from drifting, since a seed replays its story only on the same code. It says so, and [the stories that mattered](bugs-found-by-simulation.md) have scripts or tests of their own.
+
+## `tests/differential/known.py`
+
+It no longer excuses the order of fields. It excused any answer to an upsert that MongoDB refused as a duplicate; now only one that has made twins, by a filter
+that gives the shard key or lacks the `_id`. Three narrow excuses are new, each for a line of [what differs](../docs/query-language.md#what-differs): text that is
+refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Awaiting an independent check.

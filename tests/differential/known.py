@@ -25,14 +25,12 @@ def reason(case, layout, answer, peer):
     if layout.shard_key == {"k": "hashed"}:
         if answer == {"error": 61} and mentions("k"):
             return "a shard key cannot be an array"
-        if expected == {"error": 11000} and mentions("upsert"):
+        if expected == {"error": 11000} and upsert_made_twins(command, answer):
             return "_id is unique only within a group, unless it is the shard key"
     if layout.indexed and answer == {"error": 171} and mentions("k"):
         return "a compound index cannot hold two arrays, and MongoDB was given no index"
     if mentions("$bottom", "$bottomN") and (mentions("$unwind") or '"_id":0' in text) and is_small(case):
         return "$bottom may break a tie either way"
-    if same_but_for_field_order(case, answer):
-        return "a field that one stage removes and a later one sets goes last"
     with unoptimised(peer):
         # It leaves out the fields that no stage needs even so, unless one needs them all.
         if (
@@ -66,6 +64,12 @@ def reason(case, layout, answer, peer):
         return "a decimal power or logarithm has other trailing digits"
     if answer == {"error": 238} and re.search(r'"\$(a?(sin|cos|tan)[h2]?|\w+To(Radians|Degrees))":.*\$numberDecimal', text):
         return "trigonometry on decimals is missing"
+    if answer == {"error": 238} and expected == {"error": 241} and mentions("$toDate", "$dateFromString", "$convert"):
+        return "dates as text in other forms are missing, so only some text is known to be no date"
+    if mentions("$log") and dumps(expected) == dumps(answer).replace('Decimal":"-Infinity"', 'Decimal":"Infinity"') != dumps(answer):
+        return "MongoDB's decimal logarithm of infinity is positive to any base"
+    if mentions("$sum", "$avg") and dumps(expected) == dumps(answer) and '"$numberDecimal":"NaN"' in dumps(answer):
+        return "a decimal NaN that a sum makes has no sign"
     if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
         return "a date that overflows is an error"
     unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])
@@ -108,23 +112,17 @@ def one_at_a_time(case, stages, peer):
     return {"documents": [result for answer in answers for result in answer.get("documents", [])]}
 
 
+def upsert_made_twins(command, answer):
+    """An upsert whose filter gives its `_id` and no shard key searches every group, and so must make none."""
+    statements = command.get("updates", [{"q": command.get("query", {}), "upsert": command.get("upsert")}])
+    filters = [dumps(statement["q"]) for statement in statements if statement.get("upsert")]
+    ids = [canonical(document["_id"], True) for document in answer.get("main", [])]
+    return len(set(ids)) < len(ids) and any('"k"' in text or '"_id"' not in text for text in filters)
+
+
 def is_small(case):
     """Whether it has been shrunk so far that all which it holds must matter."""
     return sum(map(len, case["collections"].values())) <= 5
-
-
-def same_but_for_field_order(case, answer):
-    def ordered(item):
-        if isinstance(item, dict):
-            return {name: ordered(item[name]) for name in sorted(item)}
-        return [ordered(inner) for inner in item] if isinstance(item, list) else item
-
-    stages = [statement["u"] for statement in case["command"].get("updates", [])]
-    stages += [case["command"].get("pipeline"), case["command"].get("update")]
-    has_two = any(isinstance(pipeline, list) and len(pipeline) > 1 for pipeline in stages)
-    return has_two and canonical(ordered(case["expected"]), case.get("loose")) == canonical(
-        ordered(answer), case.get("loose")
-    )
 
 
 def parts_removed(command):

@@ -80,18 +80,23 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
 
 /// The document with `value` at that path, replacing anything on the way that is not a document.
 pub(crate) fn with(document: Value, path: &str, value: Value) -> RawDocumentBuf {
+    with_or_hole(document, path, value, false)
+}
+
+/// As `with`. If it `leaves_hole`, a missing value keeps its place; see `Writer::leaving_holes`.
+pub(crate) fn with_or_hole(document: Value, path: &str, value: Value, leaves_hole: bool) -> RawDocumentBuf {
     let (name, rest) = split(path);
     let document = if document.is_document() { document } else { Value::EMPTY_DOCUMENT };
-    let inner = rest.map(|rest| with(document.get(name), rest, value));
+    let inner = rest.map(|rest| with_or_hole(document.get(name), rest, value, leaves_hole));
     let mut new = Some(inner.as_ref().map_or(value, Value::from));
-    let mut out = Writer::new();
+    let mut out = Writer::new().leaving_holes(leaves_hole);
     for element in document.elements() {
         match new.take_if(|_| element.name == name.as_bytes()) {
             Some(new) => out.field(name, new),
             None => out.raw(element.raw),
         }
     }
-    out.field(name, new.unwrap_or(Value::MISSING));
+    new.into_iter().for_each(|new| out.field(name, new));
     out.finish()
 }
 

@@ -5,7 +5,7 @@
 
 use bson::RawDocumentBuf;
 
-use super::{Host, Task};
+use super::{Host, Task, holes::Touched};
 use crate::{Result, work};
 
 pub(super) trait Stage: Send {
@@ -28,6 +28,14 @@ pub(super) trait Stage: Send {
     fn locality(&self) -> Locality {
         Locality::Router
     }
+
+    /// Nothing if it cannot be given documents with holes.
+    fn holes(&self) -> Option<Touched<'_>> {
+        None
+    }
+
+    /// From now on it is given documents with holes, and keeps them.
+    fn expect_holes(&mut self) {}
 
     /// For `Locality::Mergeable`: gives up all that it holds, in a form that another copy can `merge`.
     fn take_partials(&mut self) -> Result<Vec<RawDocumentBuf>> {

@@ -5,6 +5,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context, Host, Task,
     chain::{Chain, Reads, Stage, Step},
+    holes::{self, Touched, visible},
     stages,
 };
 use crate::{
@@ -18,12 +19,15 @@ pub(super) struct Facet {
     branches: Vec<Branch>,
     /// The document that the branches get next. Without one, they are ended.
     input: Option<RawDocumentBuf>,
+    has_holes: bool,
     memory: Reservation,
 }
 
 struct Branch {
     name: String,
     chain: Chain,
+    /// As `holes::filled_by`.
+    fills: Vec<String>,
     results: ArrayWriter,
 }
 
@@ -45,11 +49,13 @@ impl Facet {
             ensure!(!pipeline.is_empty(), BadValue, "sub-pipeline in $facet stage cannot be empty");
             let specs = stages::split(pipeline)?;
             stages::forbid(&specs, &["$facet", "$out", "$merge", "$documents"], "$facet", 40600)?;
-            let chain = Chain::new(stages::parse(&specs, context)?);
-            Ok(Branch { name: name.to_owned(), chain, results: ArrayWriter::new() })
+            let stages = stages::parse_each(&specs, context)?;
+            let fills = holes::filled_by(&stages);
+            let chain = Chain::new(holes::keep_given(stages, fills.clone()));
+            Ok(Branch { name: name.to_owned(), chain, fills, results: ArrayWriter::new() })
         };
         let branches = operand.fields().map(branch).collect::<Result<_>>()?;
-        Ok(Self { branches, input: None, memory: context.reserve() })
+        Ok(Self { branches, input: None, has_holes: false, memory: context.reserve() })
     }
 }
 
@@ -78,7 +84,9 @@ impl Stage for Facet {
             self.memory.grow(input_bytes as isize)?;
             for branch in self.branches.iter_mut().filter(|branch| !branch.chain.has_ended()) {
                 match &input {
-                    Some(document) => branch.chain.push(document.clone()),
+                    Some(document) => {
+                        branch.chain.push(visible(document, self.has_holes && branch.fills.is_empty()).into_owned())
+                    }
                     None => branch.chain.end(),
                 }
                 while let Step::Document(result) = branch.chain.pull(host).await? {
@@ -94,6 +102,15 @@ impl Stage for Facet {
             }
             self.memory.grow(-(input_bytes as isize))
         })
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        let fills = self.branches.iter().flat_map(|branch| &branch.fills).map(String::as_str).collect();
+        Some(Touched { leaves: Vec::new(), fills })
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

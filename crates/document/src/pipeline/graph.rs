@@ -8,6 +8,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context, Host, Task,
     chain::{Reads, Stage, Step},
+    holes::{Touched, visible},
     join_key::{all_of, any_of},
     namespaces::named_by,
 };
@@ -33,6 +34,7 @@ pub(super) struct GraphLookup {
     depth_max: i64,
     depth_field: Option<String>,
     restriction: ValueBuf,
+    has_holes: bool,
     input: Option<RawDocumentBuf>,
     joined: Option<RawDocumentBuf>,
 }
@@ -82,6 +84,7 @@ impl GraphLookup {
             depth_max: operand.get("maxDepth").integer().unwrap_or(i64::MAX),
             depth_field: text("depthField"),
             restriction: operand.get("restrictSearchWithMatch").present().unwrap_or(Value::EMPTY_DOCUMENT).into(),
+            has_holes: false,
             input: None,
             joined: None,
         })
@@ -165,13 +168,23 @@ impl Stage for GraphLookup {
     fn fetch<'a>(&'a mut self, host: &'a mut dyn Host) -> Task<'a, ()> {
         Box::pin(async move {
             let Some(document) = self.input.take() else { return Ok(()) };
-            let start = work::bounded(|| self.start.evaluate(&Scope::new((&document).into(), None)))?;
+            let start = work::bounded(|| {
+                self.start.evaluate(&Scope::new((&*visible(&document, self.has_holes)).into(), None))
+            })?;
             let mut memory = self.context.reserve();
             memory.resize(document.as_bytes().len() + 2 * start.view().bytes.len())?;
             let reached = self.walk(start.view(), host).await?;
             self.joined = Some(super::bounded(path::with((&document).into(), &self.target, reached.view()))?);
             Ok(())
         })
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched { leaves: Vec::new(), fills: vec![path::split(&self.target).0] })
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

@@ -10,6 +10,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context, Host, Pipeline, Task,
     chain::{Reads, Stage, Step},
+    holes::{Touched, visible},
     join_key::{Candidates, JoinKey, any_of, local_values},
     namespaces::named_by,
     stages,
@@ -32,6 +33,7 @@ pub(super) struct Lookup {
     pipeline: ValueBuf,
     target: String,
     key: Option<JoinKey>,
+    has_holes: bool,
 
     batch: VecDeque<Waiting>,
     /// The batch is filled, and then emptied.
@@ -94,6 +96,7 @@ impl Lookup {
             definitions: Definitions::parse(definitions)?,
             pipeline: pipeline.present().unwrap_or(Value::EMPTY_ARRAY).into(),
             target,
+            has_holes: false,
             batch: VecDeque::new(),
             is_emptying: false,
             batch_max: 32,
@@ -166,8 +169,9 @@ async fn gather(
 
 impl Stage for Lookup {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
-        let variables = self.definitions.evaluate(Some((&document).into()))?;
-        let values = self.key.as_ref().and_then(|key| key.values((&document).into(), &variables));
+        let input = visible(&document, self.has_holes);
+        let variables = self.definitions.evaluate(Some((&*input).into()))?;
+        let values = self.key.as_ref().and_then(|key| key.values((&*input).into(), &variables));
         let listed: usize = values.iter().flatten().map(|value| size_of::<ValueBuf>() + value.view().bytes.len()).sum();
         self.batch_memory.grow((document.as_bytes().len() + variables.bytes() + listed + ENTRY_BYTES) as isize)?;
         self.batch.push_back(Waiting { document, variables, values });
@@ -200,6 +204,14 @@ impl Stage for Lookup {
             }
             Ok(())
         })
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched { leaves: Vec::new(), fills: vec![path::split(&self.target).0] })
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

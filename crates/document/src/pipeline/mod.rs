@@ -9,6 +9,7 @@ mod destination;
 mod facet;
 mod graph;
 mod group;
+mod holes;
 mod join_key;
 mod lookup;
 mod namespaces;

@@ -5,6 +5,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context,
     chain::{Locality, Reads, Stage},
+    holes::{Touched, visible},
     stages,
 };
 use crate::{
@@ -79,8 +80,7 @@ impl Reshape {
             let scope = Scope::new((&current).into(), Some(now));
             (current, with_holes) = match stage {
                 Self::Project(projection) if stages.len() > 1 => {
-                    let input = with_holes.as_ref().filter(|_| projection.keeps_others()).unwrap_or(&current);
-                    let next = projection.reshape(input.into(), &scope, true)?;
+                    let next = projection.apply_with_holes(with_holes.as_ref().unwrap_or(&current).into(), &scope)?;
                     (Value::from(&next).without_holes(), Some(next))
                 }
                 _ => (stage.apply(&scope)?, None),
@@ -113,9 +113,37 @@ fn exclusions(paths: Value) -> Result<ValueBuf> {
     Ok(ValueBuf::document(paths.into_iter().map(|path| (path, exclude.view()))))
 }
 
-impl Stage for Reshape {
+/// One in an aggregation.
+pub(super) struct Reshaping {
+    reshape: Reshape,
+    has_holes: bool,
+}
+
+impl From<Reshape> for Reshaping {
+    fn from(reshape: Reshape) -> Self {
+        Self { reshape, has_holes: false }
+    }
+}
+
+impl Stage for Reshaping {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
-        self.apply(&Scope::new((&document).into(), None)).map(Some)
+        let input = visible(&document, self.has_holes);
+        let scope = Scope::new((&*input).into(), None);
+        Ok(Some(match &self.reshape {
+            Reshape::Project(projection) if self.has_holes => {
+                projection.apply_with_holes((&document).into(), &scope)?
+            }
+            reshape => reshape.apply(&scope)?,
+        }))
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        let Reshape::Project(projection) = &self.reshape else { return None };
+        Some(Touched { leaves: projection.changed_names().collect(), fills: projection.set_names().collect() })
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn locality(&self) -> Locality {
@@ -123,10 +151,12 @@ impl Stage for Reshape {
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
-        match self {
-            Self::Project(projection) if projection.keeps_others() => Reads::AtLeast.if_known(projection.paths(visit)),
-            Self::Project(projection) => Reads::Only.if_known(projection.paths(visit)),
-            Self::Replace(expression) => Reads::Only.if_known(expression.paths(visit)),
+        match &self.reshape {
+            Reshape::Project(projection) if projection.keeps_others() => {
+                Reads::AtLeast.if_known(projection.paths(visit))
+            }
+            Reshape::Project(projection) => Reads::Only.if_known(projection.paths(visit)),
+            Reshape::Replace(expression) => Reads::Only.if_known(expression.paths(visit)),
         }
     }
 }

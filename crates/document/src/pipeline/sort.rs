@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{
     Context,
     chain::{Locality, Reads, Stage, Step},
+    holes::{Touched, visible},
 };
 use crate::{Result, Sort, Sorter, path, value::Value};
 
@@ -15,6 +16,7 @@ pub(super) struct Sorting {
     order: Order,
     wanted: Option<u64>,
     sorter: Sorter,
+    has_holes: bool,
 }
 
 enum Order {
@@ -47,14 +49,14 @@ impl Sorting {
     }
 
     fn new(order: Order, wanted: Option<u64>, context: &Context) -> Self {
-        Self { order, wanted, sorter: Sorter::new(wanted, &context.environment.resources) }
+        Self { order, wanted, sorter: Sorter::new(wanted, &context.environment.resources), has_holes: false }
     }
 }
 
 impl Stage for Sorting {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
         let key = match &mut self.order {
-            Order::By(sort) => sort.key(&document)?,
+            Order::By(sort) => sort.key(&visible(&document, self.has_holes))?,
             Order::Random { seed, seen } => {
                 *seen += 1;
                 xxh3_64_with_seed(&seen.to_le_bytes(), *seed).to_be_bytes().to_vec()
@@ -69,6 +71,14 @@ impl Stage for Sorting {
         }
         let Some((_, document)) = self.sorter.pop()? else { return Ok(Step::End) };
         Ok(Step::Document(RawDocumentBuf::from_bytes(document)?))
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched::default())
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

@@ -8,7 +8,9 @@ use super::{
     facet::Facet,
     graph::GraphLookup,
     group::Group,
+    holes::{self, Touched, visible},
     lookup::Lookup,
+    reshape::Reshaping,
     sort::Sorting,
     union::Union,
     unwind::Unwind,
@@ -46,6 +48,11 @@ fn spec(stage: Value<'_>) -> Result<Spec<'_>> {
 
 /// Up to the first that groups, each gives one `Stage`, which a `Source` relies on.
 pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
+    parse_each(specs, context).map(holes::keep)
+}
+
+/// With no regard to the holes that one leaves for another.
+pub(super) fn parse_each(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Stage>>> {
     work::bounded(|| {
         let mut stages = Vec::<Box<dyn Stage>>::new();
         for (index, &(name, operand)) in specs.iter().enumerate() {
@@ -54,7 +61,7 @@ pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Sta
             let stage: Box<dyn Stage> = match name {
                 "$match" => {
                     ensure!(operand.is_document(), 15959, "the match filter must be an expression in an object");
-                    Box::new(Match(Parser::TOP_LEVEL.filter(operand)?))
+                    Box::new(Match { condition: Parser::TOP_LEVEL.filter(operand)?, has_holes: false })
                 }
                 "$skip" => Box::new(Skip(skip(operand)?)),
                 "$limit" => Box::new(Limit(limit(operand)?)),
@@ -74,7 +81,7 @@ pub(super) fn parse(specs: &[Spec], context: &Context) -> Result<Vec<Box<dyn Sta
                 "$unionWith" => Box::new(Union::parse(operand, context)?),
                 "$out" | "$merge" => bail!(40601, "{name} can only be the final stage in the pipeline"),
                 "$documents" => bail!(InvalidNamespace, "$documents must come first, in a pipeline with no collection"),
-                _ => Box::new(Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?),
+                _ => Box::new(Reshaping::from(Reshape::parse(name, operand)?.ok_or_else(|| unknown(name))?)),
             };
             stages.push(stage);
         }
@@ -132,15 +139,27 @@ pub(super) fn limit(count: Value) -> Result<u64> {
     }
 }
 
-struct Match(Condition);
+struct Match {
+    condition: Condition,
+    has_holes: bool,
+}
 
 impl Stage for Match {
     fn push(&mut self, document: RawDocumentBuf) -> Result<Option<RawDocumentBuf>> {
-        Ok(self.0.matches((&document).into())?.then_some(document))
+        let matches = self.condition.matches((&*visible(&document, self.has_holes)).into())?;
+        Ok(matches.then_some(document))
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched::default())
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {
-        Reads::AtLeast.if_known(self.0.paths(visit))
+        Reads::AtLeast.if_known(self.condition.paths(visit))
     }
 
     fn locality(&self) -> Locality {
@@ -155,6 +174,10 @@ impl Stage for Skip {
         let Some(remaining) = self.0.checked_sub(1) else { return Ok(Some(document)) };
         self.0 = remaining;
         Ok(None)
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched::default())
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {
@@ -172,6 +195,10 @@ impl Stage for Limit {
 
     fn pull(&mut self, ended: bool) -> Result<Step> {
         Ok(Step::idle(ended || self.0 == 0))
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched::default())
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {

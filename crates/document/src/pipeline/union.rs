@@ -5,6 +5,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context, Host, Pipeline, Task,
     chain::{Reads, Stage, Step},
+    holes::Touched,
     namespaces::named_by,
     stages,
 };
@@ -47,6 +48,10 @@ impl Stage for Union {
             self.fetched = Some(self.other.pull(host).await?.map_or(Step::End, Step::Document));
             Ok(())
         })
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        Some(Touched::default())
     }
 
     fn reads<'a>(&'a self, _: &mut dyn FnMut(&'a str)) -> Reads {

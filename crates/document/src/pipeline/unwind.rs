@@ -5,6 +5,7 @@ use bson::RawDocumentBuf;
 use super::{
     Context,
     chain::{Locality, Reads, Stage, Step},
+    holes::Touched,
 };
 use crate::{
     Reservation, Result, path,
@@ -16,6 +17,7 @@ pub(super) struct Unwind {
     index_path: Option<String>,
     /// Whether a document with no items is passed on.
     preserves: bool,
+    has_holes: bool,
     unwinding: Option<Unwinding>,
     memory: Reservation,
 }
@@ -61,7 +63,14 @@ impl Unwind {
             .strip_prefix('$')
             .ok_or_else(|| error!(28818, "path option to $unwind stage should be prefixed with a '$': {path}"))?;
         path::check(path)?;
-        Ok(Self { path: path.to_owned(), index_path, preserves, unwinding: None, memory: context.reserve() })
+        Ok(Self {
+            path: path.to_owned(),
+            index_path,
+            preserves,
+            has_holes: false,
+            unwinding: None,
+            memory: context.reserve(),
+        })
     }
 
     fn value_in<'a>(&self, document: &'a RawDocumentBuf) -> Value<'a> {
@@ -89,7 +98,7 @@ impl Stage for Unwind {
                 return Ok(None);
             }
             _ if (value.is_array() || value.is_nullish()) && !self.preserves => return Ok(None),
-            Kind::Array => path::with((&document).into(), &self.path, Value::MISSING),
+            Kind::Array => path::with_or_hole((&document).into(), &self.path, Value::MISSING, self.has_holes),
             _ => document,
         };
         self.indexed(single, ValueBuf::null()).map(Some)
@@ -105,6 +114,15 @@ impl Stage for Unwind {
         let unwound = self.indexed(path::with((&document).into(), &self.path, item.value), index.into())?;
         self.unwinding = Some(Unwinding { bytes_done: bytes_done + item.raw.len(), index: index + 1, document });
         Ok(Step::Document(unwound))
+    }
+
+    fn holes(&self) -> Option<Touched<'_>> {
+        let leaves = Vec::from_iter(self.preserves.then(|| path::split(&self.path).0));
+        Some(Touched { leaves, fills: self.index_path.iter().map(|path| path::split(path).0).collect() })
+    }
+
+    fn expect_holes(&mut self) {
+        self.has_holes = true;
     }
 
     fn reads<'a>(&'a self, visit: &mut dyn FnMut(&'a str)) -> Reads {

@@ -78,8 +78,33 @@ impl Projection {
         self.reshape(narrowed.as_ref().map_or(scope.root, Value::from), scope, false)
     }
 
+    /// `scope` has the same document without its holes. Only a projection that keeps other fields keeps those.
+    pub(crate) fn apply_with_holes(&self, document: Value, scope: &Scope) -> Result<RawDocumentBuf> {
+        self.reshape(if self.keeps_others { document } else { scope.root }, scope, self.leaves_holes())
+    }
+
+    /// MongoDB mostly runs a bare inclusion on stored BSON, which can have none.
+    fn leaves_holes(&self) -> bool {
+        self.keeps_others || self.root.computes
+    }
+
+    /// The top-level fields in or beneath which it may leave a hole.
+    pub(crate) fn changed_names(&self) -> impl Iterator<Item = &str> {
+        let may_remove = |rule: &Rule| match rule {
+            Rule::Include => false,
+            Rule::Computed(Expression::Constant(value)) => value.view().is_missing(),
+            _ => true,
+        };
+        self.root.rules.iter().filter(move |(_, rule)| self.leaves_holes() && may_remove(rule)).map(|(name, _)| &**name)
+    }
+
+    /// The top-level fields that it sets, or sets a part of, among others that it keeps.
+    pub(crate) fn set_names(&self) -> impl Iterator<Item = &str> {
+        self.root.rules.iter().filter(|(_, rule)| self.keeps_others && rule.computes()).map(|(name, _)| &**name)
+    }
+
     /// Expressions read `scope`, and not `document`, which may have holes if it `leaves_holes` itself.
-    pub(crate) fn reshape(&self, document: Value, scope: &Scope, leaves_holes: bool) -> Result<RawDocumentBuf> {
+    fn reshape(&self, document: Value, scope: &Scope, leaves_holes: bool) -> Result<RawDocumentBuf> {
         let capacity = if self.keeps_others { document.bytes.len() } else { 128 };
         let mut selected = Writer::with_capacity(capacity).leaving_holes(leaves_holes);
         self.select_fields(&self.root, document, &mut selected)?;
@@ -178,15 +203,18 @@ impl Level {
     }
 
     fn compute_fields(&self, document: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+        // MongoDB's second pass visits every nested rule, and leaves a hole for one that finds nothing.
+        let leaves_holes = out.leaves_holes();
+        let is_visited = |rule: &Rule| rule.computes() || leaves_holes && matches!(rule, Rule::Nested(_));
         for element in document.elements() {
-            match self.rule(element.name).filter(|rule| rule.computes()) {
+            match self.rule(element.name).filter(|rule| is_visited(rule)) {
                 Some(rule) => rule.compute(element.name, element.value, scope, out)?,
                 None => out.raw(element.raw),
             }
         }
         work::charge(self.rules.len());
         let has_place = |name: &str| document.elements().any(|element| element.name == name.as_bytes());
-        for (name, rule) in self.rules.iter().filter(|(name, rule)| rule.computes() && !has_place(name)) {
+        for (name, rule) in self.rules.iter().filter(|(name, rule)| is_visited(rule) && !has_place(name)) {
             rule.compute(name.as_bytes(), Value::MISSING, scope, out)?;
         }
         Ok(())
@@ -194,6 +222,10 @@ impl Level {
 
     /// Computes in a document, in each item of an array, or in a new document in place of anything else.
     fn compute(&self, name: &[u8], value: Value, scope: &Scope, out: &mut Writer) -> Result<()> {
+        if !self.computes && !value.is_container() {
+            out.field(name, value);
+            return Ok(());
+        }
         let open = out.open(name, if value.is_array() { Kind::Array } else { Kind::Document });
         if value.is_array() {
             value.elements().try_for_each(|item| self.compute(item.name, item.value, scope, out))?;

@@ -32,6 +32,10 @@ impl Writer {
         Self { leaves_holes, ..self }
     }
 
+    pub(crate) fn leaves_holes(&self) -> bool {
+        self.leaves_holes
+    }
+
     /// Appends a field, unless the value is missing.
     pub(crate) fn field(&mut self, name: impl AsRef<[u8]>, value: Value) {
         if !value.is_missing() || self.leaves_holes {

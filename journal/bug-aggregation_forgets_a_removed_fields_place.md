@@ -1,0 +1,20 @@
+# An aggregation put a removed field last
+
+**How it showed.** `$unset` and then `$set` of one field gave another order of fields than MongoDB's. `$out` and `$merge` store that
+order, and equality of documents heeds it.
+
+**Cause.** MongoDB keeps a hole where a field was. Each stage here gave plain BSON to the next.
+
+**Fix.** When a pipeline is parsed, each run of stages from one that may leave a hole to one that may fill it is marked
+(`document/src/pipeline/holes.rs`). Those pass holes on, `$facet`'s branches included, and the last takes them out. A run is never
+divided between a group and a router, and no expression or filter sees a hole.
+
+**Tests.** Cases in `crates/document/tests/golden/found.jsonl` and `tests/differential/cases/found.jsonl`. The comparison with MongoDB no longer
+excuses the order of fields.
+
+**Cost.** Only for such a run: each stage copies its document once more, and a run that ends on the router begins there. Not measured.
+
+**What is left.** Of 8,000 random pipelines that were made to remove and set fields, 27 still differed from MongoDB 6.0.5. In seven, MongoDB had
+left out a field that no stage needed, which moves it. In the rest an expression had copied a document, or a bare inclusion had found a field empty:
+`tests/bugs/copied_document_forgets_a_removed_fields_place.py`. Mending that means that every operator must pass over holes, and one
+that did not would give a wrong value in place of a wrong order.
