@@ -98,8 +98,12 @@ fn range(call: &Call) -> Result<ValueBuf> {
 fn parse_sort(parser: &mut Parser, operand: Value) -> Result<Vec<Expression>> {
     const NAMES: Names = Names::new(&[("input", 2942502), ("sortBy", 2942503)], 2942500, 2942501);
     let given = NAMES.read("$sortArray", operand)?;
-    ItemOrder::parse(given[1])
-        .map_err(|error| error!(if given[1].is_document() { 2942505 } else { 2942507 }, "{}", error.message))?;
+    let code = match given[1] {
+        order if order.is_document() => 2942505,
+        order if order.number().is_some() => 2942506,
+        _ => 2942507,
+    };
+    ItemOrder::parse(given[1]).map_err(|error| error!({ code }, "{}", error.message))?;
     Ok(vec![parser.expression(given[0])?, Expression::Constant(given[1].into())])
 }
 

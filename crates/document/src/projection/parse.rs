@@ -98,6 +98,10 @@ impl Parser {
             let expression = Expression::parse(value)?;
             if self.excludes.replace(false) == Some(true) {
                 let code = if value.is_document() { 31252 } else { 31310 };
+                if !value.is_document() {
+                    // MongoDB names a collision first.
+                    self.insert(path, Rule::Computed(expression))?;
+                }
                 bail!({ code }, "Cannot use an expression on field {path} in exclusion projection");
             }
             Rule::Computed(expression)
