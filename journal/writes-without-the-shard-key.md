@@ -16,7 +16,8 @@ The receipt is looked for only after something has gone wrong, which saves the u
 any error: a retry's duplicate key may be its own original's doing.
 
 The receipt's group is picked by session from a list that is fixed when the collection is sharded. Picking from the
-groups that own ranges now would let a move send the retry to a group that never heard of the original.
+groups that own ranges now would let a move send the retry to a group that never heard of the original. A filter that narrows
+the shard key [now picks a key](bug-writes_need_an_unrelated_group.md), whose owner keeps the receipt.
 
 `updateMany` and `deleteMany` read the matching ids at one time, then send a statement for each, which checks the filter
 again. In a transaction all the ids are read first, since the scan would otherwise meet its own updates further along an

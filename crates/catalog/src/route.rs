@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use bson::{RawBsonRef, RawDocument};
+use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
@@ -226,11 +226,43 @@ impl Route {
             && self.entry.indexes.iter().all(|index| is_kept(index.id))
     }
 
-    /// Where a session's retryable writes leave their receipts, when they could be in more than one group.
-    pub fn receipt_group(&self, session: SessionId) -> GroupId {
-        let groups = &self.entry.layout.receipt_groups;
-        groups[(u128::from_be_bytes(session.0) % groups.len() as u128) as usize]
+    /// Where every copy of a write with this filter looks for its receipt: in a group that may hold a match. It is the
+    /// owner of a key that the filter and the session alone decide, since receipts go wherever a key goes.
+    pub fn receipt_home(&self, filter: &RawDocument, session: SessionId) -> Result<GroupId> {
+        // Such a write may also be sent there directly, and then leaves its receipt there.
+        if let Some(owner) = self.pinned_owner(filter)? {
+            return Ok(owner);
+        }
+        let filter = Filter::parse(&without_expressions(filter)?)?;
+        let ranges = self.shard_key.as_ref().map(|key| key.ranges(&filter)).unwrap_or_default();
+        Ok(match ranges.is_empty() || ranges == [KeyRange::full()] {
+            true => self.receipt_group(session),
+            false => self.owner_of_key(&pick(&ranges, session).start),
+        })
     }
+
+    /// Where a session's retryable writes leave their receipts, when they could be in any group.
+    pub fn receipt_group(&self, session: SessionId) -> GroupId {
+        *pick(&self.entry.layout.receipt_groups, session)
+    }
+}
+
+fn pick<T>(choices: &[T], session: SessionId) -> &T {
+    &choices[(u128::from_be_bytes(session.0) % choices.len() as u128) as usize]
+}
+
+/// The clauses that every copy of a filter has alike. In an `$expr`, each has its own value in place of `$$NOW`.
+fn without_expressions(filter: &RawDocument) -> Result<RawDocumentBuf> {
+    let mut kept = RawDocumentBuf::new();
+    for clause in filter {
+        let (name, value) = clause?;
+        let has_one = |list: &RawArray| list.as_bytes().windows(6).any(|text| text == b"$expr\0");
+        let is_logical = name.as_str().starts_with('$');
+        if name.as_str() != "$expr" && !(is_logical && value.as_array().is_some_and(has_one)) {
+            kept.append(name, value);
+        }
+    }
+    Ok(kept)
 }
 
 /// Two paths into one array can match different elements, and the index has no key for that pair of values.

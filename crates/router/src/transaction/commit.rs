@@ -40,6 +40,9 @@ impl Worker {
         report: impl FnOnce(Outcome) + 'static,
     ) {
         let mut groups = transaction.voters();
+        if groups.is_empty() {
+            groups.extend(self.choose_witness(&transaction));
+        }
         let pinning = transaction.shown.pinning_groups().filter(|_| transaction.shared);
         for group in pinning.chain(receipt.as_ref().map(|(home, _)| *home)) {
             if !groups.contains(&group) {
@@ -52,6 +55,13 @@ impl Worker {
             return report(Outcome::Committed);
         }
         self.spawn(Commit { worker: self.clone(), transaction, groups, receipt }.run(report));
+    }
+
+    /// One that is answering, if any is. The session spreads the load.
+    fn choose_witness(&self, transaction: &Transaction) -> Option<GroupId> {
+        let (links, now, all) = (self.0.links.borrow(), self.now().instant, &transaction.witnesses);
+        let first = u128::from_be_bytes(transaction.id.session.0).checked_rem(all.len() as u128)? as usize;
+        all[first..].iter().chain(&all[..first]).copied().min_by_key(|&group| links.is_silent(now, group))
     }
 }
 

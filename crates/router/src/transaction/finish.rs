@@ -164,7 +164,7 @@ impl Worker {
     async fn commit_open(&self, mut transaction: Box<Transaction>) -> Result<Verdict, Cause> {
         self.close_cursors(&transaction);
         let (id, attempt, age) = (transaction.id, transaction.attempt, transaction.age);
-        let wrote = !transaction.voters().is_empty();
+        let wrote = !transaction.lacks_voter();
         let (sender, receiver) = oneshot::channel();
         let (worker, mut pass) = (self.clone(), transaction.pass.take());
         let report = move |outcome| {

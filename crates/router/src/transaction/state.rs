@@ -34,8 +34,9 @@ pub(crate) struct Transaction {
     pub(crate) shown: Shown,
     /// Absent if its client, or the router's own work, chose the snapshot.
     pub(super) hearing: Option<Hearing>,
-    /// Votes though it may have been sent nothing, because the first write statement matched nothing in any group.
-    pub(crate) witness: Option<GroupId>,
+    /// If its write statements reach no group, one of these votes, so that the commit has a record. No token names one,
+    /// since a token's groups must vote whatever comes after.
+    pub(crate) witnesses: Groups,
     /// False while it has only read, even if it took locks to do so. It then needs no votes and leaves no record.
     pub(crate) has_written: bool,
     /// False if sharing has lately done its session no good.
@@ -96,7 +97,7 @@ impl Transaction {
             participants: SmallVec::new(),
             shown: Shown::default(),
             hearing: None,
-            witness: None,
+            witnesses: Groups::new(),
             has_written: false,
             may_share: false,
             shared: false,
@@ -229,15 +230,13 @@ impl Transaction {
     }
 
     pub(crate) fn lacks_voter(&self) -> bool {
-        self.voters().is_empty()
+        self.voters().is_empty() && self.witnesses.is_empty()
     }
 
-    /// The groups that have answered a write, and the witness. They will all vote.
+    /// The groups that have answered a write. They will all vote.
     pub(super) fn voters(&self) -> Groups {
         let answered = self.participants.iter().filter(|participant| self.has_written && participant.sequence > 0);
-        let mut voters: Groups = answered.map(|participant| participant.group).collect();
-        voters.extend(self.witness.filter(|witness| !voters.contains(witness)));
-        voters
+        answered.map(|participant| participant.group).collect()
     }
 
     pub(crate) fn token(&self) -> RecoveryToken {

@@ -122,7 +122,7 @@ impl Operation {
         }
 
         if self.transaction().is_some_and(Transaction::lacks_voter) {
-            Box::pin(self.appoint_witness(routed_by)).await?;
+            Box::pin(self.name_witnesses(routed_by, batch.writes.last())).await?;
         }
 
         self.haul = batch.haul;
@@ -159,19 +159,20 @@ impl Operation {
     }
 
     /// A transaction that sent a write statement needs a record of its commit, or its status would be "aborted".
-    async fn appoint_witness(&mut self, route: Option<Arc<Route>>) -> Result<(), Cause> {
-        let any_group = if route.is_none() {
-            self.worker
-                .load_groups()
-                .await?
-                .iter()
-                .find(|group| group.standing == Standing::Active)
-                .map(|group| group.id)
-        } else {
-            None
+    /// It is left in a group that the last statement searched, or in any if there was no collection.
+    async fn name_witnesses(&mut self, route: Option<Arc<Route>>, last: Option<&WriteOp>) -> Result<(), Cause> {
+        let witnesses = match route {
+            Some(route) => {
+                let searched = last.and_then(|write| route.targets(trusted(&write.query()?.filter)).ok());
+                searched.unwrap_or_else(|| route.groups().into())
+            }
+            None => {
+                let groups = self.worker.load_groups().await?;
+                groups.iter().filter(|group| group.standing == Standing::Active).map(|group| group.id).collect()
+            }
         };
         if let Some(transaction) = self.transaction_mut() {
-            transaction.witness = route.map(|route| route.receipt_group(transaction.id.session)).or(any_group);
+            transaction.witnesses = witnesses;
         }
         Ok(())
     }
@@ -222,7 +223,7 @@ impl Operation {
             if let (Err(cause), Some(id)) = (&path, repeated)
                 && !is_unsettled(cause.code)
             {
-                let group = route.receipt_group(id.session);
+                let group = write.receipt_home(route, id.session);
                 if one_group && !round.is_only_for(group) {
                     break;
                 }

@@ -6,7 +6,7 @@ use bson::oid::ObjectId;
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Route;
 use waybill_document::{Code, Filter, Update, UpdateContext, field, fill_timestamps, storable, trusted};
-use waybill_protocol::{Change, Document, GroupId, Image, Query, StatementResult, Target};
+use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target};
 
 use crate::Worker;
 use crate::error::{Cause, unexpected_reply};
@@ -168,6 +168,12 @@ impl WriteOp {
             }
         };
         Ok(group.map_or(Path::Search, Path::Direct))
+    }
+
+    /// Where it leaves its receipt if it is searched for, or fails before it is sent.
+    pub(super) fn receipt_home(&self, route: &Route, session: SessionId) -> GroupId {
+        let by_filter = self.query().and_then(|query| route.receipt_home(trusted(&query.filter), session).ok());
+        by_filter.unwrap_or_else(|| route.receipt_group(session))
     }
 
     /// If this is an insert or an upsert, the document that it makes when nothing matches, and the result to give for that.

@@ -81,8 +81,7 @@ impl Operation {
         let owner = write.query().map(|query| route.pinned_owner(trusted(&query.filter))).transpose()?.flatten();
         // Even a write that its client will not retry has a rival, if a late copy of its direct request can still run.
         let home = id.filter(|_| self.retryable_id().is_some() || owner.is_some()).map(|id| Home {
-            // A write that has an owner may also be sent there directly, and then leaves its receipt there.
-            group: owner.unwrap_or_else(|| route.receipt_group(id.session)),
+            group: write.receipt_home(route, id.session),
             id,
             statement: number,
             route,

@@ -1,8 +1,8 @@
 //! A primary that pauses must not hold up transactions that do not need its group. Times here are simulated.
 
 use bson::rawdoc;
-use waybill_protocol::Request;
-use waybill_router::WriteOp;
+use waybill_protocol::{GroupId, Request, SessionId, TransactionId};
+use waybill_router::{Status, WriteOp};
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -119,4 +119,61 @@ fn an_increment_behind_a_stuck_one_commits_and_gives_up_its_other_documents() {
     cluster.elect(G1);
     cluster.run(1, async |client| client.worker.abort_transaction(id(9), None, None).await).unwrap();
     assert_eq!(cluster.counts(), [6, 0, 1, 1]);
+}
+
+fn sessions() -> impl Iterator<Item = TransactionId> {
+    (1..=6).map(|last| TransactionId { session: SessionId(u128::to_be_bytes(last)), number: 1 })
+}
+
+/// For each group in turn, a cluster in which it has no primary, with that group and the other two's sites.
+fn outages() -> impl Iterator<Item = (Cluster, GroupId, [i32; 2])> {
+    [(G0, [1, 2]), (G1, [0, 2]), (G2, [0, 1])].into_iter().map(|(lost, sites)| {
+        let mut cluster = Cluster::with_stock();
+        cluster.lose_primary(lost);
+        cluster.pass(2000);
+        (cluster, lost, sites)
+    })
+}
+
+#[test]
+fn a_transaction_whose_write_matches_nothing_needs_no_other_group() {
+    for (namespace, goes_on) in [(STOCK, false), (STOCK, true), ("freight.missing", false), ("freight.missing", true)] {
+        for (mut cluster, _, [site, other]) in outages() {
+            for id in sessions() {
+                let query = query(rawdoc! { "site": site, "count": -1 });
+                let token = cluster.run(0, async move |client| {
+                    let mut operation = client.in_transaction(id).begin().await.unwrap();
+                    let clear = WriteOp::Delete { query, multi: true, image: false };
+                    operation.write(namespace, vec![clear], true).await.unwrap();
+                    operation.succeed()
+                });
+                if goes_on {
+                    cluster.write_in(0, id, vec![add(other, 1)]).unwrap();
+                }
+                cluster.commit(0, id, None).unwrap();
+                // The first token must not name a group that did not vote.
+                cluster.commit(1, id, token).unwrap();
+                assert_eq!(cluster.status(2, id), Status::Committed);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_retryable_write_needs_only_the_groups_that_its_filter_names() {
+    for (mut cluster, lost, [site, other]) in outages() {
+        let filters =
+            [rawdoc! { "site": { "$in": [site, other] } }, rawdoc! { "site": { "$gte": site, "$lt": site + 1 } }];
+        for (number, filter) in (1..).zip(filters) {
+            for id in sessions().map(|id| TransactionId { number, ..id }) {
+                for router in 0..2 {
+                    let write = update(filter.clone(), rawdoc! { "$inc": { "count": 1 } }, false, false);
+                    let applied = cluster.run(router, async move |client| client.retryable(id).write(write).await);
+                    assert_eq!(applied.unwrap().modified, 1);
+                }
+            }
+        }
+        cluster.elect(lost);
+        assert_eq!(cluster.counts().iter().sum::<i32>(), 12);
+    }
 }

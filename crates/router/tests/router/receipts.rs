@@ -116,6 +116,40 @@ fn a_write_whose_filter_gains_a_target_finds_its_receipt() {
 }
 
 #[test]
+fn a_write_to_a_list_of_keys_finds_its_receipt_wherever_they_move() {
+    for (last, (site, to)) in (0..2).flat_map(|last| [(last, (0, "g2")), (last, (1, "g2")), (last, (0, "g1"))]) {
+        let mut cluster = Cluster::with_sites();
+        let change = update(rawdoc! { "site": { "$in": [0, 1] } }, rawdoc! { "$inc": { "count": 1 } }, false, false);
+        let session = waybill_protocol::SessionId(u128::to_be_bytes(last));
+        let sent = Sent::new(&cluster, TransactionId { session, number: 1 }, change);
+        assert_eq!(sent.deliver(&mut cluster).unwrap().matched, 0);
+        empty_and_move(&mut cluster, site, to);
+        cluster.run(0, async move |client| client.write(stock_site(site)).await).unwrap();
+        assert_eq!(sent.deliver_late(&mut cluster).unwrap().matched, 0);
+        assert_eq!(cluster.counts(), [1]);
+    }
+}
+
+/// As they do if they name `$$NOW`.
+#[test]
+fn copies_whose_expressions_differ_share_a_receipt() {
+    let bare = |site: i32| rawdoc! { "$expr": { "$eq": ["$site", site] } };
+    for is_nested in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        for site in 0..3 {
+            let filter = if is_nested {
+                rawdoc! { "$and": [bare(site)] }
+            } else {
+                bare(site)
+            };
+            let sent = Sent::new(&cluster, id(1), update(filter, rawdoc! { "$inc": { "count": 1 } }, false, false));
+            sent.deliver_to(&mut cluster, site as usize).unwrap();
+        }
+        assert_eq!(cluster.counts(), [1, 0, 0]);
+    }
+}
+
+#[test]
 fn an_idle_session_loses_its_receipts_but_none_of_its_writes_runs_again() {
     let mut cluster = Cluster::with_stock();
     let sent = Sent::new(&cluster, id(1), add(1, 1));

@@ -1,0 +1,24 @@
+# Two kinds of write needed a group that they did not touch
+
+**How it showed.** While one group elected, some sessions' writes to the others failed or waited: a transaction that began with a
+`deleteMany` that matched nothing, and a retryable `updateOne` by an `$in` of shard keys.
+
+**Cause.** Both needed a place for a record, and took the session's receipt group, which is any of the collection's.
+
+**Fix.**
+- A transaction takes a *witness* only at its commit, and only if no group has answered a write. It is one that the statement searched, or any
+  active group if the collection was missing, and one that is answering if there is a choice. No recovery token names it, since a token's groups
+  must all vote.
+- A retryable write that narrows the shard key keeps its receipt with the owner of one key: the start of one of the filter's ranges, picked by the session
+  (`Route::receipt_home`). Every copy picks the same key, and a move takes receipts wherever it takes a key. `$expr` is left out of the choice, since
+  `$$NOW` differs between copies. A write that fails before it is sent uses the same group.
+
+**Tests.** `a_transaction_whose_write_matches_nothing_needs_no_other_group` and `a_retryable_write_needs_only_the_groups_that_its_filter_names` fail without it.
+`a_write_to_a_list_of_keys_finds_its_receipt_wherever_they_move` and `copies_whose_expressions_differ_share_a_receipt` guard what it could have broken.
+
+**Cost.** A change of protocol, though of no message: routers with and without it would look for one receipt in two groups, so they must not serve one cluster.
+If a transaction whose writes all matched nothing loses its router before it commits, learning that it aborted needs every group, as for one that only read.
+Writes by one open-ended range keep their receipts in one group.
+
+**What is left.** A filter that can match no key, or narrows it only by `$expr`, and an insert with an invalid shard key, still use the session's receipt group.
+They name no key on which every copy would agree.
