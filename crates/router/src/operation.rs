@@ -261,7 +261,14 @@ impl Operation {
 
     /// For a part of this command that reads at a time of its own.
     pub(crate) fn reading_at(&self, time: Timestamp) -> Self {
-        let mut part = self.worker.operation(Scope::Snapshot(Some(time)));
+        let mut part = self.part();
+        part.scope = Scope::Snapshot(Some(time));
+        part
+    }
+
+    /// For a part of this command that reads beside the rest, outside any transaction.
+    pub(crate) fn part(&self) -> Self {
+        let mut part = self.worker.operation(Scope::Plain);
         (part.may_spill, part.tenant) = (self.may_spill, self.tenant);
         part.borrower = self.borrower().cloned().map(OnceCell::from).unwrap_or_default();
         part

@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bson::{RawArrayBuf, RawDocumentBuf, rawdoc};
-use futures::future::try_join_all;
-use waybill_document::{Access, Code, Environment, Feed, Host, Pipeline, Source, Task, Variables, namespaces, trusted};
-use waybill_protocol::{Document, Query, Read, ReadTime, Timestamp, Yield};
+use waybill_document::{
+    Access, Code, Environment, Feed, Host, Pipeline, Sorter, Source, Task, Variables, namespaces, trusted,
+};
+use waybill_protocol::{Document, Query, Timestamp};
 
+use super::freshness::Coverage;
 use super::pins::Pin;
 use super::results::{Found, Results, shared};
-use crate::error::{Cause, Fault, unexpected_reply};
+use crate::error::{Cause, unexpected_reply};
 use crate::operation::{Scope, perform};
 use crate::runtime::Pacer;
 use crate::{Batch, Batching, Find, Operation, Result};
@@ -22,17 +24,30 @@ use crate::{Batch, Batching, Find, Operation, Result};
 pub const NO_COLLECTION: &str = "$cmd.aggregate";
 
 /// A pipeline between two batches.
-pub(crate) struct Aggregation {
-    pipeline: Pipeline,
-    /// Present if it may open more collections, outside a transaction.
-    time: Option<(Timestamp, Pin)>,
+pub(crate) enum Aggregation {
+    Running {
+        pipeline: Pipeline,
+        /// Present if it may open more collections, outside a transaction.
+        time: Option<(Timestamp, Pin)>,
+    },
+    Finished(Box<Sorter>),
 }
 
-struct Reader<'a> {
-    operation: &'a mut Operation,
-    time: Option<Timestamp>,
-    hint: Option<Document>,
-    pacer: &'a mut Pacer,
+pub(super) enum Start {
+    /// Its one scan, or its transaction, picks the time.
+    Unfixed,
+    At(Timestamp),
+    /// It has run already, with these results.
+    Finished(Timestamp, Box<Sorter>),
+}
+
+pub(super) struct Reader<'a> {
+    pub(super) operation: &'a mut Operation,
+    pub(super) time: Option<Timestamp>,
+    pub(super) hint: Option<Document>,
+    pub(super) pacer: &'a mut Pacer,
+    /// Present if `time` is not yet known to be fresh.
+    pub(super) coverage: Option<&'a mut Coverage>,
 }
 
 impl Operation {
@@ -87,33 +102,37 @@ impl Operation {
         let mut others = namespaces(database, stages.iter().map(|stage| trusted(stage)));
         others.retain(|(other, access)| *access == Access::Read && !given.contains_key(other));
         let own = Some(namespace).filter(|_| collection != NO_COLLECTION || given.contains_key(namespace));
-        let environment = Environment {
-            database: database.to_owned(),
-            resources: self.resources(),
-            seed: self.worker.random().into(),
-            given: given.into_iter().map(|(namespace, documents)| (namespace, Arc::new(documents))).collect(),
+        let given: BTreeMap<_, _> = given.into_iter().map(|(name, documents)| (name, Arc::new(documents))).collect();
+        let (resources, seed) = (self.resources(), self.worker.random());
+        let parse = || {
+            let (database, resources) = (database.to_owned(), resources.clone());
+            Pipeline::parse(own, &bound, Environment { database, resources, seed: seed.into(), given: given.clone() })
         };
-        let mut pipeline = Pipeline::parse(own, &bound, environment)?;
+        let mut pipeline = parse()?;
         let destination = pipeline.take_destination();
         if destination.is_some() {
             self.check_may_write_results()?;
         }
 
-        let time = match self.scope {
-            Scope::Transaction(_) => None,
-            _ if others.is_empty() => None,
-            Scope::Snapshot(Some(at)) => Some(at),
+        let start = match self.scope {
+            Scope::Transaction(_) => Start::Unfixed,
+            _ if others.is_empty() => Start::Unfixed,
+            Scope::Snapshot(Some(at)) => Start::At(at),
             _ => {
-                let own = pipeline.source().map(|source| (namespace, source.filter.clone()));
-                let others = others.iter().map(|(other, _)| (other.as_str(), rawdoc! {}));
-                Some(self.fresh_time(own.into_iter().chain(others).collect()).await?)
+                let own = pipeline.source().map(|source| (namespace, shared(source.filter.clone())));
+                let others = others.iter().map(|(other, _)| (other.as_str(), shared(rawdoc! {})));
+                let searches: Vec<_> = own.into_iter().chain(others).collect();
+                Box::pin(self.start_fresh(&searches, &parse, &hint)).await?
             }
         };
-        let pin = time.map(|time| (time, self.worker.process().pins.pin(time)));
-        self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
-        let pacer = &mut self.worker.pacer();
-        pipeline.open(&mut Reader { operation: self, time, hint, pacer }).await?;
-        let aggregation = Aggregation { pipeline, time: pin };
+        let aggregation = match start {
+            Start::Unfixed => self.open_pipeline(pipeline, None, hint).await?,
+            Start::At(time) => self.open_pipeline(pipeline, Some(time), hint).await?,
+            Start::Finished(time, results) => {
+                self.read_time = time;
+                Aggregation::Finished(results)
+            }
+        };
         match destination {
             Some(destination) => {
                 self.write_results(aggregation, destination).await?;
@@ -121,6 +140,19 @@ impl Operation {
             }
             None => self.first_batch(cursor_namespace, Results::of_pipeline(aggregation), batching).await,
         }
+    }
+
+    async fn open_pipeline(
+        &mut self,
+        mut pipeline: Pipeline,
+        time: Option<Timestamp>,
+        hint: Option<Document>,
+    ) -> Result<Aggregation, Cause> {
+        let pin = time.map(|time| (time, self.worker.process().pins.pin(time)));
+        self.read_time = time.or(self.snapshot()).unwrap_or_else(|| self.worker.cluster_time());
+        let pacer = &mut self.worker.pacer();
+        pipeline.open(&mut Reader { operation: self, time, hint, pacer, coverage: None }).await?;
+        Ok(Aggregation::Running { pipeline, time: pin })
     }
 
     fn check_may_write_results(&self) -> Result<(), Cause> {
@@ -135,45 +167,13 @@ impl Operation {
             _ => Ok(()),
         }
     }
-
-    /// A time that covers every acknowledged write that matches any of these filters. A scan's own first pages settle
-    /// on a time that is fresh only for what they examined.
-    async fn fresh_time(&mut self, searches: Vec<(&str, RawDocumentBuf)>) -> Result<Timestamp, Cause> {
-        loop {
-            let (floor, mut probes) = (self.worker.floor(), Vec::new());
-            for (namespace, filter) in &searches {
-                if let Some(route) = self.route(namespace, false).await? {
-                    let query = Query { filter: shared(filter.clone()), sort: None, hint: None };
-                    probes
-                        .extend(route.targets(filter)?.into_iter().map(|group| (route.clone(), group, query.clone())));
-                }
-            }
-            let pages = probes.iter().map(|(route, group, query)| {
-                let read = Read {
-                    collection: route.reference(*group),
-                    query: query.clone(),
-                    time: ReadTime::Fresh { floor },
-                    transaction: None,
-                    yields: Yield::Count,
-                    limit: Some(1),
-                    trimmed_limit: None,
-                    page_documents_max: 1,
-                    resume: None,
-                };
-                self.ask_read(route, *group, read)
-            });
-            if let Some(pages) = Fault::unless_moved(try_join_all(pages).await)? {
-                let placements = probes.iter().map(|(route, ..)| route.entry().placed_at);
-                return Ok(pages.iter().map(|page| page.time).chain(placements).fold(floor, Timestamp::max));
-            }
-        }
-    }
 }
 
 impl Aggregation {
     /// The scan of its own collection, and not those of its joins and unions.
     pub(super) fn found(&mut self) -> Option<&mut Found> {
-        self.pipeline.feed()?.downcast_mut()
+        let Self::Running { pipeline, .. } = self else { return None };
+        pipeline.feed()?.downcast_mut()
     }
 
     pub(crate) async fn next(
@@ -181,8 +181,18 @@ impl Aggregation {
         operation: &mut Operation,
         pacer: &mut Pacer,
     ) -> Result<Option<Document>, Cause> {
-        let mut reader = Reader { operation, time: self.time.as_ref().map(|(time, _)| *time), hint: None, pacer };
-        Ok(self.pipeline.next(&mut reader).await?.map(shared))
+        match self {
+            Self::Running { pipeline, time } => {
+                let time = time.as_ref().map(|(time, _)| *time);
+                Ok(pipeline.next(&mut Reader { operation, time, hint: None, pacer, coverage: None }).await?.map(shared))
+            }
+            Self::Finished(results) => {
+                if pacer.is_due() {
+                    pacer.pause().await;
+                }
+                Ok(results.pop()?.map(|(_, document)| document.into()))
+            }
+        }
     }
 }
 
@@ -191,6 +201,9 @@ impl Host for Reader<'_> {
         Box::pin(async move {
             let Source { filter, sort, skip, limit, projection, partial, .. } = source.clone();
             let query = Query { filter: shared(filter), sort: sort.map(shared), hint: self.hint.take() };
+            if let Some(coverage) = &mut self.coverage {
+                Box::pin(coverage.extend_to(self.operation, namespace, &query.filter)).await?;
+            }
             let find = Find { query, projection: projection.map(shared), skip, limit };
             let mut fixed = self.time.map(|time| self.operation.reading_at(time));
             let operation = fixed.as_mut().unwrap_or(self.operation);

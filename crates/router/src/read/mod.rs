@@ -22,6 +22,7 @@ mod aggregate;
 mod buffer;
 mod commands;
 mod cursor;
+mod freshness;
 mod listing;
 mod lookup;
 mod pins;

@@ -1,11 +1,13 @@
 //! A primary that pauses must not hold up transactions that do not need its group. Times here are simulated.
 
+use std::time::Duration;
+
 use bson::rawdoc;
 use waybill_protocol::{GroupId, Request, SessionId, TransactionId};
-use waybill_router::{Status, WriteOp};
+use waybill_router::{Batching, Status, WriteOp};
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose};
+use crate::cluster::{Cluster, Lose, Pending};
 
 fn set(site: i32) -> WriteOp {
     update(rawdoc! { "site": site, "_id": site }, rawdoc! { "$set": { "count": 100 } }, false, false)
@@ -175,5 +177,90 @@ fn a_retryable_write_needs_only_the_groups_that_its_filter_names() {
         }
         cluster.elect(lost);
         assert_eq!(cluster.counts().iter().sum::<i32>(), 12);
+    }
+}
+
+/// Site 0's document, with the count of another site's, which a `$lookup` or a `$unionWith` fetches.
+fn start_join(cluster: &mut Cluster, site: i32, by_union: bool) -> Pending<Vec<i32>> {
+    let joining = match by_union {
+        true => vec![
+            rawdoc! { "$unionWith": { "coll": "stock", "pipeline": [{ "$match": { "site": site, "_id": site } }] } },
+            rawdoc! { "$skip": 1 },
+        ],
+        false => vec![
+            rawdoc! { "$set": { "other": site } },
+            rawdoc! { "$lookup": { "from": "stock", "localField": "other", "foreignField": "site", "as": "joined" } },
+            rawdoc! { "$replaceWith": { "$first": "$joined" } },
+        ],
+    };
+    let stages: Vec<_> = [rawdoc! { "$match": { "site": 0 } }].into_iter().chain(joining).map(bytes).collect();
+    cluster.start(0, async move |client| {
+        let batch = client.begin().await.unwrap().aggregate(STOCK, &stages, None, Batching::default()).await;
+        numbers(&batch.unwrap().documents, "count")
+    })
+}
+
+#[test]
+fn a_join_waits_only_for_the_groups_that_it_reads_in_and_is_fresh_in_those() {
+    for by_union in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        // The joining router hears of neither write.
+        for (site, group) in [(1, G1), (2, G2)] {
+            cluster.paused = Some(0);
+            cluster.set_clock_ahead(group, Duration::from_secs(site as u64 * 100));
+            cluster.run(1, async move |client| client.write(add(site, 7)).await).unwrap();
+        }
+        cluster.lose_primary(G2);
+        cluster.paused = None;
+        let (spared, stalled) = (start_join(&mut cluster, 1, by_union), start_join(&mut cluster, 2, by_union));
+        cluster.pass(2000);
+        assert!(spared.is_done() && !stalled.is_done());
+        cluster.elect(G2);
+        assert_eq!([cluster.finish(spared), cluster.finish(stalled)], [[7], [7]]);
+    }
+}
+
+/// A transaction has committed, at a time that only G2 has reached, and G0 has not been told.
+#[test]
+fn a_join_waits_only_for_the_prepared_writes_that_it_reads_and_then_sees_them() {
+    for by_union in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster
+            .run(1, async |client| client.write(insert(rawdoc! { "_id": -1, "site": -1, "count": 0 })).await)
+            .unwrap();
+        cluster.paused = Some(0);
+        cluster.write_in(1, id(1), vec![set(-1), set(2)]).unwrap();
+        cluster.lose(|_, request| if let Request::Decide { .. } = request { Lose::Request } else { Lose::Nothing });
+        cluster.set_clock_ahead(G2, Duration::from_secs(20));
+        cluster.commit(1, id(1), None).unwrap();
+        cluster.kill_router(1);
+        cluster.kill_router(2);
+        cluster.lose_primary(G2);
+        cluster.paused = None;
+        let (spared, stalled) = (start_join(&mut cluster, 0, by_union), start_join(&mut cluster, -1, by_union));
+        cluster.pass(1000);
+        assert!(spared.is_done() && !stalled.is_done());
+        cluster.heal();
+        cluster.elect(G2);
+        assert_eq!([cluster.finish(spared), cluster.finish(stalled)], [[0], [100]]);
+    }
+}
+
+#[test]
+fn a_join_is_fresh_in_a_group_that_has_not_answered_for_its_whole_collection() {
+    for by_union in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.paused = Some(0);
+        cluster.set_clock_ahead(G1, Duration::from_secs(20));
+        cluster.run(1, async |client| client.write(add(1, 7)).await).unwrap();
+        cluster.kill_router(1);
+        cluster.kill_router(2);
+        cluster.lose(|group, request| match request {
+            Request::Read(read) if group == G1 && read.query.filter == bytes(rawdoc! {}) => Lose::Request,
+            _ => Lose::Nothing,
+        });
+        cluster.paused = None;
+        let join = start_join(&mut cluster, 1, by_union);
+        assert_eq!(cluster.finish(join), [7]);
     }
 }
