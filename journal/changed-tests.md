@@ -64,4 +64,4 @@ placements, and that the change of shard key succeeds, there and back, in all th
 
 It no longer excuses the order of fields. It excused any answer to an upsert that MongoDB refused as a duplicate; now only one that has made twins, by a filter
 that gives the shard key or lacks the `_id`. Three narrow excuses are new, each for a line of [what differs](../docs/query-language.md#what-differs): text that is
-refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Awaiting an independent check.
+refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Two more are for [what follows 8.0](bug-announces-8-and-follows-6.md). Awaiting an independent check.

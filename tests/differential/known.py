@@ -70,6 +70,10 @@ def reason(case, layout, answer, peer):
         return "MongoDB's decimal logarithm of infinity is positive to any base"
     if mentions("$sum", "$avg") and dumps(expected) == dumps(answer) and '"$numberDecimal":"NaN"' in dumps(answer):
         return "a decimal NaN that a sum makes has no sign"
+    if mentions("$add", "$mod") and canonical(expected, True) == canonical(answer, True):
+        return "$add rounds at each step, and $mod has the wider type, as in 8.0"
+    if mentions("$dateToString") and mentions("timezone") and re.sub(r'(\.\d{3})Z"', r'\1"', dumps(expected)) == dumps(answer):
+        return "a date in another zone does not end in Z, as in 8.0"
     if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
         return "a date that overflows is an error"
     unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])

@@ -176,3 +176,25 @@ fn parsed_forms_can_cross_threads() {
     fn crosses<T: Send + 'static>() {}
     crosses::<(Filter, Sort, Projection, Update, Pipeline, IndexSpec, Plan)>();
 }
+
+/// Waybill presents itself as 8.0, and these changed after 6.0.5. They are checked against the later manual and source.
+#[test]
+fn sums_remainders_and_zoned_dates_are_as_in_mongodb_8() {
+    let (decimal, date) = (|text: &str| text.parse::<bson::Decimal128>().unwrap(), bson::DateTime::from_millis);
+    let in_zone = |zone: &str| rawdoc! { "$dateToString": { "date": date(0), "timezone": zone } };
+    for (expression, expected) in [
+        (rawdoc! { "$add": [decimal("1"), 0.1] }, rawdoc! { "v": decimal("1.100000000000000") }),
+        (rawdoc! { "$add": [1e17, 1, -1e17] }, rawdoc! { "v": 0.0 }),
+        (rawdoc! { "$add": [i32::MAX, 1, -1] }, rawdoc! { "v": i32::MAX }),
+        (rawdoc! { "$add": [i64::MAX, 1] }, rawdoc! { "v": i64::MAX as f64 }),
+        (rawdoc! { "$add": [0.5, date(0), 2.5] }, rawdoc! { "v": date(4) }),
+        (rawdoc! { "$mod": [7, 2.0] }, rawdoc! { "v": 1.0 }),
+        (in_zone("+02:00"), rawdoc! { "v": "1970-01-01T02:00:00.000" }),
+        (in_zone("Africa/Abidjan"), rawdoc! { "v": "1970-01-01T00:00:00.000" }),
+        (in_zone("+00:00"), rawdoc! { "v": "1970-01-01T00:00:00.000Z" }),
+        (in_zone("UTC"), rawdoc! { "v": "1970-01-01T00:00:00.000Z" }),
+    ] {
+        let projection = Projection::parse(&rawdoc! { "v": expression.clone() }).unwrap();
+        assert_eq!(projection.apply(&rawdoc! {}, &Filter::default()), Ok(expected), "{expression:?}");
+    }
+}

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Code, Result,
-    value::{Decimal, Number, Pair, Sum, ValueBuf},
+    value::{Decimal, Number, Pair, ValueBuf},
 };
 
 pub(super) const OPERATORS: &[Operator] = &[
@@ -47,28 +47,37 @@ impl Call<'_> {
 /// The code for a one-argument function given something other than a number.
 pub(super) const NOT_NUMERIC: i32 = 28765;
 
+/// From left to right, as since MongoDB 6.1. Unlike `$sum`, it rounds at each step.
 fn add(call: &Call) -> Result<ValueBuf> {
-    let (mut sum, mut date) = (Sum::default(), None);
+    let (mut sum, mut date, mut has_long) = (Number::Int(0), None, false);
     for index in 0..call.arguments.len() {
         let value = or_null!(call.non_null(index)?);
-        match value.view().date() {
-            Some(millis) => {
-                ensure!(date.replace(millis).is_none(), 16612, "only one date allowed in an $add expression")
-            }
-            None => sum.add(call.expect(value.view().number(), "numbers or a date", value.view(), 16554)?),
+        if let Some(millis) = value.view().date() {
+            ensure!(date.is_none(), 16612, "only one date allowed in an $add expression");
+            date = Some(later(millis, sum)?);
+            continue;
+        }
+        let number = call.expect(value.view().number(), "numbers or a date", value.view(), 16554)?;
+        has_long |= matches!(number, Number::Long(_));
+        match date {
+            Some(millis) => date = Some(later(millis, number)?),
+            None => sum = sum.checked_add(number).unwrap_or(Number::Double(sum.to_double() + number.to_double())),
         }
     }
-    let Some(date) = date else { return Ok(sum.total().into()) };
-    let millis = match sum.total() {
-        Number::Double(double) => Number::Double(double.round_ties_even()),
+    Ok(match (date, sum) {
+        (Some(millis), _) => ValueBuf::date(millis),
+        (None, Number::Long(long)) if !has_long => ValueBuf::integer(long),
+        (None, sum) => sum.into(),
+    })
+}
+
+fn later(date: i64, millis: Number) -> Result<i64> {
+    let millis = match millis {
+        Number::Double(double) => Number::Double(double.round()),
         Number::Decimal(decimal) => Number::Decimal(decimal.quantize(0, Rounding::HalfEven)),
         whole => whole,
     };
-    millis
-        .exact()
-        .and_then(|millis| date.checked_add(millis))
-        .map(ValueBuf::date)
-        .ok_or_else(|| error!(Overflow, "date overflow in $add"))
+    millis.exact().and_then(|millis| date.checked_add(millis)).ok_or_else(|| error!(Overflow, "date overflow in $add"))
 }
 
 fn subtract(call: &Call) -> Result<ValueBuf> {
@@ -117,11 +126,6 @@ fn divide(call: &Call) -> Result<ValueBuf> {
 fn remainder(call: &Call) -> Result<ValueBuf> {
     let (a, b) = or_null!(call.two_numbers([16611; 2])?);
     ensure!(!b.is_zero(), if a.is_decimal() || b.is_decimal() { 5733415 } else { 16610 }, "can't $mod by zero");
-    // A whole divisor does not make an integer's remainder a double.
-    let b = match (a.integral(), b, b.exact().map(i32::try_from)) {
-        (Some(_), Number::Double(_), Some(Ok(whole))) => Number::Int(whole),
-        _ => b,
-    };
     Ok(match a.widen(b) {
         Pair::Ints(a, b) => ValueBuf::integer(a % b),
         Pair::Longs(a, b) => a.wrapping_rem(b).into(),

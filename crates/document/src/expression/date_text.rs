@@ -127,7 +127,11 @@ fn format_argument(call: &Call, specifiers: usize, code: i32) -> Result<Option<O
 fn to_string(call: &Call) -> Result<ValueBuf> {
     let (date, given, zone) = (call.non_null(0)?, format_argument(call, SPECIFIERS.len(), 18533)?, call.zone(2)?);
     let Some(date) = date else { return Ok(or_null!(call.optional(3)?)) };
-    let (zone, pieces) = (or_null!(zone), or_null!(given.unwrap_or(Some(pieces(ISO, SPECIFIERS.len())?))));
+    let zone = or_null!(zone);
+    // `Z` would say that another zone's time is UTC's.
+    let is_utc = zone.to_fixed_offset().is_ok_and(|offset| offset.is_zero());
+    let default = if is_utc { ISO } else { ISO.trim_end_matches('Z') };
+    let pieces = or_null!(given.unwrap_or(Some(pieces(default, SPECIFIERS.len())?)));
     format(&call.zoned(date.view(), zone, NOT_A_DATE)?, &pieces).map(ValueBuf::from)
 }
 
