@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, RangeFrom};
 use std::sync::Arc;
 
-use waybill_document::{Code, Error, Filter, field, trusted};
+use waybill_document::{Code, Error, Filter, KeyPattern, check_stored, field, trusted};
 use waybill_protocol::{Attempt, Change, CollectionId, Document, Instant, Rule, Target, Timestamp};
 use waybill_storage::{Store, StoreError};
 
@@ -28,7 +28,7 @@ use crate::collections::CollectionState;
 use crate::edit::{Edit, ROW_OVERHEAD_BYTES, SealedEdit};
 use crate::effort::rows_in;
 use crate::halt::{Halt, Result, damaged, fail};
-use crate::increment::{Increment, Roles, Terms, Totals, root};
+use crate::increment::{Increment, Roles, Terms, Totals};
 use crate::keys::DocumentKey;
 use crate::locks::{LONE_WRITE_PATIENCE, LockKey, Mode};
 use crate::search::{Searched, Source};
@@ -84,7 +84,11 @@ impl Share {
 impl Pool {
     /// Whether the document could match, whatever the increments make of it. It errs towards yes.
     pub(crate) fn may_match(&self, filter: &Filter) -> Result<bool, Error> {
-        filter.may_match(trusted(&self.body), &|path| self.roles.changing().any(|name| name == root(path)))
+        filter.may_match(trusted(&self.body), &|path| self.roles.may_change(path))
+    }
+
+    pub(crate) fn may_change(&self, key: &KeyPattern) -> bool {
+        key.paths().any(|path| self.roles.may_change(path))
     }
 
     /// Whether every increment would still match, and hold, after this edit.
@@ -258,11 +262,12 @@ impl Shard {
         let pending = pool.map_or(&none, |pool| &pool.totals);
         let guards_hold = followed_body.into_iter().chain([&body]).all(|body| roles.all_hold(body, pending, &terms))
             || !Rule::EscrowGuards.holds();
+        let may_be_stored = |after: Document| check_stored(trusted(&after), context.collection.required_key());
         // Nor could a validator be asked about a result that is not known.
         if !guards_hold
             || context.validator.is_some()
             || changes_a_key(context.collection, &roles)
-            || increment.apply(&body).is_err()
+            || increment.apply(&body).and_then(may_be_stored).is_err()
         {
             return Ok(false);
         }
@@ -443,8 +448,7 @@ impl Shard {
 /// Index entries are planned when a statement runs, and an increment's result is not known then.
 fn changes_a_key(collection: &CollectionState, roles: &Roles) -> bool {
     let is_partial = |index: &waybill_protocol::Index| field(trusted(&index.spec), "partialFilterExpression").is_some();
-    let patterns = collection.indexes.iter().map(|index| index.spec.pattern()).chain(collection.shard_key.as_deref());
-    let mut keyed = patterns.flat_map(|pattern| pattern.paths()).map(root).chain(["_id"]);
-    collection.definition.indexes.iter().any(is_partial)
-        || keyed.any(|name| roles.changing().any(|changing| changing == name))
+    let patterns = collection.indexes.iter().map(|index| index.spec.pattern()).chain(collection.required_key());
+    let mut keyed = patterns.flat_map(|pattern| pattern.paths()).chain(["_id"]);
+    collection.definition.indexes.iter().any(is_partial) || keyed.any(|path| roles.may_change(path))
 }

@@ -123,9 +123,8 @@ impl Roles {
         (self.0[place].1 == role && place < FIELDS_MAX).then_some(place)
     }
 
-    /// The fields that may change.
-    pub(crate) fn changing(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().filter(|(_, role)| *role != Role::Fixed).map(|(name, _)| name.as_str())
+    pub(crate) fn may_change(&self, path: &str) -> bool {
+        self.0.iter().any(|(name, role)| *role != Role::Fixed && name == root(path))
     }
 
     /// Whether another write leaves alone the fields that filters test, and grows the document no more than an increment can.
@@ -206,7 +205,7 @@ impl Terms {
     }
 }
 
-pub(crate) fn root(path: &str) -> &str {
+fn root(path: &str) -> &str {
     path.split_once('.').map_or(path, |(root, _)| root)
 }
 

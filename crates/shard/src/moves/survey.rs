@@ -11,6 +11,7 @@ use waybill_storage::Store;
 
 use super::walk::{Limits, Walk, relist};
 use crate::burden::rows_to_stage;
+use crate::escrow::Pool;
 use crate::halt::Result;
 use crate::shard::Shard;
 use crate::waiting::Wait;
@@ -69,6 +70,11 @@ impl Shard {
                 return Err(Wait::Until(self.now.instant + PREPARED_PAUSE).into());
             }
             edit.after.iter().try_for_each(|after| key.shard_key(trusted(after)).map(drop))?;
+        }
+        // What an increment makes of the key is not known until its turn. No more such are shared, so these will end.
+        let may_rekey = |pool: &Pool| pool.first_prepared().is_some() && pool.may_change(key);
+        if resume.is_none() && self.escrow.pools_in(collection.id).any(|(_, pool)| may_rekey(pool)) {
+            return Err(Wait::Until(self.now.instant + PREPARED_PAUSE).into());
         }
         let walk = Walk::over_all(collection.id).resumed_at(resume.unwrap_or(&Bytes::new()));
         let stretch = self.stretch(store, &walk, Limits { rows, bytes: PAGE_BYTES_MAX }, |_| true)?;

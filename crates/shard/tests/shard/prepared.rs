@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_document::trusted;
+use waybill_document::{Code, DOCUMENT_BYTES_MAX, trusted};
 use waybill_protocol::*;
 use waybill_shard::{ShardConfig, Successor};
 use waybill_storage::{Scan, Store, Table};
@@ -321,11 +321,8 @@ fn listing_by_a_new_shard_key_waits_for_prepared_writes_that_are_too_many_to_che
     let mut primary = with_stock(0);
     let transaction = inserting(&mut primary, 0..2000);
     let decision = prepare(&mut primary, &transaction);
-    primary.collection.coming_shard_key = Some(bytes(rawdoc! { "count": 1 }));
-    primary.collection.version += 1;
-    primary.install();
-    let (collection, last_took) = (primary.collection.reference(), Duration::ZERO);
-    let listing = primary.send(Request::Transfer(Transfer::ListByKey { collection, last_took, resume: None }.into()));
+    let listing = announce_key(&mut primary, rawdoc! { "count": 1 });
+    let listing = primary.send(listing);
     primary.pass(100);
     assert!(primary.answer(listing).is_none());
     primary.call(decision).unwrap();
@@ -420,5 +417,82 @@ fn a_commit_behind_an_undecided_increment_holds_only_that_document() {
         let expected = (0..240).map(|id| 1 + i32::from([0, 20, 39, 40, 239].contains(&id)));
         assert!(counts.iter().map(count_of).eq(expected), "after {fails_after_ms} ms");
         assert_eq!((primary.shard.status().locks, rows(&primary, Table::Records, b"q", b"r")), (0, 0));
+    }
+}
+
+/// An increment of document 0 that also assigns these fields. It has met another write, so it shares if it may.
+fn send_assigning(primary: &mut Primary, fields: RawDocumentBuf) -> (Transaction, Written) {
+    let mut transaction = Transaction { may_share: true, ..primary.begin() };
+    primary.pass(1);
+    primary.write(add_one(0));
+    let change = update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "count": 1 }, "$set": fields });
+    let write = primary.send_in(&mut transaction, change, true);
+    let Ok(Reply::Written(written)) = primary.await_answer(write) else { panic!("it was not run") };
+    (transaction, written)
+}
+
+fn announce_key(primary: &mut Primary, key: RawDocumentBuf) -> Request {
+    primary.collection.coming_shard_key = Some(bytes(key));
+    primary.collection.version += 1;
+    primary.install();
+    let (collection, last_took) = (primary.collection.reference(), Duration::ZERO);
+    Request::Transfer(Transfer::ListByKey { collection, last_took, resume: None }.into())
+}
+
+#[test]
+fn an_increment_is_not_shared_if_it_changes_a_coming_shard_key() {
+    let mut primary = with_stock(1);
+    announce_key(&mut primary, rawdoc! { "site": 1 });
+    let (_, Written { results, .. }) = send_assigning(&mut primary, rawdoc! { "site": [1, 2] });
+    assert!(matches!(&results[..], [StatementResult::Failed(error)] if error.code == Code::ShardKeyNotFound));
+    assert!(!send_assigning(&mut primary, rawdoc! { "site": 1 }).1.shared);
+}
+
+#[test]
+fn listing_by_a_new_shard_key_waits_for_prepared_increments_that_change_it() {
+    for (fields, has_key) in [(rawdoc! { "site": [1, 2] }, false), (rawdoc! { "site": 1 }, true)] {
+        let mut primary = with_stock(1);
+        let (sharer, written) = send_assigning(&mut primary, fields);
+        let decision = prepare(&mut primary, &sharer);
+        let listing = announce_key(&mut primary, rawdoc! { "site": 1 });
+        let listing = primary.send(listing);
+        primary.pass(100);
+        assert!(written.shared && primary.answer(listing).is_none());
+        primary.call(decision).unwrap();
+        assert_eq!(primary.await_answer(listing).is_ok(), has_key);
+    }
+}
+
+#[test]
+fn a_shared_increment_is_refused_the_same_depth_as_any_other_write() {
+    for depth in 90..200 {
+        let fields = (0..depth).fold(rawdoc! {}, |inner, _| rawdoc! { "a": inner });
+        let mut primary = with_stock(1);
+        let (sharer, written) = send_assigning(&mut primary, fields.clone());
+        primary.call(Request::Release { attempt: sharer.participation.attempt, floor: Timestamp::ZERO }).unwrap();
+        let alone = primary.write(update(rawdoc! { "_id": 0 }, rawdoc! { "$set": fields }));
+        assert_eq!(written.results, [alone], "at depth {depth}");
+    }
+}
+
+/// Each is small, and holds by itself. Sharing stops at 64 fields, the `_id` and the counter among them,
+/// and is not begun on a document of over 1 MiB.
+#[test]
+fn shared_increments_cannot_together_make_a_document_too_large() {
+    let text = |bytes| "x".repeat(bytes);
+    for (filler, sharers) in [(1_000_000, 62), (DOCUMENT_BYTES_MAX - 10_000, 0)] {
+        let mut primary = with_stock(1);
+        primary.write(update(rawdoc! { "_id": 0 }, rawdoc! { "$set": { "text": text(filler) } }));
+        let mut all: Vec<_> = (0..100).map(|_| Transaction { may_share: true, ..primary.begin() }).collect();
+        primary.pass(1);
+        primary.write(add_one(0));
+        for (place, transaction) in all.iter_mut().enumerate() {
+            let mut fields = RawDocumentBuf::new();
+            fields.append(bson::raw::CString::try_from(format!("note{place}")).unwrap(), text(4000));
+            let change = update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "count": 1 }, "$set": fields });
+            primary.send_in(transaction, change, true);
+        }
+        primary.pass(1000);
+        assert_eq!(primary.shard.status().counters.shared_increments, sharers);
     }
 }
