@@ -179,10 +179,7 @@ impl Operation {
             Transaction::new(&self.worker, lent.id, self.worker.process().new_attempt(), self.read_time, age);
         transaction.has_lost_twice = tries >= 2;
         // The search need not hold at a later time if any match will do, but it must if it found none, or the first.
-        if found.is_none() {
-            transaction.shown.fix_snapshot();
-        }
-        let first = found.clone().filter(|_| write.query().is_some_and(|query| query.sort.is_some()));
+        let premise = write.query().filter(|query| found.is_none() || query.sort.is_some()).map(|_| found.clone());
         let mut inner = self.worker.operation(Scope::Transaction(transaction));
         inner.unvalidated = self.unvalidated;
         let written = inner.write_found(route, write, found).await;
@@ -191,9 +188,9 @@ impl Operation {
             Err(Fault::Failed(cause)) => !is_transient(cause.code) && !is_outage(cause.code),
             Err(Fault::Moved) => false,
         };
-        if let Some(first) = first.filter(|_| is_an_answer) {
+        if let Some(found) = premise.filter(|_| is_an_answer) {
             let transaction = inner.transaction().ok_or_else(unexpected_reply)?;
-            if !Box::pin(self.is_still_first(route, write, first, transaction)).await? {
+            if !Box::pin(self.still_finds(route, write, found, transaction)).await? {
                 return Ok(None);
             }
         }
@@ -206,13 +203,13 @@ impl Operation {
         Ok(self.commit_with_receipt(transaction, lent, home, &result).await?.then_some(result))
     }
 
-    /// Whether the search gives the same document at the snapshot that the write has moved to. The transaction has that
-    /// document's lock by now, so writes to it cannot overtake this search as they did the first.
-    async fn is_still_first(
+    /// Whether the search gives the same document, or none again, at the snapshot that the write has moved to. The
+    /// transaction has its locks by now, or its error, so other writes cannot overtake this search as they did the first.
+    async fn still_finds(
         &self,
         route: &Arc<Route>,
         write: &WriteOp,
-        first: (GroupId, Document),
+        found: Option<(GroupId, Document)>,
         transaction: &Transaction,
     ) -> Result<bool, Fault> {
         if transaction.snapshot == self.read_time {
@@ -222,7 +219,7 @@ impl Operation {
         // Outside the transaction, whose write may have changed the order.
         let mut again = self.reading_at(transaction.snapshot);
         again.watch = Some(transaction.watch_all());
-        Ok(again.search(route, write).await? == Some(first))
+        Ok(again.search(route, write).await? == found)
     }
 
     /// Gives an error a receipt, or a late copy could succeed after its client was told of it. False if a copy came first.

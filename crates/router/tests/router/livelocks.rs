@@ -143,3 +143,32 @@ fn a_sorted_write_that_is_always_too_late_fails_and_changes_nothing() {
     assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::WriteConflict);
     assert!(cluster.run(0, async |client| client.find(find(rawdoc! { "taken": true })).await).unwrap().is_empty());
 }
+
+#[test]
+fn an_upsert_whose_id_belongs_to_a_busy_document_is_told_of_the_duplicate() {
+    for (busy, site) in [(0, 0), (2, 2), (0, 2), (1, 2), (2, 0)] {
+        let mut cluster = Cluster::with_stock();
+        let inserts = (0..300).map(|place| insert(rawdoc! { "_id": 10 + place, "site": 1, "count": 0 })).collect();
+        cluster.run(0, async |client| client.write_all(inserts, true).await).unwrap();
+        cluster.elect_with_turns_of(G1, 2);
+        keep_busy(&mut cluster, busy);
+        let filter = rawdoc! { "_id": { "$gte": 0 }, "is_free": true };
+        let write = update(filter, rawdoc! { "$setOnInsert": { "_id": busy, "site": site } }, true, false);
+        let refusal = cluster.run(0, async |client| client.retryable(id(1)).write(write).await).unwrap_err();
+        assert_eq!(refusal.cause.code, Code::DuplicateKey);
+    }
+}
+
+#[test]
+fn an_upsert_that_has_waited_for_a_rival_updates_what_that_inserted() {
+    let mut cluster = Cluster::with_stock();
+    let upsert = |site| {
+        update(rawdoc! { "_id": 7 }, rawdoc! { "$setOnInsert": { "site": site }, "$inc": { "count": 1 } }, true, false)
+    };
+    cluster.write_in(1, id(2), vec![upsert(2)]).unwrap();
+    let second = cluster.start(0, async move |client| client.retryable(id(1)).write(upsert(1)).await);
+    cluster.pass(20);
+    cluster.commit(1, id(2), None).unwrap();
+    cluster.finish(second).unwrap();
+    assert_eq!(cluster.counts(), [0, 0, 0, 2]);
+}

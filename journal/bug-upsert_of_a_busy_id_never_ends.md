@@ -1,0 +1,15 @@
+# An upsert never returned if its new `_id` or unique key belonged to a busy document
+
+**How it showed.** By reading the loops that try again, and then in a test. Outside any transaction, an upsert that had to search several
+groups matched nothing, and its new document had the `_id` of one that was being updated all the time. It should have been told of the duplicate.
+
+**Cause.** A search that finds nothing must hold when the document is inserted, so the snapshot was fixed. The busy document had always
+changed since then, which was a conflict, and the router searched again.
+
+**Fix.** As for a sorted write: the insert queues and moves its snapshot, and if it moved, the search is made again at the new one. The
+insert commits, or its error counts, only if that still finds nothing.
+
+**Tests.** The two `an_upsert_…` in `crates/router/tests/router/livelocks.rs`. The first hung without the fix. The second passed, and shows
+that two upserts of one `_id` still make one document.
+
+**Cost.** None: the second search replaces a whole second try.
