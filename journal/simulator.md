@@ -36,6 +36,9 @@ decision or the like, and strike one of its ends. Some are composites that chanc
 while one peer lags and the other is down; a death part-way through a resync; a primary and a router that sleep through
 an election. Before the second of these existed, 2,000 seeds resumed a resync twice; after, 52 times.
 
+**Some clients never give up.** One that does hangs up, and so hides a request that would never have ended. Each seed has
+two twins whose clients wait; see [why each request ends](why-each-request-ends.md).
+
 **Scripts name members by role.** `g0-a` is whichever member was first elected, so a change in timing does not rewrite
 every script.
 

@@ -10,6 +10,7 @@ use crate::agenda::Agenda;
 use crate::dice::{Dice, micros, millis, seconds};
 use crate::disk::{Contents, Harm, SyncFailure};
 use crate::network::{CutId, Process, Storm, between};
+use crate::patience::{CALM_LASTS, Patience};
 use crate::violation::Violation;
 use crate::world::{Death, MEMBERS, Stage, World};
 
@@ -148,6 +149,9 @@ impl Nemesis {
 
     /// Strikes for as long as the weather lasts, and then repairs everything but the clocks and a lost router.
     pub(crate) fn rage(mut self, world: &mut World) -> Result<(), Violation> {
+        if world.patience == Patience::WaitsInCalm {
+            return world.run_for(CALM_LASTS);
+        }
         for process in world.processes() {
             self.set_clock(world, process);
         }

@@ -14,6 +14,7 @@
 //! cargo run -p waybill-sim --release -- --seeds 2000000000..2000100000  # snapshots that move; see `scenes`
 //! cargo run -p waybill-sim --release -- --seeds 800000000..800100000    # renames, and other changes to collections
 //! cargo run -p waybill-sim --release -- --seeds 100000000..100100000    # one ID through several routers
+//! cargo run -p waybill-sim --release -- --seeds 10000000000..10000100000  # each request ends; see `patience`
 //! cargo run -p waybill-sim --release -- --seed 42 --trace
 //! cargo run -p waybill-sim --release -- --busy-item 189,378             # latencies; see `busy_item`
 //! ```
@@ -36,6 +37,7 @@ mod faults;
 mod history;
 mod model;
 mod network;
+mod patience;
 mod reshape;
 mod run;
 mod scenes;
@@ -50,6 +52,7 @@ pub use batch::{Batch, run_batch};
 pub use busy_item::BusyItem;
 pub use counters::{COUNTER_SEEDS, HASTY_COUNTER_SEEDS, MOVING_COUNTER_SEEDS, TYING_COUNTER_SEEDS};
 pub use coverage::{Coverage, Path};
+pub use patience::{CALM_SEEDS, PATIENT_SEEDS};
 pub use run::{
     BACKUP_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HEIR_SEEDS, MEMBERSHIP_SEEDS, PIPELINE_SEEDS,
     RESHAPE_SEEDS, Report, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, YARD_SEEDS, run,

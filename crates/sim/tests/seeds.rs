@@ -3,9 +3,9 @@
 use std::num::NonZero;
 
 use waybill_sim::{
-    BACKUP_SEEDS, Batch, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HASTY_COUNTER_SEEDS, HEIR_SEEDS,
-    MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS, SCENE_SEEDS, SILENT_SEEDS,
-    STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
+    BACKUP_SEEDS, Batch, CALM_SEEDS, COUNTER_SEEDS, CROWDED_SEEDS, GLOBAL_INDEX_SEEDS, GREY_SEEDS, HASTY_COUNTER_SEEDS,
+    HEIR_SEEDS, MEMBERSHIP_SEEDS, MOVING_COUNTER_SEEDS, PATIENT_SEEDS, PIPELINE_SEEDS, Path, RESHAPE_SEEDS,
+    SCENE_SEEDS, SILENT_SEEDS, STOCKTAKE_SEEDS, STRAY_SEEDS, TYING_COUNTER_SEEDS, YARD_SEEDS, run, run_batch,
 };
 
 fn passing(seeds: impl Iterator<Item = u64> + Send) -> Batch {
@@ -123,6 +123,13 @@ fn an_id_has_one_fate_whichever_routers_hear_of_it() {
 #[test]
 fn a_silent_clients_locks_go_with_nobody_asking() {
     passing(SILENT_SEEDS.take(40));
+}
+
+#[test]
+fn each_request_ends_though_no_client_gives_up() {
+    let workloads = [0, COUNTER_SEEDS, YARD_SEEDS.start, STRAY_SEEDS.start, RESHAPE_SEEDS.start];
+    let firsts = workloads.into_iter().flat_map(|first| [PATIENT_SEEDS + first, CALM_SEEDS + first]);
+    passing(firsts.flat_map(|first| first..first + 10));
 }
 
 #[test]

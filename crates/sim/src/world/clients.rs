@@ -37,11 +37,12 @@ pub(super) struct ClientHost {
 }
 
 /// One request on a connection of its own.
-#[derive(Clone, Copy)]
 struct Call {
     router: usize,
     run: u32,
     arrives: Duration,
+    /// When it must have been answered, and what it was.
+    due: Option<(Duration, Bytes)>,
 }
 
 impl World {
@@ -104,7 +105,11 @@ impl World {
         if self.clients[client.0].wait != wait {
             return Ok(());
         }
-        if let Some(Call { router, run, arrives }) = self.clients[client.0].call.take() {
+        if let Some(Call { router, run, arrives, due }) = self.clients[client.0].call.take() {
+            if let Some((due, request)) = due {
+                let is_in_time = self.now() < due;
+                ensure!(is_in_time, Promise::Progress, "router-{router} never answered {}", show(Some(&request)));
+            }
             self.record(reply.as_deref().unwrap_or_default(), |_| {
                 format!("router-{router} > {client:?}: {}", show(reply.as_deref()))
             });
@@ -127,18 +132,22 @@ impl World {
     fn call(&mut self, client: ClientId, wait: u64, router: usize, frame: Bytes, mut timeout: Duration) {
         self.record(&frame, |_| format!("{client:?} > router-{router}: {}", show(Some(&frame))));
         let mut arrives = self.now() + self.shape.client_latency.unwrap_or_else(|| self.network.latency());
+        let mut limit = self.patience.answer_limit(&frame);
         if !self.routers[router].is_running() {
+            limit = None;
             timeout = self.dice.span(millis(1)..=millis(100));
         } else {
             if self.dice.chance(self.client_trouble) {
+                limit = None;
                 timeout = self.dice.span(millis(0)..=millis(20));
                 arrives += if self.dice.chance(0.3) { self.dice.span(millis(1)..=seconds(2)) } else { Duration::ZERO };
             }
-            let (run, input) = (self.routers[router].machine.run, Input::Frame { client, wait, frame });
+            let (run, input) = (self.routers[router].machine.run, Input::Frame { client, wait, frame: frame.clone() });
             self.agenda.at(arrives, Event::ToRouter { router, run, input });
         }
-        self.clients[client.0].call = Some(Call { router, run: self.routers[router].machine.run, arrives });
-        self.agenda.after(timeout, Event::ToClient { client, wait, reply: None });
+        let due = limit.map(|limit| (self.now() + limit, frame));
+        self.clients[client.0].call = Some(Call { router, run: self.routers[router].machine.run, arrives, due });
+        self.agenda.after(limit.unwrap_or(timeout), Event::ToClient { client, wait, reply: None });
     }
 
     pub(super) fn answer(&mut self, client: ClientId, wait: u64, reply: Option<Bytes>) {
@@ -148,7 +157,7 @@ impl World {
 
     pub(super) fn break_calls_to(&mut self, router: usize) {
         for client in 0..self.clients.len() {
-            if self.clients[client].call.is_some_and(|call| call.router == router) {
+            if self.clients[client].call.as_ref().is_some_and(|call| call.router == router) {
                 self.answer(ClientId(client), self.clients[client].wait, None);
             }
         }

@@ -29,6 +29,7 @@ use crate::agenda::Agenda;
 use crate::clock::MachineClock;
 use crate::dice::{Dice, micros, millis};
 use crate::network::{CutId, Network, Process};
+use crate::patience::Patience;
 use crate::violation::{Promise, Violation, ensure};
 use crate::workload::SharedLedger;
 
@@ -66,6 +67,7 @@ pub(crate) struct World {
     pub routers: Vec<routers::RouterHost>,
     /// The share of clients' calls whose connection breaks.
     pub client_trouble: f64,
+    pub patience: Patience,
     pub watch: watch::Watch,
     pub forger: Option<crate::Forger>,
     agenda: Agenda<Event>,
@@ -121,6 +123,7 @@ impl World {
             network: Network::new(dice.fork(), shape.latency_max),
             ledger: SharedLedger::default(),
             client_trouble: 0.0,
+            patience: Patience::default(),
             watch: watch::Watch::default(),
             forger: None,
             agenda: Agenda::default(),

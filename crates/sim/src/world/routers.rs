@@ -11,6 +11,7 @@ use waybill_wire::{ConnectionId, Frontend, Service};
 use super::links::Dialer;
 use super::{ClientId, Death, Event, Machine, World};
 use crate::network::Process;
+use crate::patience::Patience;
 use crate::violation::{Promise, Violation, violation};
 
 #[derive(Default)]
@@ -88,7 +89,9 @@ impl World {
     }
 
     pub(super) fn stop_router(&mut self, router: usize, death: Death) {
-        if self.routers[router].process.take().is_some() && death == Death::Killed {
+        // A client that would wait for ever has keep-alives to tell it.
+        let is_noticed = death == Death::Killed || self.patience != Patience::GivesUp;
+        if self.routers[router].process.take().is_some() && is_noticed {
             self.break_calls_to(router);
         }
     }

@@ -1,0 +1,38 @@
+# Why each request ends
+
+Several requests were found to try again for ever with no fault. So every loop in the router that tries again was read for a reason
+why it ends, and so was each way in which a group makes a request wait. That found one more:
+[an upsert that met a busy document](bug-upsert_of_a_busy_id_never_ends.md).
+
+| What tries again | Why it ends |
+|---|---|
+| A write that must search, outside a transaction (`write/search.rs`) | It queues with the age of its first try, and checks its search under its locks. Tries that lose their document may waste 60 s in all. |
+| The same in a transaction | 100 tries. |
+| A write whose index entries keep changing (`write/send.rs`) | After a few refusals it runs as a transaction, which locks first. |
+| A transaction's reruns | They keep their age, and the oldest is wounded by nobody while it runs. They stop deferring, sharing and reporting mere silence. |
+| A statement behind a lock (`shard/src/waiting.rs`) | Queues go by rank, and nobody joins ahead for long. A stalled holder is wounded, an idle one ends in 60 s, a prepared one is settled. |
+| A decision behind an increment | It waits only for earlier times, so there is no cycle. |
+| A claim, a request to a group, a new group's members | `election_wait`, or a deadline of their own. Then they fail. |
+| A read whose time or page was wrong (`read/scan.rs`, `read/mod.rs`) | Each group is asked again without a trim at most once. A read starts afresh at most 8 times. |
+| Whatever met a stale route | Each try needs a strictly later route, so a move or a change of definition has ended since the last. |
+| A change to the catalog, by compare and swap | Each try that fails lost to another change of the same entry, which succeeded. |
+| A move's handover (`reshape/carry.rs`) | Its pause grows with each try, up to 2 s. After 2 s it aborts open transactions. |
+
+## What has only a weaker reason
+
+- The stale routes and the catalog's changes show that *somebody* gets on, and not that each does. To starve one request, another client
+  must change the same collection's definition without a break, faster than one round trip. The balancer's handovers are spaced.
+- **Moves give way to load, without a bound.** A sweep of orphans rests while more than a sixteenth of the primary's overlay is in use, and a
+  range cannot come back until its orphans are gone. Nor can a handover succeed while the changes that are left take over 2 s to send. With
+  the simulator's smallest overlay and turns, two moves were seen to wait for over 30 s of steady load. Neither was seen with real settings.
+  The commands that wait for moves, and a change of shard key that meets one, wait as long.
+
+## The simulator's check
+
+A client that gives up hangs up, and the router drops its request. So the simulator used to show only that some requests end. Now each
+seed has two twins, whose clients wait (`crates/sim/src/patience.rs`):
+
+- `PATIENT_SEEDS` + the seed has faults. Once they are over, each request must end of its own accord.
+- `CALM_SEEDS` + the seed has none. Each request must end within 5 s, while the other clients go on for 10.
+
+The commands that wait for moves are left out, for the reason above. Their moves must still end once the load has stopped.
