@@ -6,11 +6,12 @@
 use bson::{RawDocument, RawDocumentBuf, cstr, rawdoc};
 use waybill_document::{Code, Error, KeyPattern, Result, field, trusted};
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Document, GroupId, Index, IndexId, Install, Ownership, Timestamp,
+    Collection, CollectionId, CollectionRef, Document, EntryCopy, GroupId, Index, IndexId, Install, Ownership,
+    Timestamp,
 };
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
-use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves};
+use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, SystemCollection};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
 /// Each has its own limit, so that the order in which a restore makes them does not matter.
@@ -159,8 +160,29 @@ impl CollectionEntry {
         }
     }
 
+    /// Only for an entry that is certain, since any router may be given the copy, and serve requests by it.
     pub fn install(&self) -> Install {
-        Install { collection: self.definition(), unless_empty: None, floor: Timestamp::ZERO }
+        let is_shared = self.is_served() && self.id.0 > SystemCollection::ID_MAX;
+        let copy = || EntryCopy {
+            version: self.version,
+            revision: self.revision,
+            entry: self.to_document().into_bytes().into(),
+            restored_batches: None,
+        };
+        Install { copy: is_shared.then(copy), ..Install::of(self.definition()) }
+    }
+
+    pub fn is_served(&self) -> bool {
+        matches!(self.stage, Stage::Ready | Stage::Provisional | Stage::Relocating(_))
+    }
+
+    /// For two entries of one name. The version leads, since a donor's choice has one before it has a revision.
+    pub fn is_after(&self, other: &Self) -> bool {
+        if self.id == other.id && self.is_served() && other.is_served() {
+            (self.version, self.revision) > (other.version, other.revision)
+        } else {
+            self.revision > other.revision
+        }
     }
 
     /// What a group is told of a collection that has no entry any more.
@@ -276,7 +298,7 @@ impl CollectionEntry {
     /// Leaves the choice between the two outcomes to the donor, which makes it once.
     pub fn offer(&self, relocation: &Relocation) -> Install {
         let collection = self.relocated(relocation, Timestamp::ZERO).definition();
-        Install { collection, unless_empty: Some(self.redefined().definition()), floor: Timestamp::ZERO }
+        Install { unless_empty: Some(self.redefined().definition()), ..Install::of(collection) }
     }
 
     /// `chosen` is what the donor holds after `offer`. Only giving the ranges up changes its `placed_at`.

@@ -91,6 +91,25 @@ pub struct Install {
     /// The router's clock, which the group's rises to. So whatever is done under a definition has a later time than
     /// the catalog's record of it, and a backup can read the catalog and the documents at one time.
     pub floor: Timestamp,
+    /// Kept if it is the latest, whatever becomes of the definition.
+    pub copy: Option<EntryCopy>,
+}
+
+/// The catalog's entry for a collection, which a group keeps unread for routers that cannot reach the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntryCopy {
+    pub version: u64,
+    pub revision: u64,
+    #[serde(deserialize_with = "crate::well_formed")]
+    pub entry: Document,
+    /// The catalog's count of restored outcomes, if the sender has read that since the collection got its name.
+    pub restored_batches: Option<u64>,
+}
+
+impl Install {
+    pub fn of(collection: Collection) -> Self {
+        Self { collection, unless_empty: None, floor: Timestamp::ZERO, copy: None }
+    }
 }
 
 /// Every collection with an id up to `through` has been dropped, or will never be made, except for these.

@@ -33,7 +33,7 @@ pub use codec::{
     unknown_format,
 };
 pub use collection::{
-    Collection, CollectionRef, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,
+    Collection, CollectionRef, EntryCopy, Footprint, Index, Install, Occupancy, Placement, Probe, Survivors, Tally,
 };
 pub use commit::{Ballot, Decision, InDoubt, Receipt, Seal, Stall, Vote};
 pub use global::{

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use waybill_document::{Code, Error};
 
 use crate::{
-    Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, Footprint, Founding, GroupId, InDoubt, IndexId,
-    IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page, Participation, Pin,
+    Attempt, Claim, CollectionId, CollectionRef, Decision, Entries, EntryCopy, Footprint, Founding, GroupId, InDoubt,
+    IndexId, IndexTraffic, Install, Lead, LiveSession, Lookup, MemberId, NameHash, Occupancy, Page, Participation, Pin,
     Placement, Post, Probe, Read, RequestId, Roster, RouterId, Ruling, SEATS_PER_BUCKET, Seal, SessionCursor,
     SessionId, SessionPage, Sighting, SightingKey, Stall, StatementResult, Survivors, Term, Timestamp, TransactionId,
     Transfer, Transferred, Vote, Write, Written,
@@ -97,6 +97,8 @@ pub enum Request {
     Enrol(Founding),
     /// Answered with `Placement`.
     Install(Install),
+    /// Answered with `Copy`: the latest that the group keeps under this name, unless that is no later than `known`.
+    FetchCopy { name: NameHash, known: Option<CollectionRef> },
     /// Answered with `Occupancy`, by a primary that has made sure of its lead.
     Probe(Probe),
     /// Groups build indexes by themselves. Answered with `Done` when this one is built, or with the error that
@@ -239,6 +241,7 @@ pub enum Reply {
     Sessions(SessionPage),
     Placement(Placement),
     Occupancy(Occupancy),
+    Copy(Option<EntryCopy>),
     Whereabouts(Option<GroupId>),
     Transferred(Transferred),
     Done,

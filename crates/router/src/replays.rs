@@ -2,6 +2,7 @@
 //!
 //! Invariant: no such write reaches a restored collection. A restore stores its outcomes, then counts them, and only then
 //! gives any collection its name; and a router reads that count after it reads a collection's entry, and before it uses it.
+//! A group's copy of an entry comes with a count that was read so.
 //!
 //! So a cluster that was never restored pays nothing more. In one that was, each router soon has every session's highest
 //! number in memory, and asks the catalog only about a number that is not above it.
@@ -62,9 +63,17 @@ impl Worker {
 
     pub(crate) async fn learn_of_restores(&self) -> Result<(), Cause> {
         if let Some(counter) = self.read_catalog(Counters, rawdoc! { "_id": COUNTER }).await?.first() {
-            self.process().restored.batches.fetch_max(trusted(counter).get_i64("count")? as u64, SeqCst);
+            self.note_restored_batches(trusted(counter).get_i64("count")? as u64);
         }
         Ok(())
+    }
+
+    pub(crate) fn restored_batches(&self) -> u64 {
+        self.process().restored.batches.load(SeqCst)
+    }
+
+    pub(crate) fn note_restored_batches(&self, count: u64) {
+        self.process().restored.batches.fetch_max(count, SeqCst);
     }
 
     /// Does nothing if the summary is up to date.

@@ -275,6 +275,7 @@ impl Collections {
         }
         if state.definition.dropped {
             overlay.log(Mutation::Delete { table: Table::Records, key: &keys::collection(id) });
+            overlay.delete_record(keys::copy(id));
             return self.dropped.insert(overlay, id);
         }
         for new in state.indexes.iter().filter(|index| held.as_ref().is_none_or(|it| it.index(index.id).is_none())) {

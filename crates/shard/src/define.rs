@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use waybill_document::KeyPattern;
 use waybill_protocol::{
-    Collection, CollectionId, CollectionRef, Install, Occupancy, Placement, Probe, Rule, Survivors, Timestamp,
+    Collection, CollectionId, CollectionRef, EntryCopy, Install, NameHash, Occupancy, Placement, Probe, Rule,
+    Survivors, Timestamp,
 };
 use waybill_storage::{Mutation, Store, StoreError, Table};
 
@@ -13,7 +14,7 @@ use crate::collections::{Build, CollectionState, IndexState};
 use crate::documents::DocumentScan;
 use crate::global::keeper;
 use crate::halt::Result;
-use crate::keys::{collection_prefix, index_prefix, prefix_end};
+use crate::keys::{self, collection_prefix, index_prefix, prefix_end};
 use crate::replaced::admits_more_matches;
 use crate::shard::Shard;
 
@@ -24,6 +25,35 @@ const DROPS_AT_ONCE_MAX: usize = 1000;
 
 impl Shard {
     pub(crate) fn install(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
+        let placement = self.install_definition(store, install)?;
+        let id = install.collection.id;
+        if let Some(copy) = install.copy.as_ref().filter(|_| self.collections.live(id).is_some()) {
+            let kept = self.overlay.view(store).record::<EntryCopy>(&keys::copy(id))?;
+            let rank = |copy: &EntryCopy| (copy.version, copy.revision, copy.restored_batches);
+            if kept.is_none_or(|kept| rank(&kept) < rank(copy)) {
+                self.overlay.put_record(keys::copy(id), copy);
+            }
+        }
+        Ok(placement)
+    }
+
+    /// A group that has given a collection away may not have heard of its drop, so several can have one name.
+    pub(crate) fn fetch_copy(
+        &self,
+        store: &dyn Store,
+        name: NameHash,
+        known: Option<CollectionRef>,
+    ) -> Result<Option<EntryCopy>> {
+        let mut latest: Option<EntryCopy> = None;
+        for id in self.collections.all_live().filter(|held| held.name == name).map(|held| held.id()) {
+            let is_news = |copy: &EntryCopy| known.is_none_or(|known| known.id != id || known.version < copy.version);
+            let copy = self.overlay.view(store).record(&keys::copy(id))?.filter(is_news);
+            latest = latest.into_iter().chain(copy).max_by_key(|copy| copy.revision);
+        }
+        Ok(latest)
+    }
+
+    fn install_definition(&mut self, store: &dyn Store, install: &Install) -> Result<Placement> {
         let id = install.collection.id;
         self.timeline.observe(install.floor);
         if self.collections.known(id).is_none() && !install.collection.dropped {
@@ -76,7 +106,7 @@ impl Shard {
             return Ok(Occupancy::Unused);
         }
         let collection = Collection { version: version + 1, dropped: true, ..Collection::blank(id) };
-        self.install(store, &Install { collection, unless_empty: None, floor: probe.time })?;
+        self.install(store, &Install { floor: probe.time, ..Install::of(collection) })?;
         Ok(Occupancy::Dropped)
     }
 

@@ -13,6 +13,7 @@
 //!            g                                        the cluster that has enrolled the group
 //!            h                                        the horizon
 //!            i, collection, index                     how far the index is built, and whether it has met an array
+//!            j, collection                            a copy of its entry in the catalog
 //!            k, collection, generation                what a keeper knows of a global index
 //!            l, session, block                        which of 512 numbers committed or were refused
 //!            m                                        where the live `d` and `p` rows begin
@@ -217,6 +218,10 @@ pub(crate) fn collection(id: CollectionId) -> Vec<u8> {
 
 pub(crate) fn index_state(collection: CollectionId, index: IndexId) -> Vec<u8> {
     [b"i".as_slice(), &index_prefix(collection, index)].concat()
+}
+
+pub(crate) fn copy(id: CollectionId) -> Vec<u8> {
+    [b"j".as_slice(), &id.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn dropped(block: u32) -> Vec<u8> {

@@ -567,6 +567,9 @@ impl Shard {
                 (Reply::Done, self.gate_on_all())
             }
             Request::Install(install) => (Reply::Placement(self.install(store, install)?), self.gate_on_all()),
+            Request::FetchCopy { name, known } => {
+                (Reply::Copy(self.fetch_copy(store, *name, *known)?), self.gate_on_all())
+            }
             Request::Probe(probe) => {
                 (Reply::Occupancy(self.probe(store, probe)?), self.confirmed_if(true, self.gate_on_all()))
             }

@@ -216,7 +216,15 @@ impl Worker {
                 next
             }
         };
-        self.store_entry(&next).await.map(drop)
+        self.store_and_share(&next).await
+    }
+
+    /// For the last step of a change, whose definition some group holds already, with no copy of the entry.
+    pub(super) async fn store_and_share(&self, next: &CollectionEntry) -> Result<(), Cause> {
+        if self.store_entry(next).await? && next.is_served() {
+            self.call_each(&next.layout.groups(), |_| Request::Install(next.install())).detach();
+        }
+        Ok(())
     }
 
     /// Comes before a client is shown the entry's options or indexes, or is told anything that rests on them.

@@ -117,6 +117,6 @@ impl Worker {
             && source.entry().is_leaving_for(target)
             && !self.store_entry(&source.entry().finish_departure(time)).await?
         {}
-        self.store_entry(&CollectionEntry { retries_after, ..target.finish_arrival(time) }).await.map(drop)
+        self.store_and_share(&CollectionEntry { retries_after, ..target.finish_arrival(time) }).await
     }
 }

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use waybill_catalog::{CollectionEntry, GroupEntry, Move, RangeChoice, Route};
 use waybill_document::Code;
-use waybill_protocol::{GroupId, Holding, MoveId, Placement, Reply, Request, Timestamp};
+use waybill_protocol::{GroupId, Holding, Install, MoveId, Placement, Reply, Request, Timestamp};
 
 use super::called_off;
 use crate::error::{Cause, is_outage, unexpected_reply};
@@ -225,8 +225,10 @@ impl Worker {
                 // Somebody stored the choice long ago.
                 return Ok(());
             }
-            // The recipient need not wait for the catalog: no request can name this version until that has it.
-            self.call(current.recipient, Request::Install(next.install()), None).detach();
+            // The choice is final, so routers may go by it even if the catalog is down. It claims no new revision, since
+            // the catalog may give that to another change.
+            let choice = CollectionEntry { revision: entry.revision, ..next.clone() };
+            self.call_each(&[current.donor, current.recipient], |_| Request::Install(choice.install())).detach();
             while !self.store_entry(&next).await? {
                 // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
@@ -247,7 +249,8 @@ impl Worker {
     }
 
     async fn ask_donor(&self, entry: &CollectionEntry, current: &Move) -> Result<Placement, Cause> {
-        match self.call(current.donor, Request::Install(entry.turn_missed().install()), None).await.reply()? {
+        let missed = Install::of(entry.turn_missed().definition());
+        match self.call(current.donor, Request::Install(missed), None).await.reply()? {
             Reply::Placement(chosen) => Ok(chosen),
             _ => Err(unexpected_reply()),
         }

@@ -1,11 +1,13 @@
 //! Finding the groups that hold a collection.
 //!
 //! Invariant: a cached route may be stale, but a group serves only the version that it holds, so a stale route never
-//! gives a wrong answer. The catalog is asked only when a group objects or nothing is cached.
+//! gives a wrong answer. The catalog is asked only when a group objects or nothing is cached, and while it is
+//! silent the groups are asked too.
 
 mod ask;
 mod catalog;
 mod collection_ids;
+mod copies;
 mod directory;
 mod foundings;
 mod permit;

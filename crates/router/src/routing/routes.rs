@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, FilterCache, trusted};
-use waybill_protocol::Timestamp;
+use waybill_protocol::{CollectionId, Timestamp};
 
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::Cause;
@@ -75,9 +75,13 @@ impl Routes {
         Some(route.clone())
     }
 
+    pub(crate) fn has(&self, namespace: &str, id: CollectionId) -> bool {
+        self.get(namespace).is_some_and(|route| route.entry().id == id)
+    }
+
     /// Whether this router has since learnt that some range has moved.
     pub(crate) fn has_replaced(&self, route: &Route) -> bool {
-        let is_later = |cached: &Route| cached.entry().revision > route.entry().revision && !cached.places_like(route);
+        let is_later = |cached: &Route| cached.entry().is_after(route.entry()) && !cached.places_like(route);
         self.get(&route.entry().namespace).is_some_and(|cached| is_later(&cached))
     }
 
@@ -92,7 +96,7 @@ impl Routes {
         let Cache { by_namespace, arrivals, large } = &mut *self.cache.write().expect("another thread has panicked");
         let entry = route.entry();
         match by_namespace.get(&entry.namespace) {
-            Some((cached, _)) if cached.entry().revision >= entry.revision => return,
+            Some((cached, _)) if !entry.is_after(cached.entry()) => return,
             Some(_) => {}
             None => *arrivals += 1,
         }
@@ -122,7 +126,7 @@ impl Operation {
             Some(route) => Some(route),
             None => {
                 let stage = if self.transaction().is_some() { Stage::Provisional } else { Stage::Ready };
-                Box::pin(self.worker.fetch_route(namespace, create.then_some(stage), |_| true)).await?
+                Box::pin(self.worker.fetch_route(namespace, create.then_some(stage), None)).await?
             }
         };
         if let Some(route) = &route {
@@ -172,13 +176,10 @@ impl Worker {
     /// A route that is later than one which a group has called stale, unless the collection is gone.
     pub(crate) async fn route_after(&self, stale: &Route) -> Result<Option<Arc<Route>>, Cause> {
         let stale = stale.entry();
-        let is_later = |route: &Route| {
-            route.entry().revision > stale.revision
-                && (route.entry().id != stale.id || route.entry().version > stale.version)
-        };
+        let is_later = |route: &Route| replaces(route, Some(stale));
         let route = match self.process().routes.get(&stale.namespace).filter(|route| is_later(route)) {
             Some(route) => Some(route),
-            None => self.fetch_route(&stale.namespace, None, is_later).await?,
+            None => self.fetch_route(&stale.namespace, None, Some(stale)).await?,
         };
         match route {
             Some(route) if is_later(&route) => Ok(is_served(&route).then_some(route)),
@@ -202,18 +203,30 @@ impl Worker {
         Ok(())
     }
 
-    /// Gives a dropped collection's last entry too. A relocation is finished only if the entry is not `good_enough`
-    /// as it stands, so that its donor's outage does not stop the other groups' requests.
+    /// Gives a dropped collection's last entry too.
     async fn fetch_route(
         &self,
         namespace: &str,
         create_at: Option<Stage>,
-        good_enough: impl Fn(&Route) -> bool,
+        stale: Option<&CollectionEntry>,
     ) -> Result<Option<Arc<Route>>, Cause> {
         let _loading = self.await_other_load(namespace).await;
-        if let Some(route) = self.process().routes.get(namespace).filter(|route| good_enough(route)) {
+        if let Some(route) = self.process().routes.get(namespace).filter(|route| replaces(route, stale)) {
             return Ok(Some(route));
         }
+        let from_groups = async || self.route_from_groups(namespace, stale).await.map(Some);
+        self.with_stand_in(self.route_from_catalog(namespace, create_at, stale), from_groups).await
+    }
+
+    /// A relocation is finished only if the entry is not good enough as it stands, so that its donor's outage does not
+    /// stop the other groups' requests.
+    async fn route_from_catalog(
+        &self,
+        namespace: &str,
+        create_at: Option<Stage>,
+        stale: Option<&CollectionEntry>,
+    ) -> Result<Option<Arc<Route>>, Cause> {
+        let good_enough = |route: &Route| replaces(route, stale);
         let (mut loaded, deadline) = (self.load_route(namespace).await?, self.now().instant + HANDOVER_PATIENCE);
         let is_behind_donor = |route: &Route| route.entry().moves.turn.is_some() && !good_enough(route);
         let mut pause = HANDOVER_PAUSE;
@@ -272,11 +285,19 @@ impl Worker {
     }
 
     pub(super) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
+        self.cache_copy(entry, None).await
+    }
+
+    pub(super) async fn cache_copy(
+        &self,
+        entry: CollectionEntry,
+        restored_batches: Option<u64>,
+    ) -> Result<Arc<Route>, Cause> {
         let route = Arc::new(Route::sharing(entry, self.process().routes.filters.clone())?);
         self.find_groups(&[route.groups(), &route.entry().layout.receipt_groups].concat()).await?;
-        let is_known =
-            self.process().routes.get(&route.entry().namespace).is_some_and(|it| it.entry().id == route.entry().id);
-        if is_served(&route) && !is_known {
+        if let Some(count) = restored_batches {
+            self.note_restored_batches(count);
+        } else if is_served(&route) && !self.process().routes.has(&route.entry().namespace, route.entry().id) {
             self.learn_of_restores().await?;
         }
         self.process().routes.put(route.clone());
@@ -305,5 +326,11 @@ fn is_from(route: &Route, document: &RawDocument) -> bool {
 }
 
 fn is_served(route: &Route) -> bool {
-    matches!(route.entry().stage, Stage::Ready | Stage::Provisional | Stage::Relocating(_))
+    route.entry().is_served()
+}
+
+/// Whether groups can tell the route from `stale`, and it is the later.
+pub(super) fn replaces(route: &Route, stale: Option<&CollectionEntry>) -> bool {
+    let entry = route.entry();
+    stale.is_none_or(|stale| entry.is_after(stale) && (entry.id != stale.id || entry.version > stale.version))
 }

@@ -28,6 +28,11 @@ impl Worker {
         }
         if let Request::Install(install) = &mut request {
             install.floor = self.floor();
+            if let Some(copy) = &mut install.copy
+                && self.process().routes.has(&install.collection.namespace, install.collection.id)
+            {
+                copy.restored_batches = Some(self.restored_batches());
+            }
         }
         let id = self.0.links.borrow_mut().send(self.now().instant, group, request, watch);
         Call { worker: self, id: Some(id) }

@@ -7,6 +7,7 @@ mod changes;
 mod claims;
 mod client;
 mod cluster;
+mod copies;
 mod crossings;
 mod definitions;
 mod foundings;

@@ -88,7 +88,7 @@ fn a_new_primary_reads_large_definitions_one_to_a_turn() {
     let options = bytes(rawdoc! { "validator": { "kind": "x".repeat(300_000) } });
     for id in 1000..1010 {
         let collection = Collection { id: CollectionId(id), options: options.clone(), ..primary.collection.clone() };
-        primary.call(Request::Install(Install { collection, unless_empty: None, floor: Timestamp::ZERO })).unwrap();
+        primary.call(Request::Install(Install::of(collection))).unwrap();
     }
     let (mut definitions, mut turns) = (Definitions::default(), 0);
     while !definitions.are_complete() {

@@ -108,7 +108,7 @@ fn a_successor_writes_nothing_beneath_a_snapshot_that_found_no_such_collection()
     let mut primary = Primary::new(ShardConfig::default());
     let floor = primary.now.wall.after(Duration::from_secs(60));
     primary.collection.id.0 += 1;
-    let install = Install { collection: primary.collection.clone(), unless_empty: None, floor };
+    let install = Install { collection: primary.collection.clone(), unless_empty: None, copy: None, floor };
     primary.call(Request::Install(install)).unwrap();
     primary.fail_over();
     primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));

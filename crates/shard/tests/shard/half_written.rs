@@ -171,7 +171,7 @@ fn a_drop_waits_for_the_rest_of_the_commit() {
     let decision = prepare(&mut primary, &transaction);
     assert!(cut_short(&mut primary, &decision, 1));
     let collection = Collection { dropped: true, version: 2, ..primary.collection.clone() };
-    let dropping = primary.send(Request::Install(Install { collection, unless_empty: None, floor: Timestamp::ZERO }));
+    let dropping = primary.send(Request::Install(Install::of(collection)));
     primary.pass(20);
     assert!(primary.answer(dropping).is_none());
     primary.call(decision).unwrap();

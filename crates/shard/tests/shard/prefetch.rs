@@ -144,7 +144,7 @@ fn an_index_is_built_without_waiting_for_the_disk() {
     let spec = bytes(rawdoc! { "key": { "depot": 1 }, "name": "depot" });
     primary.collection.indexes.push(Index { id: IndexId(99), spec });
     let collection = primary.collection.clone();
-    primary.send(Request::Install(Install { collection, unless_empty: None, floor: Default::default() }));
+    primary.send(Request::Install(Install::of(collection)));
     let built = primary.send(Request::AwaitIndex { collection: primary.collection.id, index: IndexId(99) });
     for _ in 0..100 {
         primary.now.instant = primary.now.instant + std::time::Duration::from_millis(3);

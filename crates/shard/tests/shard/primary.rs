@@ -93,6 +93,7 @@ impl Primary {
         self.call(Request::Install(Install {
             collection: self.collection.clone(),
             unless_empty: None,
+            copy: None,
             floor: Default::default(),
         }))
         .unwrap();

@@ -44,7 +44,7 @@ fn with_an_index_just_built() -> (Primary, Read) {
     let spec = bytes(rawdoc! { "key": { "status": 1 }, "name": "status" });
     primary.collection.indexes.push(Index { id: IndexId(2), spec });
     let collection = primary.collection.clone();
-    primary.send(Request::Install(Install { collection, unless_empty: None, floor: Timestamp::ZERO }));
+    primary.send(Request::Install(Install::of(collection)));
     primary.replicate();
     primary.now.instant = primary.now.instant + Duration::from_millis(10);
     primary.shard.handle_timeout(&primary.store, primary.now).unwrap();

@@ -1,0 +1,74 @@
+//! Routes from the groups, for while the catalog is silent.
+//!
+//! Invariant: a group's copy of an entry is one that any router might have cached. So it may be stale, and is checked as
+//! a cached route is: by the groups that it leads to. It never stands in for the catalog in a change to the catalog.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use waybill_catalog::{CollectionEntry, Route};
+use waybill_document::trusted;
+use waybill_protocol::{CollectionRef, GroupId, NameHash, Reply, Request};
+
+use crate::Worker;
+use crate::error::Cause;
+
+const CATALOG_PATIENCE: Duration = Duration::from_millis(50);
+/// A silent group must not keep the others from being asked again.
+const TRY_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+impl Worker {
+    /// Awaits `usual`, which needs the catalog. While that is silent, `instead` is tried too, until it gives an answer.
+    pub(crate) async fn with_stand_in<T>(
+        &self,
+        usual: impl Future<Output = Result<T, Cause>>,
+        instead: impl AsyncFn() -> Option<T>,
+    ) -> Result<T, Cause> {
+        let (mut usual, is_down) = (pin!(usual), self.0.links.borrow().serving_term(GroupId::CATALOG).is_none());
+        let mut pause = if is_down { Duration::ZERO } else { CATALOG_PATIENCE };
+        loop {
+            if let Some(result) = self.until(self.now().instant + pause, usual.as_mut()).await {
+                return result;
+            }
+            pause = CATALOG_PATIENCE;
+            if self.0.links.borrow().is_silent(self.now().instant, GroupId::CATALOG) {
+                let mut answer = Box::pin(instead());
+                match select(usual.as_mut(), pin!(self.until(self.now().instant + TRY_MAX, answer.as_mut()))).await {
+                    Either::Left((result, _)) => return result,
+                    Either::Right((Some(Some(answer)), _)) => return Ok(answer),
+                    Either::Right(_) => pause = RETRY_PAUSE,
+                }
+            }
+        }
+    }
+
+    /// A route that is cached, or that some group has kept. It is later than `stale`.
+    pub(crate) async fn route_from_groups(
+        &self,
+        namespace: &str,
+        stale: Option<&CollectionEntry>,
+    ) -> Option<Arc<Route>> {
+        let cached = || self.process().routes.get(namespace).filter(|route| super::routes::replaces(route, stale));
+        if let Some(route) = cached() {
+            return Some(route);
+        }
+        let known = stale.map(|stale| CollectionRef { id: stale.id, version: stale.version });
+        let request = Request::FetchCopy { name: NameHash::of(namespace), known };
+        let mut calls = self.call_each(&self.process().directory.groups(), |_| request.clone());
+        while let Some((_, answer)) = calls.next().await {
+            if let Ok(Reply::Copy(Some(copy))) = answer.result
+                && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
+                // A copy keeps its old name until a rename has ended.
+                && entry.namespace == namespace
+                && self.cache_copy(entry, copy.restored_batches).await.is_ok()
+                && let Some(route) = cached()
+            {
+                return Some(route);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,22 @@
+# An election in the catalog stalled healthy groups
+
+**How it showed.** While the catalog elected, a router could not use a collection that had changed since it last did, or that it had never
+used. The same went for every router if the election fell between a move's handover and the catalog's record of it.
+
+**Cause.** A group only said that a route was stale, and the later one could come from the catalog alone.
+
+**Fix.** Each `Install` carries a copy of the catalog's entry, which the group keeps in a row. While the catalog is silent, a router asks the groups
+for their copies (`router/src/routing/copies.rs`). A copy is only ever an entry that some router might have cached, and is checked in the same way,
+so it gives no stale answer. A move's router gives both groups the donor's choice before it goes to the catalog. That choice is final, and its copy
+claims no new revision.
+
+**Tests.** The first four in `crates/router/tests/router/copies.rs`. Three fail without the fix. The fourth shows that a donor's election holds up no
+other group at any step of a move, which was so already.
+
+**Cost.** A new row, `j`, a new field in `Install`, and a new request, `FetchCopy`, which change the format. An `Install` is about twice as large, and a
+router waits 50 ms for the catalog before it asks every group. Not measured.
+
+**What still waits.** A name that no group has a live collection for: that it is missing is a fact that the catalog alone owns, and a group that has
+never been sent a new collection cannot tell it from a missing one. A rename that loses the catalog half way, since only the catalog can decide it. And the two
+groups of a move whose router dies between the handover and the next message, if the catalog or the donor elects then too. That takes two faults, and could be mended
+by having the donor build the entry.
