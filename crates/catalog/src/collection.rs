@@ -241,6 +241,13 @@ impl CollectionEntry {
         Self { stage: Stage::Dropped, placed_at: time, layout, moves, indexes, options, ..next }
     }
 
+    /// For a name that is unused, and whose writes have left receipts in these groups.
+    pub fn with_receipts_in(&self, groups: &[GroupId]) -> Self {
+        let (mut next, holders) = (self.revised(), self.layout.receipt_holders());
+        next.layout.receipt_groups.extend(groups.iter().filter(|group| !holders.contains(group)));
+        next
+    }
+
     /// `None` if it is sharded in this way already.
     pub fn begin_sharding(&self, key: &RawDocument, unique: bool, groups: &[GroupId]) -> Result<Option<Self>> {
         let pattern = Layout::parse_shard_key(key)?;

@@ -71,6 +71,7 @@ impl SystemCollection {
             Self::Drops => "catalog.drops",
         };
         let entry = CollectionEntry::new(namespace, CollectionId(self as u32 + 1), GroupId::CATALOG, None);
+        assert_eq!(self == Self::Nothing, entry.id == CollectionId::NOTHING);
         Route::new(entry).expect("an unsharded entry has nothing to parse")
     }
 }

@@ -43,6 +43,11 @@ pub struct Collection {
     pub dropped: bool,
 }
 
+impl CollectionId {
+    /// Always empty. It stands in for any collection that does not exist.
+    pub const NOTHING: Self = Self(5);
+}
+
 impl Collection {
     /// With no name, index, shard key or history.
     pub fn blank(id: CollectionId) -> Self {

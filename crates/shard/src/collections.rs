@@ -226,10 +226,10 @@ impl Collections {
         self.by_id.values().filter(|state| !state.definition.dropped)
     }
 
-    /// The name that a session used for this version of a collection. Another version may have had any.
+    /// The name that a session used for this version of a collection. Another version may have had any, as may a missing collection.
     pub(crate) fn names_in(&self, collection: CollectionRef, session: SessionId) -> NameFilter {
-        let held =
-            self.known(collection.id).filter(|held| held.definition.version_in(self.group) == collection.version);
+        let held = self.known(collection.id).filter(|held| held.id() != CollectionId::NOTHING);
+        let held = held.filter(|held| held.definition.version_in(self.group) == collection.version);
         held.map_or(NameFilter::ALL, |held| NameFilter::of(session, held.name))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Reply, Request};
+use waybill_protocol::{CollectionId, Document, GroupId, Reply, Request};
 
 use super::{IfProvisional, check_not_view, unfinished};
 use crate::error::{Cause, unexpected_reply};
@@ -104,7 +104,7 @@ impl Worker {
         let holders = dropped.layout.receipt_holders();
         let group = match holders[..] {
             [holder] if groups.contains(&holder) => holder,
-            _ => groups[id.0 as usize % groups.len()],
+            _ => self.choose_group(groups, id).await,
         };
         let mut entry = prepare(CollectionEntry::new(namespace, id, group, Some(dropped)))?;
         if dropped.was_view() {
@@ -113,6 +113,13 @@ impl Worker {
         entry.retries_after =
             entry.retries_after.max(self.pass_on_receipts(Some(namespace), &holders, &[group]).await?);
         Ok(self.store_entry(&entry).await?.then_some(entry))
+    }
+
+    /// Groups take turns, by the id, but one that is electing is passed over.
+    pub(super) async fn choose_group(&self, mut groups: Vec<GroupId>, id: CollectionId) -> GroupId {
+        let turn = id.0 as usize % groups.len();
+        groups.rotate_left(turn);
+        self.first_to_answer(&groups).await
     }
 
     pub(crate) async fn drop_collection(&self, namespace: &str) -> Result<Option<CollectionInfo>, Cause> {

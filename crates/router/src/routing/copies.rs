@@ -34,7 +34,7 @@ impl Worker {
                 return result;
             }
             pause = CATALOG_PATIENCE;
-            if self.0.links.borrow().is_silent(self.now().instant, GroupId::CATALOG) {
+            if self.is_silent(GroupId::CATALOG) {
                 let mut answer = Box::pin(instead());
                 match select(usual.as_mut(), pin!(self.until(self.now().instant + TRY_MAX, answer.as_mut()))).await {
                     Either::Left((result, _)) => return result,

@@ -10,6 +10,7 @@ mod links;
 mod pacer;
 mod removed;
 mod sharded;
+mod silence;
 mod timers;
 
 use std::sync::{Mutex, MutexGuard};

@@ -109,7 +109,7 @@ impl Operation {
                     Box::pin(self.replay_or_create(namespace, &mut batch, index, id)).await?;
                 }
                 None if self.retryable_id().is_some() && batch.writes[index].check().is_ok() => {
-                    Box::pin(self.miss_for_good(&mut batch, index)).await?;
+                    Box::pin(self.miss_for_good(namespace, &mut batch, index)).await?;
                 }
                 None => {
                     if pacer.is_due() {
@@ -138,12 +138,12 @@ impl Operation {
     }
 
     /// Takes the next run of well-formed writes to a collection that does not exist, starting at `first`, which is one.
-    async fn miss_for_good(&mut self, batch: &mut Batch, first: usize) -> Result<(), Cause> {
+    async fn miss_for_good(&mut self, namespace: &str, batch: &mut Batch, first: usize) -> Result<(), Cause> {
         let pacer = self.worker.pacer();
         let others = batch.writes[first + 1..][..batch.run_from(first) - 1].iter();
         let well_formed = 1 + others.take_while(|write| !pacer.is_due() && write.check().is_ok()).count();
         let number = batch.first_number + first as u32;
-        batch.take_run(first, self.record_misses(number..number + well_formed as u32).await?)
+        batch.take_run(first, self.record_misses(namespace, number..number + well_formed as u32).await?)
     }
 
     /// Takes the next run of writes that have receipts, starting at `first`, or else tries to make their collection.

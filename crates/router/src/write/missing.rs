@@ -4,6 +4,9 @@
 //! any group, so every group is given its receipt first: the write is run there against a collection that is always
 //! empty. If a copy has run already, its group answers from that receipt instead.
 //!
+//! While some group is silent, only the groups that the name's entry lists are given the receipt, or any one if it lists none.
+//! The entry is then revised to list them. Whoever uses the name next must replace that revision, and passes their receipts on.
+//!
 //! Nor does a copy of an insert that has run make its collection again. The groups of the name's last collection are asked
 //! for its receipt first, and the new entry is stored only over the one that named those groups.
 
@@ -11,22 +14,52 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bson::rawdoc;
-use waybill_catalog::{Stage, Standing, SystemCollection, check_namespace};
+use waybill_catalog::{CollectionEntry, Route, Stage, Standing, SystemCollection, check_namespace};
 use waybill_protocol::{Change, GroupId, Query, Reply, Request, Statement, StatementResult, Target, TransactionId};
 
 use super::send::Round;
-use crate::Operation;
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::{Cause, unexpected_reply};
+use crate::{Operation, Worker};
 
 impl Operation {
-    /// Returns a result for each of these statements.
-    pub(super) async fn record_misses(&mut self, numbers: Range<u32>) -> Result<Vec<StatementResult>, Cause> {
+    /// Returns a result for each of these statements, or none at all if the name may have been used meanwhile.
+    pub(super) async fn record_misses(
+        &mut self,
+        namespace: &str,
+        numbers: Range<u32>,
+    ) -> Result<Vec<StatementResult>, Cause> {
+        let worker = self.worker.clone();
+        let groups = worker.open_groups().await?;
+        if let Some(results) = worker.unless_silent(&groups, self.miss_in(&groups, numbers.clone())).await {
+            return results;
+        }
+        // Such a name can have no entry.
+        if check_namespace(namespace).is_err() {
+            return self.miss_in(&groups, numbers).await;
+        }
+        let found = worker.load_or_vacancy(namespace, IfProvisional::Use).await?;
+        if found.entry().stage != Stage::Dropped || found.entry().view().is_some() {
+            return Ok(Vec::new());
+        }
+        let mut holders = found.entry().layout.receipt_holders();
+        holders.retain(|&group| group != GroupId::CATALOG);
+        if holders.is_empty() {
+            holders.push(worker.first_to_answer(&worker.active_groups().await?).await);
+        } else if !holders.iter().all(|holder| groups.contains(holder)) {
+            return self.miss_in(&groups, numbers).await;
+        }
+        self.check_receipts_reach(&found)?;
+        let results = self.miss_in(&holders, numbers).await?;
+        Ok(if worker.list_as_holders(found.entry(), &holders).await? { results } else { Vec::new() })
+    }
+
+    async fn miss_in(&mut self, groups: &[GroupId], numbers: Range<u32>) -> Result<Vec<StatementResult>, Cause> {
         let query = Query { filter: rawdoc! { "_id": 0 }.into_bytes().into(), sort: None, hint: None };
         let change = Change::Delete { target: Target { query, only: None }, image: false };
         let mut round = Round::default();
-        for group in self.worker.load_groups().await?.iter().filter(|group| group.standing != Standing::Closing) {
-            numbers.clone().for_each(|number| round.push(group.id, Statement { number, change: change.clone() }, 0));
+        for &group in groups {
+            numbers.clone().for_each(|number| round.push(group, Statement { number, change: change.clone() }, 0));
         }
         let nothing = self.worker.process().routes.system(SystemCollection::Nothing);
         let mut results = vec![StatementResult::NO_MATCH; numbers.len()];
@@ -72,6 +105,33 @@ impl Operation {
             self.worker.create_over(found.entry(), &Ok).await?;
         }
         Ok(results)
+    }
+}
+
+impl Worker {
+    async fn open_groups(&self) -> Result<Vec<GroupId>, Cause> {
+        Ok(self.load_groups().await?.iter().filter(|it| it.standing != Standing::Closing).map(|it| it.id).collect())
+    }
+
+    /// Whether the name has stayed unused since it was `found` so, and its next user will pass on all that `holders` have now.
+    async fn list_as_holders(&self, found: &CollectionEntry, holders: &[GroupId]) -> Result<bool, Cause> {
+        let state = |it: &CollectionEntry| (it.id, it.version, it.placed_at, it.stage.clone());
+        let mut first_revision = None;
+        loop {
+            let route = self.load_route(&found.namespace).await?;
+            let Some(entry) = route.as_deref().map(Route::entry).filter(|it| state(it) == state(found)) else {
+                return Ok(false);
+            };
+            let next = entry.with_receipts_in(holders);
+            // Another write's revision serves as well, so a crowd of them needs only a few.
+            let is_revised =
+                entry.revision > *first_revision.get_or_insert(entry.revision) && next.layout == entry.layout;
+            if is_revised || self.store_entry(&next).await? {
+                // The removal of a group that has closed may have looked at the entry already.
+                let open = self.open_groups().await?;
+                return Ok(holders.iter().all(|holder| open.contains(holder)));
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ mod livelocks;
 mod lookups;
 mod medley;
 mod memory;
+mod missing;
 mod moves;
 mod outages;
 mod permits;

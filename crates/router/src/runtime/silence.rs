@@ -1,0 +1,45 @@
+//! Going round a group that is silent, for work that any group could do.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use waybill_protocol::{GroupId, Request};
+
+use crate::Worker;
+use crate::error::{Cause, is_outage};
+
+/// A busy primary is seldom silent for so long.
+const PATIENCE: Duration = Duration::from_millis(250);
+
+impl Worker {
+    /// Gives `work` up if it takes long, and one of the groups that it needs is silent.
+    pub(crate) async fn unless_silent<T>(&self, groups: &[GroupId], work: impl Future<Output = T>) -> Option<T> {
+        let mut work = pin!(work);
+        loop {
+            let output = self.until(self.now().instant + PATIENCE, work.as_mut()).await;
+            if output.is_some() || groups.iter().any(|&group| self.is_silent(group)) {
+                return output;
+            }
+        }
+    }
+
+    /// The first of them that has a primary, or else the first. There must be one.
+    pub(crate) async fn first_to_answer(&self, groups: &[GroupId]) -> GroupId {
+        for &group in groups.iter().filter(|_| groups.len() > 1) {
+            if self.unless_silent(&[group], self.await_primaries(&[group])).await.is_some_and(|it| it.is_ok()) {
+                return group;
+            }
+        }
+        groups[0]
+    }
+
+    /// Returns once each has shown that it has a primary, or has been removed.
+    pub(crate) async fn await_primaries(&self, groups: &[GroupId]) -> Result<(), Cause> {
+        let answered = self.call_each(groups, |_| Request::LastCollection).all().await;
+        answered.or_else(|cause| if is_outage(cause.code) { Err(cause) } else { Ok(()) })
+    }
+
+    pub(crate) fn is_silent(&self, group: GroupId) -> bool {
+        self.0.links.borrow().is_silent(self.now().instant, group)
+    }
+}
