@@ -11,7 +11,7 @@ use waybill_protocol::{
 };
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
-use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, SystemCollection};
+use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, Sponsor, SystemCollection};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
 /// Each has its own limit, so that the order in which a restore makes them does not matter.
@@ -49,6 +49,8 @@ pub struct CollectionEntry {
     pub last_index: IndexId,
     /// As `listCollections` shows them.
     pub options: Document,
+    /// Of its view.
+    pub sponsor: Option<Sponsor>,
     pub stage: Stage,
     /// Some group may still enforce earlier options, or an index that is gone. Unlike a stage, it holds up no request.
     pub is_untold: bool,
@@ -110,6 +112,7 @@ impl CollectionEntry {
             generations: Vec::new(),
             last_index: IndexId::PRIMARY,
             options: shared(&RawDocumentBuf::new()),
+            sponsor: None,
             stage: Stage::Ready,
             is_untold: false,
             is_temporary: false,
@@ -199,9 +202,11 @@ impl CollectionEntry {
         holders
     }
 
-    /// Whether the group is one of its `holders`, or is being sent a range.
+    /// Whether the group is one of its `holders`, is being sent a range, or sponsors its view.
     pub fn involves(&self, group: GroupId) -> bool {
-        self.holders().contains(&group) || self.moves.running.iter().any(|running| running.recipient == group)
+        self.holders().contains(&group)
+            || self.sponsor.is_some_and(|sponsor| sponsor.group == group)
+            || self.moves.running.iter().any(|running| running.recipient == group)
     }
 
     pub fn revised(&self) -> Self {
@@ -361,6 +366,9 @@ impl CollectionEntry {
         if let Some(ComingKey { key, unique }) = &self.coming_shard_key {
             document.append(cstr!("comingShardKey"), rawdoc! { "key": owned(key), "unique": *unique });
         }
+        if let Some(Sponsor { group, token }) = self.sponsor {
+            document.append(cstr!("sponsor"), rawdoc! { "group": i64::from(group.0), "token": i64::from(token.0) });
+        }
         match &self.stage {
             Stage::Leaving(departure) => document.append(cstr!("rename"), departure.to_document()),
             Stage::Arriving(arrival) => document.append(cstr!("rename"), arrival.to_document()),
@@ -396,6 +404,9 @@ impl CollectionEntry {
         let coming = |it: &RawDocument| -> Result<_> {
             Ok(ComingKey { key: shared(it.get_document("key")?), unique: it.get_bool("unique")? })
         };
+        let sponsor = |it: &RawDocument| -> Result<_> {
+            Ok(Sponsor { group: GroupId(number(it, "group")?), token: CollectionId(number(it, "token")?) })
+        };
         let time = |name| document.get_timestamp(name).map(|time| Timestamp::new(time.time, time.increment));
         Ok(Self {
             namespace: document.get_str("_id")?.to_owned(),
@@ -412,6 +423,7 @@ impl CollectionEntry {
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
             options: shared(document.get_document("options")?),
+            sponsor: document.get_document("sponsor").ok().map(sponsor).transpose()?,
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,

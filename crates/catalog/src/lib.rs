@@ -42,7 +42,7 @@ pub use route::{Constraints, GlobalRoute, Groups, Route};
 pub use seats::Seating;
 pub use system::SystemCollection;
 pub use user::{OPERATOR, User, UserName};
-pub use view::View;
+pub use view::{Sponsor, View};
 
 /// Where a restore loads its collections. A cluster that has this database has an unfinished restore.
 pub const STAGING_DATABASE: &str = "waybill_unfinished_restore";

@@ -8,7 +8,7 @@ use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{
     Access, Code, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces, trusted,
 };
-use waybill_protocol::{Document, Timestamp};
+use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
 
 use crate::fields::{list, shared};
 use crate::{CollectionEntry, Stage, check_namespace, database_of};
@@ -22,6 +22,14 @@ pub struct View {
     /// A collection's name, without its database.
     pub source: String,
     pub stages: Vec<Document>,
+}
+
+/// The group that can tell a router, in the catalog's place, that a view is still as it was. It drops `token`, the id of
+/// a collection that is never made, before the view is changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sponsor {
+    pub group: GroupId,
+    pub token: CollectionId,
 }
 
 impl View {
@@ -99,13 +107,13 @@ impl CollectionEntry {
     /// Defines or changes the view of an entry that is `Dropped`. Each new view has a new version.
     pub fn with_view(&self, view: &View) -> Self {
         let next = if self.view().is_none() { self.redefined() } else { self.revised() };
-        Self { options: shared(&view.to_options()), ..next }
+        Self { options: shared(&view.to_options()), sponsor: None, ..next }
     }
 
     /// The view may still be read at later times than `time`, until this is stored; see `was_view`.
     pub fn without_view(&self, time: Timestamp) -> Self {
         let options = shared(&RawDocumentBuf::from_iter([(WAS_VIEW, true)]));
-        Self { options, placed_at: self.placed_at.max(time), ..self.revised() }
+        Self { options, sponsor: None, placed_at: self.placed_at.max(time), ..self.revised() }
     }
 
     /// If so, a collection that takes the name must be placed at a time from after this entry was read.

@@ -64,6 +64,7 @@ pub(crate) enum Chore {
     MoveSeats,
     RestateSeats(GroupId),
     ForgetDropped,
+    RenewSponsors,
     PublishExpired,
     SummarizeRestores,
     RefreshAccounts,

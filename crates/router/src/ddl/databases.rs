@@ -69,14 +69,12 @@ impl Worker {
                 return Ok(());
             }
             // Only the others need a group.
-            left.sort_by_key(|entry| {
-                !matches!(entry.stage, Stage::Ready | Stage::Dropped) || !entry.moves.running.is_empty()
-            });
+            left.sort_by_key(|entry| entry.stage != Stage::Ready || !entry.moves.running.is_empty());
             for listed in left {
                 let Some(entry) = self.whole(&listed).await? else { continue };
                 match entry.stage {
                     Stage::Ready => drop(self.store_entry(&entry.begin_drop()).await?),
-                    Stage::Dropped => drop(self.store_entry(&entry.without_view(self.tick())).await?),
+                    Stage::Dropped => drop(self.store_view(&entry, None).await?),
                     _ => drop(self.load_finished(&entry.namespace).await?),
                 }
             }

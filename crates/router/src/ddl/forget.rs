@@ -92,6 +92,7 @@ impl Worker {
         let mut aged = std::mem::take(&mut steps.seen);
         aged.bound.retries_after = aged.bound.retries_after.max(Timestamp(self.tick().0.saturating_add(1)));
         let ripe = std::mem::replace(&mut steps.ripe, aged);
+        self.start_chore(Chore::RenewSponsors, async |worker| worker.renew_sponsors().await);
         self.start_chore(Chore::ForgetDropped, async move |worker| {
             worker.forget(ripe).await?;
             let seen = worker.list_dropped().await?;
@@ -145,10 +146,11 @@ impl Worker {
             } else {
                 None
             };
-            survivors.ids.extend(replaced.into_iter().chain([entry.id]));
+            survivors.ids.extend(replaced.into_iter().chain([entry.sponsor.map_or(entry.id, |sponsor| sponsor.token)]));
             Ok(())
         };
-        self.walk_catalog(SystemCollection::Collections, rawdoc! { "stage": { "$ne": "dropped" } }, add).await?;
+        let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsor": { "$exists": true } }] };
+        self.walk_catalog(SystemCollection::Collections, in_use, add).await?;
         // A group that misses it is told the next time.
         self.call_each(&self.active_groups().await?, |_| Request::DropAllBut(survivors.clone())).detach();
         Ok(())

@@ -1,13 +1,16 @@
-//! Defining, listing and resolving views. No router caches one, so a change is seen everywhere at once.
+//! Defining, listing and resolving views. A snapshot reads the definitions that the catalog had at its own time.
 //!
-//! A snapshot reads the definitions that the catalog had at its own time.
+//! Invariant: a view is changed or dropped only after its sponsor has dropped its token, and at a later time than any at
+//! which that group has said that it had not. A router asks the catalog for every read of a view. While that is silent it
+//! uses the definition that it has cached, but only on the sponsor's word, so a change is still seen everywhere at once.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection, View, database_of};
+use waybill_catalog::{CollectionEntry, Route, Sponsor, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{Document, Timestamp};
+use waybill_protocol::{CollectionRef, Document, Occupancy, Timestamp};
 
 use super::IfProvisional;
 use crate::error::Cause;
@@ -48,7 +51,7 @@ impl Operation {
                 if replace && entry.view().is_none() {
                     return Err(Cause::new(Code::NamespaceNotFound, format!("ns not found: {namespace}")));
                 }
-                if worker.store_entry(&entry.with_view(&view)).await? {
+                if entry.view().as_ref() == Some(&view) || worker.store_view(entry, Some(&view)).await? {
                     return Ok(());
                 }
             }
@@ -95,10 +98,15 @@ impl Worker {
     ) -> Result<(String, Vec<Document>), Cause> {
         let (mut namespace, mut stages) = (namespace.to_owned(), Vec::new());
         for _ in 0..=DEPTH_MAX {
-            let view = match at {
-                Some(time) => self.view_at(&namespace, time).await?,
-                None => self.load_view(&namespace).await?.and_then(|entry| entry.view()),
+            let without_catalog = async || {
+                if let Some(route) = self.confirmed_view(&namespace, at).await {
+                    return Some(route.entry().view());
+                }
+                // If this route is stale, the read that follows finds that out.
+                let route = self.route_from_groups(&namespace, None).await?;
+                at.is_none_or(|time| route.entry().placed_at <= time).then_some(None)
             };
+            let view = self.with_stand_in(self.view_in_catalog(&namespace, at), without_catalog).await?;
             let Some(view) = view else { return Ok((namespace, stages)) };
             stages.splice(..0, view.stages);
             namespace = format!("{}.{}", database_of(&namespace), view.source);
@@ -107,14 +115,71 @@ impl Worker {
     }
 
     pub(crate) async fn view_at(&self, namespace: &str, time: Timestamp) -> Result<Option<View>, Cause> {
+        let confirmed = async || Some(self.confirmed_view(namespace, Some(time)).await?.entry().view());
+        self.with_stand_in(self.view_in_catalog(namespace, Some(time)), confirmed).await
+    }
+
+    /// The cached entry of a view, if it holds now, and held `at` that time.
+    pub(crate) async fn confirmed_view(&self, namespace: &str, at: Option<Timestamp>) -> Option<Arc<Route>> {
+        let (route, held_at) = self.process().routes.get_view(namespace)?;
+        let sponsor = route.entry().sponsor.filter(|_| at.is_none_or(|time| held_at <= time))?;
+        let time = self.floor().max(at.unwrap_or(Timestamp::ZERO));
+        (self.ask_sponsor(sponsor, false, time).await == Ok(Occupancy::Unused)).then_some(route)
+    }
+
+    /// Whether `view` has replaced what the entry had, if anything. Every change to a view is made here.
+    pub(super) async fn store_view(&self, entry: &CollectionEntry, view: Option<&View>) -> Result<bool, Cause> {
+        let sponsor = if view.is_some() { self.appoint_sponsor().await? } else { None };
+        if let Some(old) = entry.sponsor {
+            self.ask_sponsor(old, true, self.floor()).await?;
+        }
+        let next = view.map_or_else(|| entry.without_view(self.tick()), |view| entry.with_view(view));
+        self.store_entry(&CollectionEntry { sponsor, ..next }).await
+    }
+
+    /// A change that was cut short leaves its view with no token, and a cluster with no groups had no sponsor to give.
+    pub(super) async fn renew_sponsors(&self) -> Result<(), Cause> {
+        for listed in self.list_views(None).await? {
+            if let Some(sponsor) = listed.sponsor
+                && self.ask_sponsor(sponsor, false, self.floor()).await? == Occupancy::Unused
+            {
+                continue;
+            }
+            if let Some(entry) = self.whole(&listed).await? {
+                self.store_entry(&CollectionEntry { sponsor: self.appoint_sponsor().await?, ..entry.revised() })
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn appoint_sponsor(&self) -> Result<Option<Sponsor>, Cause> {
+        let groups = match self.active_groups().await {
+            Err(cause) if cause.code == Code::ShardNotFound => return Ok(None),
+            groups => groups?,
+        };
+        let token = self.new_collection_id().await?;
+        Ok(Some(Sponsor { group: self.choose_group(groups, token).await, token }))
+    }
+
+    async fn ask_sponsor(&self, sponsor: Sponsor, drops: bool, time: Timestamp) -> Result<Occupancy, Cause> {
+        self.probe(sponsor.group, CollectionRef { id: sponsor.token, version: 0 }, drops, time).await
+    }
+
+    async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<View>, Cause> {
+        let Some(time) = at else { return Ok(self.load_view(namespace).await?.and_then(|entry| entry.view())) };
         let found = self.read_catalog_at(SystemCollection::Collections, rawdoc! { "_id": namespace }, time).await?;
         let entry = found.first().map(|found| CollectionEntry::from_document(trusted(found))).transpose()?;
-        Ok(entry.and_then(|entry| entry.view()))
+        let view = entry.as_ref().and_then(CollectionEntry::view);
+        if let Some(entry) = entry.filter(|_| view.is_some()) {
+            self.cache_entry(entry).await?;
+        }
+        Ok(view)
     }
 
     pub(super) async fn drop_view(&self, namespace: &str) -> Result<(), Cause> {
         while let Some(entry) = self.load_view(namespace).await?
-            && !self.store_entry(&entry.without_view(self.tick())).await?
+            && !self.store_view(&entry, None).await?
         {}
         Ok(())
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bson::{RawDocumentBuf, rawdoc};
-use waybill_document::{field, trusted};
+use waybill_document::{Code, field, trusted};
 use waybill_protocol::{Document, Query};
 
 use super::results::shared;
@@ -24,7 +24,14 @@ impl Operation {
     ) -> Result<Batch, Cause> {
         let resolved = self.worker.resolve_view(namespace, self.snapshot()).await?;
         let all = [&resolved.1, stages].concat();
-        let batch = self.run_pipeline(namespace, &resolved.0, &all, hint, BTreeMap::new(), batching).await?;
+        let batch = self.run_pipeline(namespace, &resolved.0, &all, hint, BTreeMap::new(), batching).await;
+        // What was taken for the collection beneath it may have become a view.
+        if batch.as_ref().is_err_and(|cause| cause.code == Code::CommandNotSupportedOnView)
+            && self.worker.resolve_view(namespace, self.snapshot()).await? != resolved
+        {
+            return Err(replaced(namespace));
+        }
+        let batch = batch?;
         // A session's first read has only now found its time.
         if let Scope::Snapshot(None) = self.scope {
             let then = self.worker.resolve_view(namespace, Some(self.read_time)).await;

@@ -36,11 +36,18 @@ pub(crate) struct Routes {
 
 #[derive(Default)]
 struct Cache {
-    /// Each with whether it has been used since the last sweep.
-    by_namespace: FxHashMap<String, (Arc<Route>, AtomicBool)>,
+    by_namespace: FxHashMap<String, Cached>,
     arrivals: usize,
     /// The names of the large routes, from the oldest, and their sizes. Some may have been let go already.
     large: VecDeque<(String, usize)>,
+}
+
+struct Cached {
+    route: Arc<Route>,
+    /// The catalog had stored its entry by then.
+    stored_by: Timestamp,
+    /// Since the last sweep.
+    is_used: AtomicBool,
 }
 
 /// For each namespace that this worker is loading, the others that would rather use that load than start their own.
@@ -67,12 +74,22 @@ impl Routes {
     }
 
     pub(crate) fn get(&self, namespace: &str) -> Option<Arc<Route>> {
+        self.get_if(namespace, is_served).map(|(route, _)| route)
+    }
+
+    /// With a time by which the view had that definition.
+    pub(crate) fn get_view(&self, namespace: &str) -> Option<(Arc<Route>, Timestamp)> {
+        self.get_if(namespace, is_view)
+    }
+
+    fn get_if(&self, namespace: &str, is_wanted: impl Fn(&Route) -> bool) -> Option<(Arc<Route>, Timestamp)> {
         let cache = self.cache.read().expect("another thread of this router has panicked");
-        let (route, is_used) = cache.by_namespace.get(namespace).filter(|(route, _)| is_served(route))?;
+        let Cached { route, stored_by, is_used } =
+            cache.by_namespace.get(namespace).filter(|it| is_wanted(&it.route))?;
         if !is_used.load(Relaxed) {
             is_used.store(true, Relaxed);
         }
-        Some(route.clone())
+        Some((route.clone(), *stored_by))
     }
 
     pub(crate) fn has(&self, namespace: &str, id: CollectionId) -> bool {
@@ -87,22 +104,23 @@ impl Routes {
 
     fn remove(&self, stale: &CollectionEntry) {
         let by_namespace = &mut self.cache.write().expect("another thread has panicked").by_namespace;
-        if by_namespace.get(&stale.namespace).is_some_and(|(cached, _)| cached.entry().id == stale.id) {
+        if by_namespace.get(&stale.namespace).is_some_and(|cached| cached.route.entry().id == stale.id) {
             by_namespace.remove(&stale.namespace);
         }
     }
 
-    fn put(&self, route: Arc<Route>) {
+    fn put(&self, route: Arc<Route>, stored_by: Timestamp) {
         let Cache { by_namespace, arrivals, large } = &mut *self.cache.write().expect("another thread has panicked");
         let entry = route.entry();
         match by_namespace.get(&entry.namespace) {
-            Some((cached, _)) if !entry.is_after(cached.entry()) => return,
+            Some(cached) if !entry.is_after(cached.route.entry()) => return cached.is_used.store(true, Relaxed),
             Some(_) => {}
             None => *arrivals += 1,
         }
         if *arrivals > ARRIVALS_PER_SWEEP.max(by_namespace.len() / 2) {
             *arrivals = 0;
-            by_namespace.retain(|_, (route, is_used)| std::mem::take(is_used.get_mut()) && is_served(route));
+            by_namespace
+                .retain(|_, it| std::mem::take(it.is_used.get_mut()) && (is_served(&it.route) || is_view(&it.route)));
         }
         large.retain(|(namespace, _)| *namespace != entry.namespace);
         if let Some(bytes) = entry.large_bytes() {
@@ -115,7 +133,7 @@ impl Routes {
             }
             large.push_back((entry.namespace.clone(), bytes));
         }
-        by_namespace.insert(entry.namespace.clone(), (route, true.into()));
+        by_namespace.insert(entry.namespace.clone(), Cached { route, stored_by, is_used: true.into() });
     }
 }
 
@@ -214,7 +232,10 @@ impl Worker {
         if let Some(route) = self.process().routes.get(namespace).filter(|route| replaces(route, stale)) {
             return Ok(Some(route));
         }
-        let from_groups = async || self.route_from_groups(namespace, stale).await.map(Some);
+        let from_groups = async || match self.confirmed_view(namespace, None).await {
+            Some(view) if replaces(&view, stale) => Some(Some(view)),
+            _ => self.route_from_groups(namespace, stale).await.map(Some),
+        };
         self.with_stand_in(self.route_from_catalog(namespace, create_at, stale), from_groups).await
     }
 
@@ -284,7 +305,7 @@ impl Worker {
         }
     }
 
-    pub(super) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
+    pub(crate) async fn cache_entry(&self, entry: CollectionEntry) -> Result<Arc<Route>, Cause> {
         self.cache_copy(entry, None).await
     }
 
@@ -300,7 +321,7 @@ impl Worker {
         } else if is_served(&route) && !self.process().routes.has(&route.entry().namespace, route.entry().id) {
             self.learn_of_restores().await?;
         }
-        self.process().routes.put(route.clone());
+        self.process().routes.put(route.clone(), self.floor());
         Ok(route)
     }
 }
@@ -327,6 +348,10 @@ fn is_from(route: &Route, document: &RawDocument) -> bool {
 
 fn is_served(route: &Route) -> bool {
     route.entry().is_served()
+}
+
+fn is_view(route: &Route) -> bool {
+    route.entry().view_source().is_some()
 }
 
 /// Whether groups can tell the route from `stale`, and it is the later.

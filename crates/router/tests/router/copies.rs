@@ -1,12 +1,12 @@
 //! While the catalog has no primary, healthy groups go on serving, and no answer is stale.
 
 use bson::rawdoc;
-use waybill_catalog::RangeChoice;
-use waybill_protocol::GroupId;
+use waybill_catalog::{RangeChoice, View};
+use waybill_protocol::{GroupId, Request};
 use waybill_router::*;
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, SESSION_TIMEOUT};
 
 const ARCHIVE: &str = "freight.archive";
 
@@ -96,4 +96,94 @@ fn a_name_leads_to_its_latest_collection_without_the_catalog() {
     cluster.pass(3000);
     cluster.elect(GroupId::CATALOG);
     assert!(cluster.finish(old).unwrap().is_empty());
+}
+
+// Views.
+
+const NEAR: &str = "freight.near";
+const OUTER: &str = "freight.outer";
+
+async fn define(operation: &mut Operation, name: &str, source: &str, sites: i32, change: ViewChange) -> Result<()> {
+    let stages = vec![bytes(rawdoc! { "$match": { "site": { "$lt": sites } } })];
+    operation.define_view(name, View { source: source.into(), stages }, change).await
+}
+
+/// `OUTER` is a view of `NEAR`, which shows two sites. The last router has read both.
+fn with_views() -> Cluster {
+    let mut cluster = Cluster::with_stock();
+    change(&mut cluster, async |it| define(it, NEAR, "stock", 2, ViewChange::Create).await);
+    change(&mut cluster, async |it| define(it, OUTER, "near", 9, ViewChange::Create).await);
+    assert_eq!(count(&mut cluster, OUTER), 2);
+    cluster
+}
+
+#[test]
+fn a_view_is_read_without_the_catalog_in_any_kind_of_session() {
+    let mut cluster = with_views();
+    // Long enough for the groups to be told which of the older ids are still in use.
+    change(&mut cluster, async |it| it.create_collection(ARCHIVE).await);
+    change(&mut cluster, async |it| it.drop_collection(ARCHIVE).await);
+    cluster.pass(4 * SESSION_TIMEOUT.as_millis() as u64);
+    assert_eq!(count(&mut cluster, OUTER), 2);
+    cluster.lose_primary(GroupId::CATALOG);
+    for mode in [Mode::Plain, Mode::Snapshot { at: None }, Mode::Transaction { number: 1, start: true, at: None }] {
+        let count = async move |client: Client| {
+            client.in_mode(id(1).session, mode).begin().await?.count(OUTER, query(rawdoc! {}), 0, None).await
+        };
+        assert_eq!(cluster.run(2, count).unwrap(), 2);
+    }
+}
+
+#[test]
+fn a_cached_view_is_never_older_than_one_that_has_been_seen() {
+    for (drops, after) in [(false, 1), (true, 0)] {
+        for steps in 0.. {
+            let mut cluster = with_views();
+            let changing = cluster.start(0, async move |client| match drops {
+                true => client.begin().await?.drop_collection(NEAR).await.map(drop),
+                false => define(&mut client.begin().await?, NEAR, "stock", 1, ViewChange::Replace).await,
+            });
+            cluster.pass(steps);
+            cluster.kill_router(0);
+            let counter = async |client: Client| client.begin().await?.count(OUTER, query(rawdoc! {}), 0, None).await;
+            let seen = cluster.run(1, counter).unwrap();
+            cluster.lose_primary(GroupId::CATALOG);
+            let reading = cluster.start(2, counter);
+            cluster.pass(1500);
+            cluster.elect(GroupId::CATALOG);
+            assert_eq!(cluster.finish(reading).unwrap(), seen, "after {steps} steps");
+            if changing.is_done() {
+                assert_eq!(seen, after);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cached_route_does_not_hide_that_a_views_source_has_become_a_view() {
+    let mut cluster = Cluster::with_stock();
+    change(&mut cluster, async |it| it.write(NEAR, vec![insert(rawdoc! { "site": 0 })], true).await);
+    change(&mut cluster, async |it| define(it, OUTER, "near", 9, ViewChange::Create).await);
+    assert_eq!(count(&mut cluster, OUTER), 1);
+    change(&mut cluster, async |it| it.drop_collection(NEAR).await);
+    change(&mut cluster, async |it| define(it, NEAR, "stock", 2, ViewChange::Create).await);
+    cluster.lose_primary(GroupId::CATALOG);
+    let reading = cluster.start(2, async |it| it.begin().await?.count(OUTER, query(rawdoc! {}), 0, None).await);
+    cluster.pass(1500);
+    cluster.elect(GroupId::CATALOG);
+    assert_eq!(cluster.finish(reading).unwrap(), 2);
+}
+
+#[test]
+fn a_view_whose_change_was_cut_short_gets_another_sponsor() {
+    let mut cluster = with_views();
+    let drops_token = |(_, it): &(_, Request)| matches!(it, Request::Probe(probe) if probe.evicts);
+    cluster.start(0, async |client| client.begin().await?.drop_collection(NEAR).await);
+    cluster.pass_until(|cluster| cluster.requests.iter().any(drops_token));
+    cluster.kill_router(0);
+    cluster.pass(2 * SESSION_TIMEOUT.as_millis() as u64);
+    assert_eq!(count(&mut cluster, OUTER), 2);
+    cluster.lose_primary(GroupId::CATALOG);
+    assert_eq!(count(&mut cluster, OUTER), 2);
 }
