@@ -15,11 +15,9 @@ paused router spares whatever has been put in the database since.
 
 **Cost.** Two more writes of the catalog for the command, and one more read in each round of the balancer; the time was not
 measured. The record must fit in one document, which allows about a million collections, or 50,000 views with the longest names.
-The collections still go one after another, and one that is created meanwhile stays.
+A collection that was created meanwhile stayed, until [a later fix](bug-drop_database_keeps_an_earlier_write.md).
 
-**An independent check** found no collection missed in [the same search](bug-rename_misjudges_its_own_outcome.md). As said
-above, the command is not one step: what is made during it stays, though a later write to a collection that it has yet to drop
-goes. One late finish did harm. A router died with its record stored; a collection was renamed out of the database, a second
+**An independent check** found no collection missed in [the same search](bug-rename_misjudges_its_own_outcome.md). One late finish did harm. A router died with its record stored; a collection was renamed out of the database, a second
 `dropDatabase` succeeded, and the collection was renamed back. The balancer then dropped it. A `dropDatabase` now finishes the
 database's earlier records first, for one more read of the catalog:
 `a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bson::rawdoc;
-use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace};
+use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Reply, Request};
 
@@ -98,6 +98,7 @@ impl Worker {
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
     ) -> Result<Option<CollectionEntry>, Cause> {
         let namespace = &dropped.namespace;
+        self.finish_drops_of(database_of(namespace)).await?;
         let groups = self.active_groups().await?;
         let id = self.new_collection_id().await?;
         // A late copy of a write to the dropped collection would come to this one.

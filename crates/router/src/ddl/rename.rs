@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_namespace};
+use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_namespace, database_of};
 use waybill_document::Code;
 use waybill_protocol::Request;
 
@@ -42,6 +42,7 @@ impl Worker {
     ) -> Result<(), Cause> {
         check_namespace(to)?;
         loop {
+            self.finish_drops_of(database_of(to)).await?;
             let source = self.load_existing(from).await?;
             let source = source.entry();
             if from == to {

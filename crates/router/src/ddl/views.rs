@@ -41,6 +41,7 @@ impl Operation {
         })?;
         let replace = change == ViewChange::Replace;
         self.change(namespace, async move |worker, namespace| {
+            worker.finish_drops_of(database_of(namespace)).await?;
             loop {
                 let route = worker.load_or_vacancy(namespace, IfProvisional::Evict).await?;
                 let entry = route.entry();

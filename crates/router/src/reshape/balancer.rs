@@ -99,9 +99,9 @@ impl Balancer {
             return Ok(0);
         }
         // Before the census, which fails while a group that holds a dropped collection is down.
-        for dropping in worker.database_drops().await? {
+        for dropping in worker.database_drops(bson::rawdoc! {}).await? {
             self.start(Subject::DatabaseDrop(dropping.number), async move |this| {
-                this.worker.continue_drop(&dropping).await
+                this.worker.continue_drop(dropping.number).await
             });
         }
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);

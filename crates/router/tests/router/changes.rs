@@ -447,6 +447,40 @@ fn a_dropped_database_keeps_no_collection_that_was_renamed_within_it() {
     );
 }
 
+#[test]
+fn a_dropped_database_keeps_every_write_from_some_moment_on_and_none_from_before() {
+    let set_up = || {
+        let mut cluster = with_a();
+        put(&mut cluster, 1, B, rawdoc! { "_id": 1 }).unwrap();
+        cluster
+    };
+    // The first makes a collection, and its router may have been paused at any step since before the drop.
+    for head_start in 0..10 {
+        for steps in 0.. {
+            let mut cluster = set_up();
+            let write = async |it: Client| it.begin().await?.write(C, vec![insert(rawdoc! { "_id": 2 })], true).await;
+            let making = cluster.start(2, write);
+            cluster.pass(head_start);
+            cluster.paused = Some(2);
+            let dropping = cluster.start(0, async |client| client.begin().await?.drop_database("freight").await);
+            cluster.pass(steps);
+            let was_done = dropping.is_done();
+            cluster.paused = Some(0);
+            cluster.finish(making).unwrap();
+            put(&mut cluster, 1, A, rawdoc! { "_id": 3 }).unwrap();
+            put(&mut cluster, 1, B, rawdoc! { "_id": 4 }).unwrap();
+            cluster.paused = None;
+            cluster.finish(dropping).unwrap();
+            let mut left = contents(&mut cluster).into_values().collect::<Vec<_>>().concat();
+            left.sort_unstable();
+            assert!([2, 3, 4].ends_with(&left), "{left:?} are left after {head_start} and {steps} steps");
+            if was_done {
+                break;
+            }
+        }
+    }
+}
+
 /// Two collections and a view, with a balancer on the first router.
 fn with_database() -> Cluster {
     let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
