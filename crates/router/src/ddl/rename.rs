@@ -1,6 +1,7 @@
 //! `renameCollection`. No documents move: the collection keeps its id and its ranges. The catalog crate's `rename`
 //! explains the steps.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_namespace, database_of};
@@ -64,6 +65,9 @@ impl Worker {
                 self.finish_build(source, build).await?.ok();
                 continue;
             }
+            // Neither name is served from the next step until all these groups have been told.
+            let holders: BTreeSet<_> = source.holders().into_iter().chain(target.holders()).collect();
+            self.await_primaries(&Vec::from_iter(holders)).await?;
             let ticket = self.take_ticket().await?;
             self.store_entry(&source.begin_rename(target, ticket.number)).await?;
             if self.finish_rename(from, to, ticket).await.map_err(unfinished)? {

@@ -35,6 +35,7 @@ impl Worker {
 
     /// Returns once each has shown that it has a primary, or has been removed.
     pub(crate) async fn await_primaries(&self, groups: &[GroupId]) -> Result<(), Cause> {
+        self.find_groups(&groups.iter().copied().filter(|&it| it != GroupId::CATALOG).collect::<Vec<_>>()).await?;
         let answered = self.call_each(groups, |_| Request::LastCollection).all().await;
         answered.or_else(|cause| if is_outage(cause.code) { Err(cause) } else { Ok(()) })
     }

@@ -146,6 +146,23 @@ fn a_rename_that_calls_off_a_drain_leaves_one_name_whenever_the_move_fails() {
     }
 }
 
+#[test]
+fn a_rename_waits_for_an_election_before_it_holds_up_other_groups() {
+    for (from, to) in [(STOCK, A), (A, STOCK)] {
+        let mut cluster = Cluster::with_stock();
+        put(&mut cluster, 1, A, rawdoc! { "_id": 1 }).unwrap();
+        on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g0").await).unwrap();
+        cluster.lose_primary(G2);
+        let renaming = cluster.start(0, async move |it| it.begin().await?.rename_collection(from, to, true).await);
+        cluster.pass(100);
+        assert_eq!(cluster.run(1, async |client| client.write(add(0, 1)).await).unwrap().matched, 1);
+        put(&mut cluster, 2, A, rawdoc! { "_id": 2 }).unwrap();
+        assert!(!renaming.is_done());
+        cluster.elect(G2);
+        cluster.finish(renaming).unwrap();
+    }
+}
+
 async fn replace_b(operation: &mut Operation) -> Result<()> {
     operation.rename_collection(A, B, true).await
 }

@@ -1,0 +1,14 @@
+# A rename spread one group's outage to the others
+
+**How it showed.** A collection was renamed while one of its groups had no primary. Requests under either name then waited in its healthy groups too.
+
+**Cause.** The healthy groups were told at once, and turned the old name away. The new name cannot be served until every group has been told.
+
+**Fix.** A rename first waits until each group of both collections has shown that it has a primary (`router/src/ddl/rename.rs`).
+
+**Test.** `a_rename_waits_for_an_election_before_it_holds_up_other_groups`, in `crates/router/tests/router/changes.rs`. It fails without the fix.
+
+**Cost.** One more round trip for each rename and each `$out`.
+
+**What still waits.** A group that fails in the few round trips after that check. Routers serve cached routes without asking anyone, so a group that has not been told
+would answer under the old name after another had answered under the new. The rename cannot be taken back either, since the silent group may have stored it.
