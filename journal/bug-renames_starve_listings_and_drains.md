@@ -11,7 +11,6 @@ old.
 
 **Test.** `a_listing_ends_while_renames_never_do_and_shows_each_collection_once`, in `crates/router/tests/router/changes.rs`.
 
-**Cost.** None. A rename still calls off its own collection's moves, so a collection that is renamed without a pause cannot itself
-be drained.
+**Cost.** None. A collection that was renamed without a pause could not itself be drained, until [a later fix](bug-renames_starve_a_drain.md).
 
 **An independent check** read the listing, and staged nothing new.

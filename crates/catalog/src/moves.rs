@@ -47,6 +47,8 @@ pub struct Moves {
     pub spared: Vec<GroupId>,
     /// Why the balancer last failed to drain a group of it, if no range has moved since. Any router can then tell.
     pub failure: Option<String>,
+    /// How often in a row it has been renamed while one of its groups was being drained.
+    pub renames_in_drain: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -278,6 +280,7 @@ impl Moves {
             "byHandAt": i64::from(self.by_hand_at),
             "spared": self.spared.iter().map(|group| i64::from(group.0)).collect::<RawArrayBuf>(),
             "evenOver": i64::from(self.even_over),
+            "renamesInDrain": i64::from(self.renames_in_drain),
         };
         if let Some(failure) = &self.failure {
             document.append(cstr!("failure"), failure.as_str());
@@ -318,6 +321,7 @@ impl Moves {
             by_hand_at: number(document, "byHandAt")?,
             spared: list(document, "spared", group_id)?,
             even_over: number(document, "evenOver")?,
+            renames_in_drain: number(document, "renamesInDrain")?,
             failure: document.get_str("failure").ok().map(str::to_owned),
         })
     }

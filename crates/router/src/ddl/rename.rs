@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, check_namespace, database_of};
+use waybill_catalog::{Arrival, CollectionEntry, Departure, Route, Stage, Standing, check_namespace, database_of};
 use waybill_document::Code;
 use waybill_protocol::Request;
 
@@ -15,6 +15,7 @@ use crate::{Operation, Result, Worker};
 
 /// Two renames that want each other's names cancel each other, so they try again at different times.
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(20);
+const DRAIN_PAUSE: Duration = Duration::from_millis(100);
 
 impl Operation {
     /// Atomic: every request finds the collection under one name or the other, and never finds the target missing.
@@ -42,6 +43,7 @@ impl Worker {
         check: impl Fn(&CollectionEntry, Option<&CollectionEntry>) -> Result<(), Cause>,
     ) -> Result<(), Cause> {
         check_namespace(to)?;
+        let began = self.now().instant;
         loop {
             self.finish_drops_of(database_of(to)).await?;
             let source = self.load_existing(from).await?;
@@ -55,6 +57,11 @@ impl Worker {
                 return Err(Cause::new(Code::NamespaceExists, format!("a view already exists with that name: {to}")));
             }
             check(source, Some(target).filter(|target| target.stage != Stage::Dropped))?;
+            let is_being_drained = self.is_being_drained(source).await?;
+            if is_being_drained && self.now().instant - began < time_for_drain(source.moves.renames_in_drain) {
+                self.sleep(DRAIN_PAUSE).await;
+                continue;
+            }
             // The target's entry is about to be replaced, and with it the only record of who is being sent a range.
             if !target.moves.running.is_empty() {
                 self.call_off_moves(target, &|_| true).await?;
@@ -69,12 +76,20 @@ impl Worker {
             let holders: BTreeSet<_> = source.holders().into_iter().chain(target.holders()).collect();
             self.await_primaries(&Vec::from_iter(holders)).await?;
             let ticket = self.take_ticket().await?;
-            self.store_entry(&source.begin_rename(target, ticket.number)).await?;
+            let mut leaving = source.begin_rename(target, ticket.number);
+            leaving.moves.renames_in_drain = if is_being_drained { source.moves.renames_in_drain + 1 } else { 0 };
+            self.store_entry(&leaving).await?;
             if self.finish_rename(from, to, ticket).await.map_err(unfinished)? {
                 return Ok(());
             }
             self.sleep(RETRY_PAUSE_MAX * (self.random() % 100) as u32 / 100).await;
         }
+    }
+
+    async fn is_being_drained(&self, entry: &CollectionEntry) -> Result<bool, Cause> {
+        let (owners, groups) = (entry.layout.groups(), self.load_groups().await?);
+        let is_leaving = groups.iter().any(|group| group.standing == Standing::Draining && owners.contains(&group.id));
+        Ok(is_leaving && !self.balancer_settings().await?.stopped)
     }
 
     /// Whether it happened. If not, it never will.
@@ -124,4 +139,9 @@ impl Worker {
         {}
         self.store_and_share(&CollectionEntry { retries_after, ..target.finish_arrival(time) }).await
     }
+}
+
+/// A rename calls off its collection's moves. So each leaves a drain twice as long as the last, and in the end long enough.
+fn time_for_drain(earlier_renames: u32) -> Duration {
+    DRAIN_PAUSE * ((1 << earlier_renames.min(24)) - 1)
 }

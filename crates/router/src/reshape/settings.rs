@@ -53,7 +53,7 @@ impl Operation {
 }
 
 impl Worker {
-    pub(super) async fn balancer_settings(&self) -> Result<BalancerSettings, Cause> {
+    pub(crate) async fn balancer_settings(&self) -> Result<BalancerSettings, Cause> {
         let found = self.read_catalog(SystemCollection::Settings, rawdoc! { "_id": "balancer" }).await?;
         let stored = found.first().map(|document| trusted(document));
         let range_mib = stored.and_then(|stored| stored.get_i64("rangeMiB").ok()?.try_into().ok());

@@ -163,6 +163,27 @@ fn a_rename_waits_for_an_election_before_it_holds_up_other_groups() {
     }
 }
 
+#[test]
+fn a_drain_ends_beside_a_collection_that_is_renamed_without_pause() {
+    let mut cluster = Cluster::with_balancer(2, Some(BALANCER_PERIOD));
+    // A move of these takes longer than a rename.
+    let documents = (0..2000).map(|id| insert(rawdoc! { "_id": id })).collect();
+    on(&mut cluster, 1, async |it| it.write(A, documents, true).await).unwrap();
+    on(&mut cluster, 1, async |it| it.move_range(A, RangeChoice::Everything, "g1").await).unwrap();
+    let is_removed = Rc::new(Cell::new(false));
+    let should_stop = is_removed.clone();
+    let renaming = cluster.start(2, async move |client| {
+        while !should_stop.get() {
+            client.begin().await.unwrap().rename_collection(A, B, false).await.unwrap();
+            client.begin().await.unwrap().rename_collection(B, A, false).await.unwrap();
+        }
+    });
+    remove(&mut cluster, "g1");
+    is_removed.set(true);
+    cluster.finish(renaming);
+    assert_eq!(on(&mut cluster, 1, async |it| it.count(A, query(rawdoc! {}), 0, None).await), Ok(2000));
+}
+
 async fn replace_b(operation: &mut Operation) -> Result<()> {
     operation.rename_collection(A, B, true).await
 }

@@ -1,0 +1,13 @@
+# Renames kept a drain from ending
+
+**How it showed.** A group was never removed while one of its collections was renamed to and fro without pause.
+
+**Cause.** A rename calls off its collection's moves, and the next began from nothing.
+
+**Fix.** The entry counts the renames that have met a drain. The first waits for nothing. Each later one first leaves the drain twice as long as the last did,
+from a tenth of a second, and goes on as soon as the collection has left or the balancer is stopped (`router/src/ddl/rename.rs`).
+
+**Test.** `a_drain_ends_beside_a_collection_that_is_renamed_without_pause`, in `crates/router/tests/router/changes.rs`. It fails without the fix.
+
+**Cost.** A new field in the catalog's entry, and one more read of the catalog for each rename. During a drain, a collection that is renamed again and again may
+wait until it has moved.
