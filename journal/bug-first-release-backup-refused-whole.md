@@ -1,15 +1,27 @@
-# One object kept a backup of 59a52e3 from being restored
+# A backup of 59a52e3 did not always come back whole
 
 **How it showed.** An independent check had 59a52e3 back up, and restore, what later fixes refuse: JavaScript whose scope is 185 deep, in a
 document, a validator, a view, a partial index and `customData`; `\p{Lu}` with `i`; an argument given twice; a decimal out of range.
-The new restore refused the whole backup at the first of them. (59a52e3 let no view sort by `$natural`.)
+The new restore refused the whole backup at the first of them. A first fix left out what was too deep, documents too, and stopped at a
+validator until `--skip-validator` named it. A partial index that no longer parsed still refused everything, with no way round.
 
-**Cause.** A restore was all or nothing, and those fixes made the language smaller.
+**Cause.** A restore made everything as a client would, and those fixes made the language smaller.
 
-**Fix.** What is too deep, in a backup of format 1, is named and left out; the rest is restored, and the command exits 1. To store it
-would undo the fix of depth. Later backups cannot hold it, and are still refused whole for any fault. A view that no longer parses is
-restored as it is, with a warning. A validator that no longer parses stops the restore until `--skip-validator` names it.
+**Fix.** 59a52e3 read each backup back with the check that a command gets, so none holds anything over 201 levels deep, and every decoder reads
+232. The danger was in values that *grew* past that, and no write can make one grow: its result must fit 180.
 
-**Test.** `test_what_is_too_deep_in_the_first_releases_backup_is_named_and_the_rest_is_restored` in `tests/test_tools_lose_nothing.py`.
+- A restore's insert (`allowTwins`) is held to the old rule, `Origin::Restored`: 180 levels outside scopes, 201 in all. It sends documents beside its command.
+- The catalog stores a definition's field as bytes if it is too deep to be part of an entry (`catalog/src/packing.rs`).
+- A validator or a view that no longer parses is restored as it is, with a warning. The validator then refuses writes, which is safer than to check none.
+- An index that no longer parses, or cannot hold a document, is named and left out, and the command exits 1. It cannot come back: its
+  entries would have to be computed by a filter that has no meaning now, or past the limits on work. It holds no data of its own.
+  So is a shard key that some document cannot have, and the collection comes back unsharded.
 
-**Cost.** Such a document stays in the backup's file alone. A collection whose validator or index is left out is unguarded until it is given another.
+**Test.** In `tests/test_tools_lose_nothing.py`: `test_what_is_too_deep_in_the_first_releases_backup_is_restored`,
+`test_the_deepest_documents_of_the_first_release_are_restored_and_can_be_moved_and_backed_up`,
+`test_an_index_of_the_first_release_that_no_longer_works_costs_no_document` and `test_what_only_the_first_release_accepted_stops_no_restore`.
+
+**Cost.** An update of a deep document fails unless it leaves it within 180 levels. Whoever may bypass validation can store such a document, and
+anyone can put such a scope in a partial filter or `customData`. The catalog's entries and users may now hold a packed field, which is a change of format.
+
+**Left.** A collection that loses its shard key *and* has two documents with one `_id` cannot be loaded.

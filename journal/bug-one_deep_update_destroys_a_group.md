@@ -20,8 +20,8 @@ with a mended build, but with all its data.
 `test_deep_javascript_fails_only_its_own_request` in `tests/test_containment.py`.
 
 **Cost.** One more walk over each document that is written, not measured. A document that is over 180 levels deep only
-through scopes used to be accepted, against the documented limit; in a backup, one is now
-[named and left out](bug-first-release-backup-refused-whole.md).
+through scopes used to be accepted, against the documented limit; one in a backup
+[is still restored](bug-first-release-backup-refused-whole.md).
 
 **An independent check** tried some 40 ways to store or compute a deep value, at 16 depths around the limits, nested in
 three ways: in updates, upserts, keys, shared increments, pipelines, `$out`, `$merge`, indexes, validators, views and

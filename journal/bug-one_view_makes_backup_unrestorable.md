@@ -7,8 +7,8 @@ refused by `restore`, though it had passed `--check`.
 and again in the router. A release with a stricter parser would have done the same.
 
 **Fix.** Both use `View::check_restored`, which needs no clock. It checks what a view may read, and that its stages are of
-known kinds; a view that does not parse is named, and comes back as it was. A validator must parse, since every write needs
-it, so `--skip-validator` leaves one out. A backup now also rehearses its own restore, and exits 1, keeping its files, if
+known kinds; a view that does not parse is named, and comes back as it was. So, now, does
+[a validator](bug-first-release-backup-refused-whole.md). A backup now also rehearses its own restore, and exits 1, keeping its files, if
 that would be refused.
 
 **Test.** `test_a_view_whose_time_has_passed_is_restored`, `test_what_only_the_first_release_accepted_stops_no_restore` and

@@ -8,7 +8,7 @@
 
 **Test.** `test_a_capital_is_a_capital_even_when_case_is_ignored` in `tests/test_same_answers.py`.
 
-**Cost.** Those patterns are missing. In an older backup, a validator that has one needs [`--skip-validator`](bug-first-release-backup-refused-whole.md).
+**Cost.** Those patterns are missing. In an older backup, a validator that has one [refuses writes until it is replaced](bug-first-release-backup-refused-whole.md).
 
 **An independent check** ran pymongo's suite, which meets no such refusal, and restored a backup of 59a52e3 that has
 such a view and validator.

@@ -11,7 +11,7 @@ refused with 238: privileges are checked on the first, so heeding the last is no
 **Test.** `test_the_first_of_two_arguments_of_one_name_is_not_heeded` in `tests/test_same_answers.py`, and a case in
 `tests/differential/cases/found.jsonl`.
 
-**Cost.** In an older backup, a validator with such a repeat needs [`--skip-validator`](bug-first-release-backup-refused-whole.md).
+**Cost.** In an older backup, a validator with such a repeat [refuses writes until it is replaced](bug-first-release-backup-refused-whole.md).
 
 **An independent check** ran pymongo's suite, which meets no such refusal, and restored a backup of 59a52e3 that has
 such a view and validator.

@@ -65,3 +65,10 @@ placements, and that the change of shard key succeeds, there and back, in all th
 It no longer excuses the order of fields. It excused any answer to an upsert that MongoDB refused as a duplicate; now only one that has made twins, by a filter
 that gives the shard key or lacks the `_id`. Three narrow excuses are new, each for a line of [what differs](../docs/query-language.md#what-differs): text that is
 refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Two more are for [what follows 8.0](bug-announces-8-and-follows-6.md). Awaiting an independent check.
+
+## Restoring what only 59a52e3 accepted
+
+Two tests in `test_tools_lose_nothing.py` demanded that a restore leave out what is too deep, and stop at a validator that no longer parses. They now demand that
+[all of it comes back](bug-first-release-backup-refused-whole.md), and fail at 8d0580a. `test_a_backup_that_could_not_be_restored_is_kept_and_fails` spoiled
+a validator, which is now restorable, so it spoils a partial filter, with the same assertions. For the same reason, one case of
+`test_the_check_finds_what_a_restore_would_refuse` became two: a validator that is no object, and such a filter. Awaiting an independent check.

@@ -13,11 +13,13 @@ from pathlib import Path
 
 import bson
 import pytest
+from backports import zstd
+from bson.raw_bson import RawBSONDocument
 from commotion import state
 from harness import WAYBILL, Cluster, eventually, fails
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
-from tools import exchange, relay, started, waybill
+from tools import contents, exchange, relay, started, waybill
 
 STAGING = "waybill_unfinished_restore"
 CHANGES = {"create", "drop", "dropDatabase", "createIndexes", "dropIndexes", "collMod", "shardCollection"}
@@ -358,7 +360,7 @@ def test_a_users_collection_is_kept_though_it_is_named_like_one_of_outs(own, cli
 
 def test_a_backup_that_could_not_be_restored_is_kept_and_fails(own, client, tmp_path):
     """No cluster is known to hold such a thing, so its reply is changed on the way."""
-    client.shop.create_collection("checked", validator={"n": {"$exists": True}})
+    client.shop.checked.create_index("n", partialFilterExpression={"n": {"$exists": True}})
     with relay(own, lambda *_: False, lambda reply: reply.replace(b"$exists", b"$absent")) as uri:
         assert "shop.checked cannot be restored" in waybill("backup", "--uri", uri, "--out", tmp_path, succeeds=False)
     assert (tmp_path / "SHA256SUMS").exists()
@@ -381,48 +383,113 @@ def test_a_backup_of_the_first_release_is_restored(own, client):
     assert shop.command("usersInfo", "ada")["users"][0]["customData"] == {"desk": 7}
 
 
-def test_what_only_the_first_release_accepted_stops_no_restore(own, client, tmp_path):
+@contextlib.contextmanager
+def altered_first_backup(tmp_path):
+    """The collections of a copy in `tmp_path / "backup"`, by name. Its sums are made right afterwards."""
     backup = shutil.copytree(Path(__file__).parent / "backup_59a52e3", tmp_path / "backup")
-    path, sums = backup / "manifest.json", backup / "SHA256SUMS"
-    manifest, old_sum = json.loads(path.read_text()), hashlib.sha256(path.read_bytes()).hexdigest()
-    options = {collection["name"]: collection for collection in manifest["collections"]}
-    options["few"]["options"]["pipeline"] = [{"$sort": {"$natural": -1}}]
-    rule = bson.encode({"validator": {"$expr": {"$trim": {"input": "$a", "inpuT": "$b"}}}})
-    options["scans"]["options"] = list(rule.replace(b"inpuT", b"input"))
-    path.write_text(json.dumps(manifest))
-    sums.write_text(sums.read_text().replace(old_sum, hashlib.sha256(path.read_bytes()).hexdigest()))
-
-    assert "--skip-validator" in waybill("restore", "--uri", own.uri, "--from", backup, succeeds=False)
-    assert "shop.few is kept" in waybill("restore", "--uri", own.uri, "--from", backup, "--skip-validator", "shop.scans")
-    assert client.shop.scans.count_documents({}) == 3 and client.shop.few.options()["pipeline"] == [{"$sort": {"$natural": -1}}]
+    manifest = json.loads((backup / "manifest.json").read_text())
+    yield {collection["name"]: collection for collection in manifest["collections"]}
+    (backup / "manifest.json").write_text(json.dumps(manifest))
+    names = [line.split()[1] for line in (backup / "SHA256SUMS").read_text().splitlines()]
+    (backup / "SHA256SUMS").write_text("".join(f"{hashlib.sha256((backup / name).read_bytes()).hexdigest()}  {name}\n" for name in names))
 
 
-def test_what_is_too_deep_in_the_first_releases_backup_is_named_and_the_rest_is_restored(own, client, tmp_path):
+def add_documents(tmp_path, collection, documents):
+    file = collection["files"][0]
+    path = tmp_path / "backup" / file["path"]
+    path.write_bytes(zstd.compress(zstd.decompress(path.read_bytes()) + b"".join(documents)))
+    file["documents"] += len(documents)
+    file["bytes"] += sum(map(len, documents))
+
+
+def nested(number, levels, in_scope):
+    """The bytes of a document that is so many levels deep."""
+    value = {}
+    for _ in range(levels - 2):
+        value = {"a": value}
+    return bson.encode({"_id": number, "v": bson.Code("", value) if in_scope else value})
+
+
+REPEATS = {"$expr": {"$trim": {"input": "$a", "inpuT": "$b"}}}
+
+
+def test_what_only_the_first_release_accepted_stops_no_restore(own, client, tmp_path):
+    with altered_first_backup(tmp_path) as collections:
+        collections["few"]["options"]["pipeline"] = [{"$sort": {"$natural": -1}}]
+        collections["scans"]["options"] = list(bson.encode({"validator": REPEATS}).replace(b"inpuT", b"input"))
+    restore, scans = ["restore", "--uri", own.uri, "--from", tmp_path / "backup"], client.shop.scans
+
+    said = waybill(*restore)
+    assert "shop.few is kept" in said and "the validator of shop.scans is kept" in said
+    assert scans.count_documents({}) == 3 and client.shop.few.options()["pipeline"] == [{"$sort": {"$natural": -1}}]
+    assert scans.index_information()["at_1"]["expireAfterSeconds"] == 3600 and "$expr" in scans.options()["validator"]
+    with pytest.raises(OperationFailure):
+        scans.insert_one({"a": "text"})
+    client.shop.command("collMod", "scans", validator={"a": "text"})
+    scans.insert_one({"a": "text"})
+
+    waybill(*restore, "--drop", "--skip-validator", "shop.scans")
+    assert scans.count_documents({}) == 3 and "validator" not in scans.options()
+
+
+def test_the_deepest_documents_of_the_first_release_are_restored_and_can_be_moved_and_backed_up(own, client, tmp_path):
+    deep = [nested(1000 + levels, levels, in_scope=True) for levels in (180, 181, 199, 200, 201)]
+    with altered_first_backup(tmp_path) as collections:
+        add_documents(tmp_path, collections["scans"], deep)
+    waybill("restore", "--uri", own.uri, "--from", tmp_path / "backup")
+    scans = client.shop.scans
+    for group in ["g0", "g1"]:
+        client.admin.command("moveCollection", "shop.scans", toShard=group)
+    waybill("backup", "--uri", own.uri, "--out", tmp_path / "new")
+    waybill("restore", "--uri", own.uri, "--from", tmp_path / "new", "--drop")
+    assert set(deep) < set(contents(scans))
+
+    # No ordinary write makes another, and not even a restore takes one that is too deep outside its scopes.
+    with fails(15):
+        scans.insert_one(RawBSONDocument(nested(7, 181, in_scope=True)))
+    with fails(15):
+        scans.update_one({"_id": 1181}, {"$set": {"weight": 1}})
+    reply = client.shop.command("insert", "scans", documents=[RawBSONDocument(nested(7, 181, in_scope=False))], allowTwins=True)
+    assert reply["writeErrors"][0]["code"] == 15
+    assert scans.update_one({"_id": 1201}, {"$set": {"v": 0, "weight": 1}}).modified_count == 1
+    assert scans.delete_one({"_id": 1200}).deleted_count == 1
+
+
+def test_an_index_of_the_first_release_that_no_longer_works_costs_no_document(own, client, tmp_path):
+    with altered_first_backup(tmp_path) as collections:
+        capitals = {"a": {"$regex": r"\p{Lu}", "$options": "i"}}
+        collections["scans"]["indexes"].append({"key": {"a": 1}, "name": "capitals", "partialFilterExpression": capitals})
+        collections["scans"]["indexes"].append({"key": {"a": "hashed"}, "name": "unfit"})
+        add_documents(tmp_path, collections["scans"], [bson.encode({"_id": "list", "a": [1, 2]})])
+        add_documents(tmp_path, collections["invoices"], [bson.encode({"_id": 0, "number": {"a": [bson.Decimal128("1.1E-300")] * 60_000}})])
+    said = waybill("restore", "--uri", own.uri, "--from", tmp_path / "backup", succeeds=False)
+    assert re.findall("the index (.*) of shop.scans is left out: ", said) == ["capitals", "unfit"]
+    assert "the shard key of shop.invoices is left out" in said and client.shop.invoices.count_documents({}) == 21
+    assert client.shop.scans.count_documents({}) == 4 and set(client.shop.scans.index_information()) == {"_id_", "at_1"}
+
+
+def test_what_is_too_deep_in_the_first_releases_backup_is_restored(own, client, tmp_path):
     """59a52e3 made this too. Each `scope` is JavaScript that is 185 deep, and the others use what is now refused."""
     with tarfile.open(Path(__file__).parent / "backup_59a52e3_refused.tar.gz") as archive:
         archive.extractall(tmp_path / "old", filter="data")
-    left_out = {
-        "the validator of shop.scoped",
-        "the view shop.view_scope",
-        "the index scoped of shop.things",
-        "the customData of ada@shop",
-        'the document with _id "deep" of shop.things, in data/4-g1.bson.zst,',
-    }
-    skips = ["--skip-validator=shop.capitals", "--skip-validator=shop.repeated"]
-    for arguments in [["--check", *skips], ["--uri", own.uri, *skips]]:
-        said = waybill("restore", "--from", tmp_path / "old", *arguments, succeeds=False)
-        assert set(re.findall("(.*) is left out: ", said)) == left_out and "refuses 5 " in said
+    for arguments in [["--check"], ["--uri", own.uri]]:
+        said = waybill("restore", "--from", tmp_path / "old", *arguments)
         assert set(re.findall(r"the view shop.view_(\w+) is kept", said)) == {"capital", "huge", "sorted_twice", "two_ids"}
+        assert set(re.findall(r"the validator of shop.(\w+) is kept", said)) == {"capitals", "repeated"}
 
     shop = client.shop
     assert "waybill_unfinished_restore" not in client.list_database_names()
-    assert sorted(shop.things.distinct("_id")) == list(range(10)) and "name_1" in shop.things.index_information()
+    assert set(shop.things.distinct("_id")) == {*range(10), "deep"} and {"name_1", "scoped"} < set(shop.things.index_information())
+    assert "validator" in shop.scoped.options()
+    shop.view_scope.find_one()
+    assert shop.command("usersInfo", "ada")["users"][0]["customData"]
     assert all(shop[name].find_one() for name in ["capitals", "repeated", "scoped", "sound", "view_first"])
     assert shop.command("usersInfo", "ada")["users"][0]["roles"] == [{"role": "read", "db": "shop"}]
     with fails(121):
         shop.sound.insert_one({"name": 1})
     with fails(238):
         shop.view_capital.find_one()
-    # The views that were kept spoil no later backup.
-    waybill("backup", "--uri", own.uri, "--out", tmp_path / "new")
-    waybill("restore", "--uri", own.uri, "--from", tmp_path / "new", "--drop")
+    with fails(15):
+        shop.create_collection("again", **shop.view_scope.options())
+    # What was kept spoils no later backup.
+    round_trip(own, client, tmp_path / "new")

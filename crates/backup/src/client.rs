@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bson::{Binary, RawArrayBuf, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
+use bson::{Binary, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
 use waybill_bench::{Caller, Deployment, NoServer};
 use waybill_document::Code;
 
@@ -100,7 +100,7 @@ impl Client {
     pub(crate) fn run(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
         let mut patience = Patience::default();
         loop {
-            match self.run_once(database, command) {
+            match self.run_once(database, command, &[]) {
                 Err(error) if patience.waits_out(code_of(&error)) => {}
                 result => return result,
             }
@@ -129,7 +129,7 @@ impl Client {
     pub(crate) fn change(&mut self, database: &str, command: &RawDocument) -> Result<()> {
         let mut patience = Patience::default();
         loop {
-            let Err(error) = self.run_with_permit(database, command) else { return Ok(()) };
+            let Err(error) = self.run_with_permit(database, command, &[]) else { return Ok(()) };
             if self.permit.is_none() && code_of(&error).is_none() {
                 return Err(error.context("a change was not answered, and may still take effect"));
             }
@@ -140,10 +140,15 @@ impl Client {
         }
     }
 
-    fn run_with_permit(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
+    fn run_with_permit(
+        &mut self,
+        database: &str,
+        command: &RawDocument,
+        documents: &[RawDocumentBuf],
+    ) -> Result<RawDocumentBuf> {
         let mut command = command.to_owned();
         self.permit.iter().for_each(|permit| command.append(cstr!("permit"), permit));
-        self.run_once(database, &command)
+        self.run_once(database, &command, documents)
     }
 
     /// Makes the last command's permit void, unless someone else has. To revoke theirs in turn could go on for ever.
@@ -156,11 +161,16 @@ impl Client {
         Ok(())
     }
 
-    fn run_once(&mut self, database: &str, command: &RawDocument) -> Result<RawDocumentBuf> {
+    fn run_once(
+        &mut self,
+        database: &str,
+        command: &RawDocument,
+        documents: &[RawDocumentBuf],
+    ) -> Result<RawDocumentBuf> {
         let mut command = command.to_owned();
         command.append(cstr!("lsid"), &self.session);
         self.cluster_time.iter().for_each(|time| command.append(cstr!("$clusterTime"), time));
-        let reply = self.caller.call(database, &command, self.reply_limit)?;
+        let reply = self.caller.call_with(database, &command, documents, self.reply_limit)?;
         self.cluster_time = reply.get_document("$clusterTime").ok().map(ToOwned::to_owned).or(self.cluster_time.take());
         match reply.get_document("writeConcernError").unwrap_or(&reply) {
             failure if failure.get_str("errmsg").is_ok() => Err(Refusal::read(failure).into()),
@@ -185,7 +195,7 @@ impl Client {
             }
             let collection = namespace.split_once('.').map_or(namespace, |(_, collection)| collection);
             (reply, batch) =
-                (self.run_once(database, &rawdoc! {"getMore": id, "collection": collection})?, "nextBatch");
+                (self.run_once(database, &rawdoc! {"getMore": id, "collection": collection}, &[])?, "nextBatch");
         }
     }
 
@@ -211,7 +221,6 @@ impl Client {
             "ordered": ordered,
             "bypassDocumentValidation": !validated,
             "writeConcern": {"w": "majority"},
-            "documents": batch.documents.iter().collect::<RawArrayBuf>(),
         };
         if restores {
             command.append(cstr!("allowTwins"), true);
@@ -225,7 +234,9 @@ impl Client {
         }
         let mut patience = Patience::default();
         loop {
-            let refusals = self.run_with_permit(database, &command).and_then(|reply| Refusal::of_documents(&reply));
+            let refusals = self
+                .run_with_permit(database, &command, &batch.documents)
+                .and_then(|reply| Refusal::of_documents(&reply));
             let failure = match &refusals {
                 Ok(refusals) => refusals.iter().map(|(_, it)| Some(it.code)).find(|&code| may_pass(code)),
                 Err(error) => Some(code_of(error)),
@@ -251,7 +262,7 @@ impl Client {
 pub(crate) struct InsertMode {
     pub(crate) ordered: bool,
     pub(crate) validated: bool,
-    /// Only for Waybill: documents with different shard keys may share an `_id`.
+    /// Only for Waybill: documents with different shard keys may share an `_id`, and scopes may go deeper.
     pub(crate) restores: bool,
 }
 

@@ -112,10 +112,10 @@ impl Definition {
         client.change(&self.database, &command)
     }
 
-    /// Whether or not it can be read: views that were defined at the same moment may form a cycle, or too long a chain.
-    pub(crate) fn create_view_as_it_was(&self, client: &mut Client) -> Result<()> {
-        let command = rawdoc! {"create": self.name.as_str(), "checkNesting": false};
-        self.create_by(client, command).with_context(|| format!("cannot create {}", self.namespace()))
+    /// Whether or not it can be used: a validator or a view may no longer parse, and views that were defined at the same
+    /// moment may form a cycle, or too long a chain.
+    pub(crate) fn create_as_it_was(&self, client: &mut Client) -> Result<()> {
+        self.create_by(client, rawdoc! {"create": self.name.as_str(), "checkNesting": false})
     }
 
     pub(crate) fn secondary_indexes(&self) -> impl Iterator<Item = &RawDocumentBuf> {

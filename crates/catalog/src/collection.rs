@@ -11,6 +11,7 @@ use waybill_protocol::{
 };
 
 use crate::fields::{array_of, list, malformed, number, owned, shared};
+use crate::packing::{packed, unpacked};
 use crate::{Arrival, Departure, Generation, IndexEntry, Layout, Moves, Sponsor, SystemCollection};
 
 /// An entry is one document. These leave it room for its moves, or its collection could never leave a group.
@@ -358,7 +359,7 @@ impl CollectionEntry {
             "indexes": array_of(self.indexes.iter().map(IndexEntry::to_document)),
             "generations": array_of(self.generations.iter().map(Generation::to_document)),
             "lastIndex": i64::from(self.last_index.0),
-            "options": owned(&self.options),
+            "options": packed(trusted(&self.options), 1),
             "stage": stage,
             "untold": self.is_untold,
             "temporary": self.is_temporary,
@@ -422,8 +423,8 @@ impl CollectionEntry {
             indexes: list(document, "indexes", IndexEntry::from_value)?,
             generations: list(document, "generations", Generation::from_value)?,
             last_index: IndexId(number(document, "lastIndex")?),
-            options: shared(document.get_document("options")?),
             sponsor: document.get_document("sponsor").ok().map(sponsor).transpose()?,
+            options: shared(&unpacked(document.get_document("options")?)),
             stage,
             is_untold: document.get_bool("untold")?,
             is_temporary: document.get_bool("temporary")?,

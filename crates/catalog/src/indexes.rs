@@ -10,7 +10,8 @@ use waybill_document::{Code, Error, Filter, FilterCache, IndexSpec, KeyPattern, 
 use waybill_protocol::{Document, IndexId};
 
 use crate::collection::same_pattern;
-use crate::fields::{number, owned, shared};
+use crate::fields::{number, shared};
+use crate::packing::{packed, unpacked};
 use crate::{CollectionEntry, Withdrawal};
 
 const INDEXES_MAX: usize = 64;
@@ -41,7 +42,8 @@ impl IndexEntry {
     }
 
     pub(crate) fn to_document(&self) -> RawDocumentBuf {
-        let mut document = rawdoc! { "id": i64::from(self.id.0), "spec": owned(&self.spec), "building": self.building };
+        let mut document =
+            rawdoc! { "id": i64::from(self.id.0), "spec": packed(trusted(&self.spec), 3), "building": self.building };
         document.append(cstr!("build"), i64::from(self.build.0));
         self.withdrawal.iter().for_each(|it| document.append(cstr!("withdrawal"), it.to_document()));
         document
@@ -51,7 +53,7 @@ impl IndexEntry {
         let document = value.as_document()?;
         Some(Self {
             id: IndexId(number(document, "id").ok()?),
-            spec: shared(document.get_document("spec").ok()?),
+            spec: shared(&unpacked(document.get_document("spec").ok()?)),
             building: document.get_bool("building").ok()?,
             build: IndexId(number(document, "build").ok()?),
             withdrawal: document.get_document("withdrawal").ok().and_then(Withdrawal::from_document),

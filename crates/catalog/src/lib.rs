@@ -17,6 +17,7 @@ mod lookup;
 mod moves;
 mod namespace;
 mod options;
+mod packing;
 mod rename;
 mod role;
 mod route;

@@ -1,10 +1,11 @@
 //! A collection's options, as `create` and `collMod` give them and `listCollections` shows them.
 
 use bson::{RawDocument, RawDocumentBuf};
-use waybill_document::{Code, Error, IndexSpec, Result, Validator, compare, field, trusted};
+use waybill_document::{Code, Error, FilterCache, IndexSpec, Result, Validator, compare, field, trusted};
 use waybill_protocol::{Document, IndexId};
 
 use crate::fields::shared;
+use crate::packing::check_new_options;
 use crate::{CollectionEntry, IndexChoice};
 
 /// What `collMod` asks for. Each document holds the fields to set.
@@ -18,7 +19,15 @@ impl CollectionEntry {
     /// For an entry that has not been stored yet.
     pub fn with_options(self, options: &RawDocument) -> Result<Self> {
         Validator::parse(options)?;
-        Ok(Self { options: shared(options), ..self })
+        check_new_options(options)?;
+        self.with_restored_options(options)
+    }
+
+    /// The rule need not compile, since an earlier release may have accepted it. It then fails the writes that need it.
+    pub fn with_restored_options(self, options: &RawDocument) -> Result<Self> {
+        let options = shared(options);
+        Validator::stored(&options, &FilterCache::default())?;
+        Ok(Self { options, ..self })
     }
 
     /// Whether `create` with these options would have made this collection.
@@ -32,6 +41,8 @@ impl CollectionEntry {
     pub fn modify(&self, modification: &Modification) -> Result<(Self, Option<Document>)> {
         let mut options = overlaid(trusted(&self.options), trusted(&modification.options));
         if field(trusted(&modification.options), "validator").is_some() {
+            Validator::parse(trusted(&modification.options))?;
+            check_new_options(trusted(&modification.options))?;
             options = overlaid(&defaults(), &options);
         }
         let is_blank = |name: &str| name == "validator" && options.get_document(name).is_ok_and(RawDocument::is_empty);
@@ -39,7 +50,7 @@ impl CollectionEntry {
         let order = defaults();
         let names = order.iter().flatten().map(|(name, _)| name).filter(|name| !is_blank(name.as_str()));
         let options: RawDocumentBuf = names.filter_map(|name| Some((name, field(&options, name.as_str())?))).collect();
-        let mut next = self.with_new_rules().with_options(&options)?;
+        let mut next = self.with_new_rules().with_restored_options(&options)?;
 
         let Some((choice, changes)) = &modification.index else { return Ok((next, None)) };
         let id = self.find_indexes(choice)?.first().copied().unwrap_or(IndexId::PRIMARY);

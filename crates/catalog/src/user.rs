@@ -8,6 +8,7 @@ use waybill_protocol::Document;
 use waybill_scram::{MECHANISM, Verifier, from_base64, to_base64};
 
 use crate::fields::{array_of, list, malformed, number, shared};
+use crate::packing::{packed, unpacked};
 use crate::{Action, Role};
 
 /// The user that a cluster's own tools log in as. It is not in the catalog, and has every privilege.
@@ -124,11 +125,11 @@ impl User {
         let mut document = self.describe();
         document.append(cstr!("credentials"), self.credentials());
         document.append(cstr!("revision"), self.revision as i64);
-        document
+        packed(&document, 0)
     }
 
     pub fn from_document(document: &RawDocument) -> Result<Self> {
-        Ok(Self { revision: number(document, "revision")?, ..Self::from_description(document)? })
+        Ok(Self { revision: number(document, "revision")?, ..Self::from_description(&unpacked(document))? })
     }
 
     /// Reads what `usersInfo` shows when it is asked for credentials.

@@ -11,6 +11,7 @@ use waybill_document::{
 use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
 
 use crate::fields::{list, shared};
+use crate::packing::check_new_options;
 use crate::{CollectionEntry, Stage, check_namespace, database_of};
 
 const WAS_VIEW: &CStr = cstr!("wasView");
@@ -41,6 +42,12 @@ impl View {
 
     /// Whether it may be defined under this name. The time and the resources are only for parsing its stages.
     pub fn check(&self, namespace: &str, time: UpdateContext, resources: Resources) -> Result<()> {
+        check_new_options(&self.to_options())?;
+        self.check_stages(namespace, time, resources)
+    }
+
+    /// Whether it can be read.
+    pub fn check_stages(&self, namespace: &str, time: UpdateContext, resources: Resources) -> Result<()> {
         self.check_reach(namespace)?;
         self.parse(namespace, &self.stages_at(time)?, resources)
     }

@@ -42,9 +42,12 @@ pub use projection::Projection;
 pub use regex::PatternMeter;
 pub use sort::Sort;
 pub use sorter::Sorter;
-pub use stored::{EntryBytes, check_stored, encode_id};
+pub use stored::{EntryBytes, check_stored, check_stored_as, encode_id};
 pub use update::{Update, UpdateContext};
-pub use validate::{DOCUMENT_BYTES_MAX, fill_timestamps, is_deeper_than, is_well_formed, storable, trusted, validate};
+pub use validate::{
+    DOCUMENT_BYTES_MAX, Origin, fill_timestamps, is_deeper_than, is_well_formed, storable, storable_as, trusted,
+    validate,
+};
 pub use validator::Validator;
 pub use value::{compare, field, show};
 pub use variables::Variables;

@@ -1,11 +1,11 @@
 //! What every stored document must be, whichever write made it.
 //!
-//! A group asks this of the result of every statement, and `waybill restore --check` asks it of a backup. An insert is
-//! asked nothing more, so whatever a group holds can be inserted again elsewhere.
+//! A group asks this of the result of every statement, and `waybill restore --check` asks it of a backup. A restore's
+//! insert is asked nothing more, so whatever a group holds can be inserted again elsewhere.
 
 use bson::RawDocument;
 
-use crate::validate::{check_decodable, check_id};
+use crate::validate::{Origin, check_id};
 use crate::value::Value;
 use crate::{DOCUMENT_BYTES_MAX, IndexKeys, KeyPattern, Result, WORK_MAX};
 
@@ -19,9 +19,13 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 const ENTRY_WORK_MAX: usize = WORK_MAX / 2;
 
 pub fn check_stored(document: &RawDocument, shard_key: Option<&KeyPattern>) -> Result<()> {
+    check_stored_as(Origin::Written, document, shard_key)
+}
+
+pub fn check_stored_as(origin: Origin, document: &RawDocument, shard_key: Option<&KeyPattern>) -> Result<()> {
     let (value, size) = (Value::from(document), document.as_bytes().len());
     ensure!(size <= DOCUMENT_BYTES_MAX, BadValue, "the document has {size} bytes, over {DOCUMENT_BYTES_MAX}");
-    check_decodable(document)?;
+    origin.check_decodable(document)?;
     let Some(id) = value.elements().next().filter(|first| first.name == b"_id") else {
         bail!(InvalidIdField, "the document does not begin with its _id")
     };
@@ -39,6 +43,7 @@ pub fn encode_id(id: bson::RawBsonRef<'_>) -> Result<Vec<u8>> {
 
 /// The size of one document's entries in all of its collection's indexes, each of which repeats its `_id`, and the work of
 /// listing them.
+#[derive(Clone, Copy)]
 pub struct EntryBytes {
     id_bytes: usize,
     total: usize,

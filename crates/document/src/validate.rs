@@ -33,9 +33,34 @@ pub fn is_well_formed(bytes: &[u8]) -> bool {
     container(bytes, DECODED_DEPTH_MAX).is_ok_and(|size| size == bytes.len())
 }
 
-/// The last check of a document that is to be stored, which takes nothing on trust from whatever made it.
-pub(crate) fn check_decodable(document: &RawDocument) -> Result<()> {
-    check_whole(document.as_bytes(), STORED_DEPTH_MAX, too_deep_to_store)
+/// Which limit on depth a document is stored under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Written,
+    /// The first release did not count the scopes of JavaScript, so through those its backups may go as deep as a
+    /// command. Every decoder reads that much, with room to wrap it.
+    Restored,
+}
+
+impl Origin {
+    /// The last check of a document that is to be stored, which takes nothing on trust from whatever made it.
+    pub(crate) fn check_decodable(self, document: &RawDocument) -> Result<()> {
+        let levels = if self == Self::Restored { DEPTH_MAX + 1 } else { STORED_DEPTH_MAX };
+        check_whole(document.as_bytes(), levels, too_deep_to_store)?;
+        if self == Self::Restored { self.check_depth(document, 0) } else { Ok(()) }
+    }
+
+    /// Of a document that is no deeper than a command, and is to be stored inside a few containers, or none.
+    pub fn check_depth(self, document: &RawDocument, containers: usize) -> Result<()> {
+        let document = Value::from(document);
+        match self {
+            Self::Written => check_depth(document, containers),
+            Self::Restored if document.is_deeper_outside_scopes(STORED_DEPTH_MAX - containers) => {
+                Err(too_deep_to_store())
+            }
+            Self::Restored => Ok(()),
+        }
+    }
 }
 
 fn check_whole(bytes: &[u8], levels: usize, too_deep: fn() -> Error) -> Result<()> {
@@ -59,6 +84,14 @@ pub fn trusted(bytes: &[u8]) -> &RawDocument {
 
 /// The document as an insert stores it: with a legal `_id` in first place, and within the limits.
 pub fn storable(document: &RawDocument, new_id: impl FnOnce() -> ObjectId) -> Result<Cow<'_, RawDocument>> {
+    storable_as(Origin::Written, document, new_id)
+}
+
+pub fn storable_as(
+    origin: Origin,
+    document: &RawDocument,
+    new_id: impl FnOnce() -> ObjectId,
+) -> Result<Cow<'_, RawDocument>> {
     let value = Value::from(document);
     let mut ids = value.elements().enumerate().filter(|(_, element)| element.name == b"_id");
     let id = ids.next();
@@ -76,7 +109,7 @@ pub fn storable(document: &RawDocument, new_id: impl FnOnce() -> ObjectId) -> Re
         BadValue,
         "object to insert too large. size in bytes: {size}, max size: {DOCUMENT_BYTES_MAX}"
     );
-    check_depth(value, 0)?;
+    origin.check_depth(document, 0)?;
     Ok(stored)
 }
 

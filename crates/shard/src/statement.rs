@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bson::oid::ObjectId;
 use waybill_document::{
-    Code, Error, Filter, Update, UpdateContext, Validator, WorkMeter, check_stored, field, trusted,
+    Code, Error, Filter, Origin, Update, UpdateContext, Validator, WorkMeter, check_stored, check_stored_as, field,
+    trusted,
 };
 use waybill_protocol::{Attempt, Change, Document, Image, Pin, StatementResult, Target, Tenure, Timestamp};
 use waybill_storage::{IndexEntry, Scan, Store, Table};
@@ -155,6 +156,8 @@ impl Shard {
                     context.validate(Some(&old), &new, self.date())?;
                     meter.check()?;
                     if changes_shard_key(context.collection, &old, &new)? {
+                        // It will arrive as a twin may, under the looser limit of a restore.
+                        check_stored(trusted(&new), None)?;
                         let deletion = self.checked_edit(context, key, before, None)?;
                         return Ok(depart(context, new, done(true, true, image), Some(deletion)));
                     }
@@ -311,6 +314,7 @@ impl Shard {
         may_be_twin: bool,
     ) -> Result<Edit> {
         context.validate(None, &document, self.date())?;
+        let origin = if may_be_twin { Origin::Restored } else { Origin::Written };
         // An earlier statement of the same batch may have made a twin.
         let collection = self.collections.known(first.collection()).unwrap_or(context.collection).clone();
         let is_duplicate =
@@ -339,10 +343,10 @@ impl Shard {
                 let place = places.vacant_beside(view, &own)?;
                 let before = self.claim(context, &place)?;
                 self.note_place(first, &place);
-                return self.checked_edit(context, place, before, Some(document));
+                return self.checked_edit_as(origin, context, place, before, Some(document));
             }
         }
-        self.checked_edit(context, first.clone(), before, Some(document))
+        self.checked_edit_as(origin, context, first.clone(), before, Some(document))
     }
 
     /// It stops at the first that it finds, and so passes only orphans and what the transaction has deleted.
@@ -373,8 +377,6 @@ impl Shard {
         Ok((latest, occupant))
     }
 
-    /// Plans an edit, and checks it against all that must hold of a stored document. Every statement that writes one
-    /// comes through here.
     pub(crate) fn checked_edit(
         &mut self,
         context: Context<'_>,
@@ -382,8 +384,21 @@ impl Shard {
         before: Version,
         after: Option<Document>,
     ) -> Result<Edit> {
+        self.checked_edit_as(Origin::Written, context, key, before, after)
+    }
+
+    /// Plans an edit, and checks it against all that must hold of a stored document. Every statement that writes one
+    /// comes through here.
+    fn checked_edit_as(
+        &mut self,
+        origin: Origin,
+        context: Context<'_>,
+        key: DocumentKey,
+        before: Version,
+        after: Option<Document>,
+    ) -> Result<Edit> {
         if let Some(after) = &after {
-            check_stored(trusted(after), context.collection.required_key())?;
+            check_stored_as(origin, trusted(after), context.collection.required_key())?;
         }
         let edit = self.plan_edit(context.collection, key, before, after)?;
         for change in edit.entries.iter().filter(|change| change.unique) {

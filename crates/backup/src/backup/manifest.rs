@@ -131,8 +131,9 @@ impl Collection {
         Self { database, name, options, indexes, shard_key, boundaries: extend(boundaries), files: Vec::new() }
     }
 
-    pub(super) fn redefine(&mut self, Definition { options, indexes, .. }: Definition) {
-        (self.options, self.indexes) = (Extended(options), extend(indexes));
+    pub(super) fn redefine(&mut self, definition: Definition) {
+        let (boundaries, files) = (plain(&self.boundaries), std::mem::take(&mut self.files));
+        *self = Self { files, ..Self::new(definition, boundaries) };
     }
 
     pub(super) fn documents(&self) -> u64 {

@@ -10,14 +10,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
-use waybill_catalog::{Layout, User, View, check_namespace};
+use waybill_catalog::{Layout, SystemCollection, User, View, check_namespace};
 use waybill_document::{
-    EntryBytes, Error, IndexSpec, KeyPattern, Resources, UpdateContext, check_stored, encode_id, field, show,
+    EntryBytes, Error, IndexSpec, KeyPattern, Origin, Resources, UpdateContext, Validator, check_stored_as, encode_id,
+    field, show,
 };
 
 use super::checksums::Sums;
 use super::manifest::{Collection, DataFile, Manifest, plain};
-use super::omissions::{Omissions, blank_entry};
+use super::omissions::{Omissions, Omitted};
 use super::verify::read_file;
 use crate::definition::Definition;
 use crate::progress::Progress;
@@ -50,7 +51,7 @@ pub(super) fn rehearse(
 ) -> Result<()> {
     let progress = Progress::new(manifest.bytes(), None);
     let rehearse_one = |collection: &Collection| {
-        let rules = Rules::of(&collection.definition())?;
+        let rules = Rules::of(&collection.definition(), omissions)?;
         let unique_indexes = 1 + rules.indexes.iter().filter(|index| index.is_unique()).count() as u64;
         let passes = collection.documents().saturating_mul(unique_indexes).div_ceil(KEYS_PER_PASS).max(1);
         (0..passes).try_for_each(|pass| {
@@ -61,13 +62,7 @@ pub(super) fn rehearse(
                         progress.add(1, document.as_bytes().len() as u64);
                     }
                     failure.check()?;
-                    if omissions.include(&document) {
-                        if pass == 0 {
-                            omissions.note_document(&rules.namespace, &name_of(&document), &file.path);
-                        }
-                        return Ok(());
-                    }
-                    rules.admit(&document, &seen).map_err(plainly).with_context(|| name_of(&document))
+                    rules.admit(&document, &seen, omissions).map_err(plainly).with_context(|| name_of(&document))
                 })
             };
             share(&collection.files, jobs, |_| Ok(()), check).map(drop)
@@ -100,43 +95,66 @@ fn check_view(definition: &Definition) -> Result<()> {
     view.check_restored(&namespace, Resources::default()).map_err(plainly)?;
     let now = bson::DateTime::now();
     let timestamp = bson::Timestamp { time: (now.timestamp_millis() / 1000) as u32, increment: 0 };
-    if let Err(error) = view.check(&namespace, UpdateContext { now, timestamp }, Resources::default()) {
+    if let Err(error) = view.check_stages(&namespace, UpdateContext { now, timestamp }, Resources::default()) {
         eprintln!("warning: the view {namespace} is kept as it was, but cannot be read: {}", error.message);
     }
     Ok(())
 }
 
 impl Rules {
-    fn of(definition: &Definition) -> Result<Self> {
+    fn of(definition: &Definition, omissions: &Omissions) -> Result<Self> {
         check_namespace(&definition.namespace()).map_err(plainly)?;
-        let entry = blank_entry().with_options(&definition.options).map_err(plainly);
-        let mut entry = entry.context("its validator is refused, and --skip-validator would leave that out")?;
+        let blank = SystemCollection::Nothing.route().entry().clone();
+        let mut entry = blank.with_restored_options(&definition.options).map_err(plainly)?;
+        if let Err(error) = Validator::parse(&definition.options) {
+            eprintln!(
+                "warning: the validator of {} is kept as it was, but no write passes it until collMod replaces it: {}",
+                definition.namespace(),
+                error.message
+            );
+        }
         let mut shard_key = None;
         if let Some(key) = definition.shard_key.as_ref().map(RawDocumentBuf::try_from).transpose()? {
             entry = entry.shard_in_place(&key, &entry.layout.groups()).map_err(plainly)?;
             shard_key = Some(Layout::parse_shard_key(&key).map_err(plainly)?);
         }
-        let indexes = definition.secondary_indexes().map(|index| IndexSpec::parse(index).map_err(plainly));
-        let indexes = indexes.collect::<Result<Vec<_>>>()?;
+        let mut indexes = Vec::new();
+        for index in definition.secondary_indexes() {
+            match IndexSpec::parse(index) {
+                Ok(spec) => indexes.push(spec),
+                Err(refusal) => omissions
+                    .excuse(&definition.namespace(), Omitted::Index(index.get_str("name")?.into()), refusal)
+                    .map_err(plainly)?,
+            }
+        }
         let (_, ids) = entry.begin_indexes(&indexes).map_err(plainly)?;
         ensure!(ids.len() == indexes.len(), "it has a second index on _id");
         Ok(Self { namespace: definition.namespace(), shard_key, indexes })
     }
 
-    fn admit(&self, document: &RawDocument, seen: &Seen) -> Result<(), Error> {
-        check_stored(document, self.shard_key.as_ref())?;
+    fn admit(&self, document: &RawDocument, seen: &Seen, omissions: &Omissions) -> Result<(), Error> {
+        check_stored_as(Origin::Restored, document, None)?;
         let id = encode_id(field(document, "_id").expect("it has just been checked"))?;
         // Documents with different shard keys may share an `_id`.
-        let shard_key = self.shard_key.as_ref().map(|key| key.shard_key(document)).transpose()?;
+        let shard_key = self.shard_key.as_ref().map(|key| key.shard_key(document)).transpose();
+        let shard_key =
+            shard_key.or_else(|it| omissions.excuse(&self.namespace, Omitted::ShardKey, it).map(|()| None))?;
         if !seen.is_first(0, &[&id[..], &shard_key.unwrap_or_default()].concat()) {
             return Err(IndexSpec::primary().duplicate_key_error(&self.namespace, document));
         }
         let mut entry_bytes = EntryBytes::new(&id);
         for (number, index) in (1..).zip(&self.indexes) {
-            let keys = index.keys(document)?;
-            entry_bytes.add(&keys)?;
-            if index.is_unique() && !keys.keys.iter().all(|key| seen.is_first(number, key)) {
-                return Err(index.duplicate_key_error(&self.namespace, document));
+            let with_index = |mut entry_bytes: EntryBytes| {
+                let keys = index.keys(document)?;
+                entry_bytes.add(&keys)?;
+                if index.is_unique() && !keys.keys.iter().all(|key| seen.is_first(number, key)) {
+                    return Err(index.duplicate_key_error(&self.namespace, document));
+                }
+                Ok(entry_bytes)
+            };
+            match with_index(entry_bytes) {
+                Ok(more) => entry_bytes = more,
+                Err(refusal) => omissions.excuse(&self.namespace, Omitted::Index(index.name().into()), refusal)?,
             }
         }
         Ok(())

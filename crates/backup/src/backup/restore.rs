@@ -67,7 +67,6 @@ struct Restore<'a> {
     client: Client,
     manifest: &'a Manifest,
     sums: Sums,
-    omissions: &'a Omissions,
 }
 
 /// A run that has loaded every part, as its marker names it.
@@ -91,8 +90,9 @@ impl RestoreArgs {
         let sums = Sums::read(&self.from).with_context(refused)?;
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
-        let omissions = Omissions::find(&mut manifest);
+        let omissions = Omissions::allowed_in(&manifest);
         rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
+        omissions.take_out_of(&mut manifest);
         let summary = manifest.summary();
         if self.check {
             omissions.verdict("A restore would leave them out, and restore all the rest")?;
@@ -101,7 +101,7 @@ impl RestoreArgs {
         }
         let deployment = self.target.connect()?;
         let client = Client::new(&deployment, 0)?;
-        Restore { args: &self, client, deployment, manifest: &manifest, sums, omissions: &omissions }.run()?;
+        Restore { args: &self, client, deployment, manifest: &manifest, sums }.run()?;
         omissions.verdict("All the rest has been restored, and the restore is finished")?;
         println!("Restored {summary}");
         Ok(())
@@ -172,7 +172,7 @@ impl<'a> Restore<'a> {
         let mut files = Vec::new();
         for Part { real, staged, collection } in self.parts(&run) {
             let client = &mut self.client;
-            (staged.create(client))
+            (staged.create_as_it_was(client))
                 .and_then(|()| staged.shard_without_index(client))
                 .and_then(|()| staged.secondary_indexes().try_for_each(|index| staged.create_index(client, index)))
                 .and_then(|()| staged.spread(client, &plain(&collection.boundaries)))
@@ -189,7 +189,7 @@ impl<'a> Restore<'a> {
     /// Each comes with its collection's real namespace, and its part's name.
     fn load_files(&self, files: &[(String, String, &DataFile)]) -> Result<()> {
         let progress = Progress::new(self.manifest.bytes(), self.args.mib_per_s);
-        let Self { args, deployment, sums, omissions, .. } = self;
+        let Self { args, deployment, sums, .. } = self;
         let load = |client: &mut Client, (namespace, name, file): &(String, String, &DataFile), failure: &Failure| {
             let mut batch = Batch::default();
             let mut send = |batch: Batch| {
@@ -197,9 +197,6 @@ impl<'a> Restore<'a> {
                 insert(client, name, &batch).map(|()| progress.add(batch.documents.len() as u64, batch.bytes()))
             };
             let read = read_file(&args.from, sums, file, |document| {
-                if omissions.include(&document) {
-                    return Ok(());
-                }
                 if !batch.has_room_for(&document) {
                     send(std::mem::take(&mut batch))?;
                 }
@@ -225,7 +222,7 @@ impl<'a> Restore<'a> {
                     return holdings.check_but_for_expiry(&real);
                 };
                 let count = found.count(&mut self.client)?;
-                let wanted = collection.documents() - self.omissions.documents_of(&real.namespace());
+                let wanted = collection.documents();
                 ensure!(count == wanted, "it has {count} documents, not {wanted}");
                 holdings.check(&staged)
             };
@@ -248,7 +245,9 @@ impl<'a> Restore<'a> {
         }
         let views = || definitions.iter().filter(|definition| definition.is_view());
         views().filter(|_| self.args.drop).try_for_each(|view| view.drop(&mut self.client))?;
-        views().try_for_each(|view| view.create_view_as_it_was(&mut self.client))?;
+        for view in views() {
+            view.create_as_it_was(&mut self.client).with_context(|| format!("cannot create {}", view.namespace()))?;
+        }
         definitions.iter().try_for_each(|definition| definition.start_expiry(&mut self.client))?;
         let own_account = restore_users(&mut self.client, plain(&self.manifest.users), self.args.replace_users)?;
 

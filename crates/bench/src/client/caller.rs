@@ -8,7 +8,7 @@ use bson::{RawDocument, RawDocumentBuf};
 use tokio::runtime::{Builder, Runtime};
 
 use super::connection::{body, frame};
-use super::{Pool, Topology, block_on};
+use super::{Pool, Sequence, Topology, block_on};
 
 /// The servers of one connection string. Clone it for each thread.
 #[derive(Clone)]
@@ -46,8 +46,21 @@ impl Deployment {
 impl Caller {
     /// Sends a command once. An error means that no reply came; the reply may itself report a failure.
     pub fn call(&mut self, database: &str, command: &RawDocument, limit: Duration) -> anyhow::Result<RawDocumentBuf> {
+        self.call_with(database, command, &[], limit)
+    }
+
+    /// The documents of an insert go beside its command, where they may be as deep as a command may.
+    pub fn call_with(
+        &mut self,
+        database: &str,
+        command: &RawDocument,
+        documents: &[RawDocumentBuf],
+        limit: Duration,
+    ) -> anyhow::Result<RawDocumentBuf> {
         let (mut request, mut reply, deadline) = (Vec::new(), Vec::new(), Instant::now() + limit);
-        frame(&mut request, |writer| _ = writer.fields_of(command).str("$db", database), None);
+        let push_all = |batch: &mut Sequence| documents.iter().for_each(|it| batch.push(|w| _ = w.fields_of(it)));
+        let sequence = (!documents.is_empty()).then_some(("documents", &push_all as _));
+        frame(&mut request, |writer| _ = writer.fields_of(command).str("$db", database), sequence);
         self.runtime.block_on(async {
             let server = match self.server.take().filter(|&server| self.pool.topology.servers[server].is_available()) {
                 Some(server) => server,

@@ -173,4 +173,10 @@ impl<'a> Value<'a> {
             && inner.bytes.len() >= 5 + 7 * levels
             && (levels == 0 || inner.items().any(|item| item.is_deeper_than(levels - 1)))
     }
+
+    pub(crate) fn is_deeper_outside_scopes(self, levels: usize) -> bool {
+        self.is_container()
+            && self.bytes.len() >= 5 + 7 * levels
+            && (levels == 0 || self.items().any(|item| item.is_deeper_outside_scopes(levels - 1)))
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bson::rawdoc;
+use bson::{RawDocument, rawdoc};
 use waybill_catalog::{CollectionEntry, Modification, Route, Stage, SystemCollection, check_namespace, database_of};
 use waybill_document::{Code, trusted};
 use waybill_protocol::{CollectionId, Document, GroupId, Reply, Request};
@@ -20,8 +20,22 @@ impl Operation {
 
     /// As `create_collection`, but one that is there already must have these options.
     pub async fn create_with_options(&mut self, namespace: &str, options: Document) -> Result<()> {
+        self.create_by(namespace, options, CollectionEntry::with_options).await
+    }
+
+    /// The same, but its validator may be one that only an earlier release could compile.
+    pub async fn create_as_it_was(&mut self, namespace: &str, options: Document) -> Result<()> {
+        self.create_by(namespace, options, CollectionEntry::with_restored_options).await
+    }
+
+    async fn create_by(
+        &mut self,
+        namespace: &str,
+        options: Document,
+        define: fn(CollectionEntry, &RawDocument) -> Result<CollectionEntry, Cause>,
+    ) -> Result<()> {
         self.change(namespace, async move |worker, namespace| {
-            match worker.create_with(namespace, &|new| new.with_options(trusted(&options))).await {
+            match worker.create_with(namespace, &|new| define(new, trusted(&options))).await {
                 Ok((route, _)) if route.entry().has_options(trusted(&options)) => {
                     worker.tell_rules(route.entry()).await
                 }

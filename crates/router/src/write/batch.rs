@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use waybill_catalog::{Route, Standing};
-use waybill_document::{Code, WorkMeter, field, trusted};
+use waybill_document::{Code, Origin, WorkMeter, field, trusted};
 use waybill_protocol::{Change, Statement, StatementResult, TransactionId};
 
 use super::Haul;
@@ -210,8 +210,13 @@ impl Operation {
             }
             // A retry would be given another `_id`, and so might not find its receipt in the document's group.
             let search = search || self.retryable_id().is_some() && write.is_placed_by_new_id(route);
+            let origin = if self.allows_twins { Origin::Restored } else { Origin::Written };
             let path = checked.and_then(|()| {
-                if search { Ok(Path::Search) } else { write.path(route, id.is_some(), || self.worker.object_id()) }
+                if search {
+                    Ok(Path::Search)
+                } else {
+                    write.path(route, id.is_some(), origin, || self.worker.object_id())
+                }
             });
             let path = path.and_then(|path| match path {
                 Path::Many if self.retryable_id().is_some() => {

@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use bson::oid::ObjectId;
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::Route;
-use waybill_document::{Code, Filter, Update, UpdateContext, field, fill_timestamps, storable, trusted};
+use waybill_document::{
+    Code, Filter, Origin, Update, UpdateContext, field, fill_timestamps, storable, storable_as, trusted,
+};
 use waybill_protocol::{Change, Document, GroupId, Image, Query, SessionId, StatementResult, Target};
 
 use crate::Worker;
@@ -147,6 +149,7 @@ impl WriteOp {
         &mut self,
         route: &Route,
         leaves_receipt: bool,
+        origin: Origin,
         new_id: impl FnOnce() -> [u8; 12],
     ) -> Result<Path, Cause> {
         // An upsert's new document may belong to a group other than those that could hold a match. And a receipt must
@@ -154,7 +157,7 @@ impl WriteOp {
         let needs_whole_key = leaves_receipt || self.is_upsert();
         let group = match self {
             WriteOp::Insert(document) => {
-                if let Cow::Owned(fit) = storable(trusted(document), || ObjectId::from_bytes(new_id()))? {
+                if let Cow::Owned(fit) = storable_as(origin, trusted(document), || ObjectId::from_bytes(new_id()))? {
                     *document = fit.into_bytes().into();
                 }
                 Some(route.owner(trusted(document))?)

@@ -31,7 +31,11 @@ pub(super) async fn create(call: &mut Call<'_>, operation: &mut Operation) -> Re
     }
     let options = take_all(&mut call.arguments, &Validator::OPTIONS)?;
     call.finish_arguments()?;
-    operation.create_with_options(&namespace, options).await
+    if checks_nesting {
+        operation.create_with_options(&namespace, options).await
+    } else {
+        operation.create_as_it_was(&namespace, options).await
+    }
 }
 
 pub(super) async fn rename_collection(call: &mut Call<'_>, operation: &mut Operation) -> Result<()> {
