@@ -86,6 +86,8 @@ def test_only_a_reader_may_try_a_filter_on_documents(db, user):
         blind.command("collMod", "things", validator={"card": {"$gte": guess}}, validationAction="warn")
         answers.append({name: value for name, value in blind.command("validate", "things").items() if "Time" not in name})
     assert answers[0] == answers[1] and answers[0]["valid"]
+    with fails(13):
+        blind.command("validate", "things", digest=True)
     assert owner.command("validate", "things")["nNonCompliantDocuments"] == 1
     with fails(UNAUTHORIZED, mentioning="partial index"):
         blind.things.create_index("other", partialFilterExpression={"card": {"$gte": "5"}})

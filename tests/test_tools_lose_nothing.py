@@ -300,6 +300,21 @@ def round_trip(cluster, client, directory):
     assert state(client) == before
 
 
+def test_a_restore_compares_the_documents_and_not_only_their_number(own, client, tmp_path):
+    invoices_and_a_view(client)
+    waybill("backup", "--uri", own.uri, "--out", tmp_path)
+    before = state(client)
+
+    def spoil(name, command, _):
+        if name in ("count", "validate"):
+            client[STAGING][command[name]].update_one({"number": 3}, {"$set": {"paid": True}})
+
+    with relay(own, spoil) as uri:
+        assert "its documents differ" in waybill("restore", "--uri", uri, "--from", tmp_path, "--drop", succeeds=False)
+    waybill("restore", "--uri", own.uri, "--from", tmp_path, "--drop")
+    assert state(client) == before
+
+
 def test_a_view_whose_time_has_passed_is_restored(own, client, tmp_path):
     def bucket(*boundaries):
         return [{"$bucket": {"groupBy": "$at", "boundaries": boundaries, "default": "other"}}]

@@ -92,7 +92,13 @@ impl Definition {
             }
             reply => (reply?, "n"),
         };
-        Ok(reply.get_i64(field).or(reply.get_i32(field).map(i64::from))?.try_into()?)
+        count_in(&reply, field)
+    }
+
+    /// How many documents it has, and their `Digest`. The role `restore` may ask this, though it may not read them.
+    pub(crate) fn digest(&self, client: &mut Client) -> Result<(u64, String)> {
+        let reply = client.run(&self.database, &rawdoc! {"validate": self.name.as_str(), "digest": true})?;
+        Ok((count_in(&reply, "nrecords")?, reply.get_str("digest")?.to_owned()))
     }
 
     pub(crate) fn namespace(&self) -> String {
@@ -203,6 +209,10 @@ impl Definition {
             outcome => outcome,
         }
     }
+}
+
+fn count_in(reply: &RawDocument, field: &str) -> Result<u64> {
+    Ok(reply.get_i64(field).or(reply.get_i32(field).map(i64::from))?.try_into()?)
 }
 
 pub(crate) fn without(document: &RawDocument, unwanted: &str) -> RawDocumentBuf {

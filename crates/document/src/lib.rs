@@ -8,6 +8,7 @@
 mod error;
 
 mod accumulator;
+mod digest;
 mod expression;
 mod faults;
 mod filter;
@@ -29,6 +30,7 @@ mod value;
 mod variables;
 mod work;
 
+pub use digest::Digest;
 pub use error::{Code, Error, Result};
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::{Filter, FilterCache, KeptFilter};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bson::{RawDocumentBuf, rawdoc};
 use futures::future::try_join_all;
 use waybill_catalog::{GroupEntry, Route};
-use waybill_document::{Code, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
+use waybill_document::{Code, Digest, Filter, FilterCache, IndexSpec, Sort, Validator, trusted};
 use waybill_protocol::{Document, GroupId, IndexId, Query, Read, ReadTime, Reply, Request, Tally, Timestamp, Yield};
 
 use crate::error::{Cause, Fault, unexpected_reply};
@@ -105,6 +105,32 @@ impl Operation {
             }
             Ok(None)
         })
+    }
+
+    /// Of every document, at one snapshot. `None` if there is no such collection.
+    pub async fn digest(&mut self, namespace: &str) -> Result<Option<Digest>> {
+        perform!(self, async {
+            while let Some(route) = self.worker.load_ready(namespace).await? {
+                if let Some(found) = Fault::unless_moved(self.worker.operation(Scope::Plain).digest_all(route).await)? {
+                    return Ok(Some(found));
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    async fn digest_all(&mut self, route: Arc<Route>) -> Result<Digest, Fault> {
+        let everything = Query { filter: rawdoc! {}.into_bytes().into(), sort: None, hint: None };
+        let mut scan = Scan::open(self, route, ScanPlan::whole(everything, Yield::Documents)).await?;
+        let _pin = self.worker.process().pins.pin(self.read_time);
+        let (mut digest, mut pacer) = (Digest::default(), self.worker.pacer());
+        while let Some((_, document)) = scan.next(self).await? {
+            digest.add(trusted(&document));
+            if pacer.is_due() {
+                Box::pin(pacer.pause()).await;
+            }
+        }
+        Ok(digest)
     }
 
     async fn explain_by(

@@ -1,4 +1,4 @@
-//! Comparing what a cluster holds with what a backup says. The role `restore` may not read, so documents are counted.
+//! Comparing the definitions that a cluster holds with what a backup says.
 
 use std::collections::BTreeMap;
 

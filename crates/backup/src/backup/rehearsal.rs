@@ -3,7 +3,7 @@
 //! Each collection is defined by the catalog's own code, in the order that a restore uses, and each document is put to
 //! the tests that a group puts an insert to. Views and users are read and checked by the catalog's code too.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -12,8 +12,8 @@ use bson::{RawDocument, RawDocumentBuf};
 use parking_lot::Mutex;
 use waybill_catalog::{Layout, SystemCollection, User, View, check_namespace};
 use waybill_document::{
-    EntryBytes, Error, IndexSpec, KeyPattern, Origin, Resources, UpdateContext, Validator, check_stored_as, encode_id,
-    field, show,
+    Digest, EntryBytes, Error, IndexSpec, KeyPattern, Origin, Resources, UpdateContext, Validator, check_stored_as,
+    encode_id, field, show,
 };
 
 use super::checksums::Sums;
@@ -41,14 +41,15 @@ struct Seen {
     passes: u64,
 }
 
-/// Reads every byte, and checks every sum too.
+/// Reads every byte, and checks every sum too. Returns what each collection should come to hold, by namespace.
 pub(super) fn rehearse(
     directory: &Path,
     sums: &Sums,
     manifest: &Manifest,
     omissions: &Omissions,
     jobs: u16,
-) -> Result<()> {
+) -> Result<BTreeMap<String, Digest>> {
+    let digests = Mutex::new(BTreeMap::<String, Digest>::new());
     let progress = Progress::new(manifest.bytes(), None);
     let rehearse_one = |collection: &Collection| {
         let rules = Rules::of(&collection.definition(), omissions)?;
@@ -57,13 +58,17 @@ pub(super) fn rehearse(
         (0..passes).try_for_each(|pass| {
             let seen = Seen { digests: Mutex::default(), pass, passes };
             let check = |_: &mut (), file: &DataFile, failure: &Failure| {
+                let mut digest = Digest::default();
                 read_file(directory, sums, file, |document| {
                     if pass == 0 {
+                        digest.add(&document);
                         progress.add(1, document.as_bytes().len() as u64);
                     }
                     failure.check()?;
                     rules.admit(&document, &seen, omissions).map_err(plainly).with_context(|| name_of(&document))
-                })
+                })?;
+                digests.lock().entry(rules.namespace.clone()).or_default().merge(digest);
+                Ok(())
             };
             share(&collection.files, jobs, |_| Ok(()), check).map(drop)
         })
@@ -79,7 +84,8 @@ pub(super) fn rehearse(
             let checked = if definition.is_view() { check_view(&definition) } else { rehearse_one(collection) };
             checked.with_context(|| format!("{} cannot be restored", definition.namespace()))
         })
-    })
+    })?;
+    Ok(digests.into_inner())
 }
 
 fn check_user(description: &RawDocument) -> Result<()> {

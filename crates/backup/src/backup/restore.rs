@@ -7,13 +7,14 @@
 //! 2. `publishing.BACKUP.RUN.IDS`. They take their real names, users are added, and expiry starts. IDS is a digest of
 //!    the parts' ids, which a rename keeps. Another run carries on if it finds every one of them, under either name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use bson::rawdoc;
 use waybill_bench::Deployment;
+use waybill_document::Digest;
 
 use super::checksums::Sums;
 use super::comparison::Holdings;
@@ -67,6 +68,8 @@ struct Restore<'a> {
     client: Client,
     manifest: &'a Manifest,
     sums: Sums,
+    /// By namespace.
+    digests: BTreeMap<String, Digest>,
 }
 
 /// A run that has loaded every part, as its marker names it.
@@ -91,7 +94,7 @@ impl RestoreArgs {
         let mut manifest = Manifest::read(&self.from, &sums).with_context(refused)?;
         self.skip_validator.iter().try_for_each(|namespace| manifest.remove_validator(namespace))?;
         let omissions = Omissions::allowed_in(&manifest);
-        rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
+        let digests = rehearse(&self.from, &sums, &manifest, &omissions, self.jobs).with_context(refused)?;
         omissions.take_out_of(&mut manifest);
         let summary = manifest.summary();
         if self.check {
@@ -101,7 +104,7 @@ impl RestoreArgs {
         }
         let deployment = self.target.connect()?;
         let client = Client::new(&deployment, 0)?;
-        Restore { args: &self, client, deployment, manifest: &manifest, sums }.run()?;
+        Restore { args: &self, client, deployment, manifest: &manifest, sums, digests }.run()?;
         omissions.verdict("All the rest has been restored, and the restore is finished")?;
         println!("Restored {summary}");
         Ok(())
@@ -145,7 +148,7 @@ impl<'a> Restore<'a> {
     fn recount_published(&mut self, run: &str, holdings: &Holdings) -> Result<()> {
         for Part { real, collection, .. } in self.parts(run).filter(|part| holdings.get(&part.staged).is_none()) {
             if let Some(found) = holdings.get(&real).filter(|found| !found.has_expiry()) {
-                let (count, wanted) = (found.count(&mut self.client)?, collection.documents());
+                let (count, wanted) = (found.digest(&mut self.client)?.0, collection.documents());
                 ensure!(count >= wanted, "{} has {count} of its {wanted} documents", real.namespace());
             }
         }
@@ -215,15 +218,16 @@ impl<'a> Restore<'a> {
     /// Fails unless each part is there as the backup has it, under one name or the other.
     fn check_parts(&mut self, run: &str, holdings: &Holdings) -> Result<Loaded> {
         let mut ids = digest::Context::new(&SHA256);
-        for Part { real, staged, collection } in self.parts(run) {
+        for Part { real, staged, .. } in self.parts(run) {
             let mut check = || {
                 let Some(found) = holdings.get(&staged) else {
                     // It has its real name, so its documents may have begun to expire.
                     return holdings.check_but_for_expiry(&real);
                 };
-                let count = found.count(&mut self.client)?;
-                let wanted = collection.documents();
-                ensure!(count == wanted, "it has {count} documents, not {wanted}");
+                let (count, digest) = found.digest(&mut self.client)?;
+                let wanted = self.digests.get(&real.namespace()).copied().unwrap_or_default();
+                ensure!(count == wanted.documents, "it has {count} documents, not {}", wanted.documents);
+                ensure!(digest == wanted.to_string(), "its documents differ");
                 holdings.check(&staged)
             };
             let found = check().with_context(|| format!("{} is not as in the backup", real.namespace()))?;

@@ -169,8 +169,17 @@ pub(super) async fn validate(call: &mut Call<'_>, operation: &mut Operation) -> 
     }
     // It always reads everything, and never blocks anyone.
     call.arguments.ignore::<LooseBool>(&["full", "scandata", "checkBSONConformance"])?;
+    let only_digests = call.arguments.flag("digest")?;
     call.finish_arguments()?;
     let tries_validator = call.may_probe_documents();
+    if only_digests {
+        // A guess at the documents can be tested against it.
+        call.require(|_| tries_validator)?;
+        let digest = operation.digest(&namespace).await?.ok_or_else(|| not_found(&namespace))?;
+        call.reply
+            .fields(&rawdoc! { "ns": namespace, "nrecords": number(digest.documents), "digest": digest.to_string() });
+        return Ok(());
+    }
     let mut found = operation.validate(&namespace, tries_validator).await?.ok_or_else(|| not_found(&namespace))?;
     if found.noncompliant > 0 {
         found.warnings.push("Detected one or more documents not compliant with the collection's schema.".to_owned());
