@@ -5,7 +5,7 @@
 | No write-ahead log; atomic flush; the applied position in every batch | The group's log has every change. A crash takes the store back to one entry, and the node replays the rest. |
 | A column family for each table | Documents are large and swept by version, index entries are tiny, and records are overwritten. |
 | Bloom filters on a document's key without its version | Reading a document is a seek, which whole-key filters do not help. Other scans ask for total order. |
-| Partitioned indexes and filters, inside the block cache | Memory must not grow with the data. |
+| Partitioned indexes and filters, inside the block cache | Memory must not grow with the data, [however long its keys](bug-long_index_keys_stay_in_every_members_memory.md). |
 | `Sweeper` as the compaction filter | Old versions cost no log entries and no extra pass. |
 | LZ4 throughout | It costs about 1% of the CPU, and saves 8% even of random text. |
 | Compactions at low CPU priority, flushes at normal | A starved flush would stall the writes that starve it. |

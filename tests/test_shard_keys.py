@@ -184,3 +184,17 @@ def test_writes_to_many_reach_every_document_while_keys_change(pallets):
 def test_an_empty_timestamp_is_no_shard_key_to_insert(db):
     with fails(2):
         shard(db.events, {"at": "hashed"}).insert_one({"at": Timestamp(0, 0)})
+
+
+def test_long_shard_keys_and_their_twins_move_with_their_ranges(db):
+    things = shard(db.things, {"key": 1})
+    documents = [{"_id": number % 2, "key": first + "x" * 20_000 + str(number)} for first in "az" for number in range(4)]
+    assert db.command("insert", "things", documents=documents, allowTwins=True)["n"] == 8
+    assert db.command("insert", "things", documents=documents, allowTwins=True, ordered=False)["n"] == 0
+    db.client.admin.command("split", things.full_name, middle={"key": "a" + "x" * 2000 + "y"})
+    for low, high in [("g0", "g1"), ("g1", "g0"), ("g0", "g0")]:
+        for key, group in [("a", low), ("z", high)]:
+            db.client.admin.command("moveChunk", things.full_name, find={"key": key}, to=group)
+        assert list(things.find(sort=[("key", 1)])) == documents
+    assert all(things.delete_one(document).deleted_count == 1 for document in documents)
+    assert things.count_documents({}) == 0

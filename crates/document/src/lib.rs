@@ -34,7 +34,7 @@ pub use digest::Digest;
 pub use error::{Code, Error, Result};
 pub use faults::{arm_fail_point, is_panic_survivable, survive_panics};
 pub use filter::{Filter, FilterCache, KeptFilter};
-pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan};
+pub use index::{Candidate, IndexKeys, IndexSpec, KeyPattern, KeyRange, Plan, Union, plan, stored_key};
 pub use memory::{Reservation, Resources, Scratch, ScratchFile};
 pub use pipeline::PARSED_GROWTH;
 pub use pipeline::{

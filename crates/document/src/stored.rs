@@ -57,7 +57,7 @@ impl EntryBytes {
 
     /// Counts one more index, and fails if that is too much.
     pub fn add(&mut self, keys: &IndexKeys) -> Result<()> {
-        self.total += keys.keys.iter().map(|key| ENTRY_OVERHEAD_BYTES + key.len() + self.id_bytes).sum::<usize>();
+        self.total += keys.bytes + keys.keys.len() * (ENTRY_OVERHEAD_BYTES + self.id_bytes);
         let limit = ENTRY_BYTES_MAX >> 20;
         let fits = self.total <= ENTRY_BYTES_MAX;
         ensure!(fits, ExceededMemoryLimit, "the document's index entries would take more than {limit} MiB");

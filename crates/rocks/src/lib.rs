@@ -11,6 +11,7 @@ mod checksums;
 mod database;
 mod directories;
 mod given_up;
+mod long_keys;
 mod manifest;
 mod no_wait;
 mod options;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, ColumnFamilyDescriptor, DBCompressionType,
     DEFAULT_COLUMN_FAMILY_NAME, Env, Error, FileChecksumGenFactory, LogLevel, Options, SliceTransform,
 };
 use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
 use crate::background::{Background, Listener, SweeperFactory};
 use crate::by_key::set_filter_by_key;
+use crate::long_keys::cut_files_at_long_keys;
 use crate::no_wait::{is_after_miss, use_own_files};
 
 const MIB: usize = 1 << 20;
@@ -92,12 +93,14 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     // Indexes and filters live in the cache, in small pieces, so that memory does not grow with the data.
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    blocks.set_pin_top_level_index_and_filter(true);
+    // Only the few newest files' are pinned. Clients choose the keys, and a top level may repeat every long one.
+    blocks.set_top_level_index_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
     blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
     let mut options = Options::default();
     options.set_write_buffer_size(budget.write_buffer_bytes);
     options.set_max_write_buffer_number(4);
+    cut_files_at_long_keys(&mut options);
     options.set_compression_type(DBCompressionType::Lz4);
     // A stall would stop the thread that also sends heartbeats, so these sit far beyond any ordinary backlog.
     options.set_level_zero_slowdown_writes_trigger(64);

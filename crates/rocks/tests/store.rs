@@ -177,6 +177,31 @@ fn compaction_sweeps_to_the_applied_horizon_also_after_a_restart() {
     }
 }
 
+#[test]
+fn long_keys_stay_out_of_memory_and_are_spread_over_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store =
+        RocksStore::open(directory.path(), Budget { block_cache_bytes: 1 << 20, write_buffer_bytes: 8 << 20 }).unwrap();
+    // Out of order, so that the files that are flushed must be merged.
+    let key = |number: u64| [&[b'x'; 60_000][..], &(number * 7 % 1000).to_be_bytes()].concat();
+    for number in 1..=1000 {
+        let mut batch = Batch::default();
+        batch.push(Mutation::Put { table: Table::Indexes, key: &key(number), value: &IndexEntry::Live.encode() });
+        apply(&mut store, batch.into_entry(), position(number)).unwrap();
+    }
+    persist(&mut store);
+    store.compact().unwrap();
+    drop(store);
+
+    let store = open(directory.path());
+    assert_eq!(rows(&store, whole(Table::Indexes)).unwrap().len(), 1000);
+    // The scrub may be using one file's.
+    eventually(|| (store.property("rocksdb.block-cache-pinned-usage") < 4 << 20).then_some(()));
+    let files = std::fs::read_dir(directory.path().join("live")).unwrap().map(|entry| entry.unwrap().path());
+    let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
+    assert!(tables.filter(|path| path.metadata().unwrap().len() > 10_000).count() >= 4);
+}
+
 /// Ten rounds of large versions of 200 documents, with all but the last two beneath the horizon.
 fn fill_with_large_versions(store: &mut RocksStore) -> MemoryStore {
     let (mut random, mut model) = (SmallRng::seed_from_u64(1), MemoryStore::default());

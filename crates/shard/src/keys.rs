@@ -3,6 +3,7 @@
 //! ```text
 //! Documents  collection, _id, 0x80, !time, kind       a whole document, a delta, or nothing
 //! Indexes    collection, index, key, _id, _id length  live, or dead since a time
+//!            (a key of over 8 KiB is cut there, and ends with a hash; see `stored_key`)
 //!            (in both, a twin's _id is followed by 0xFFFF and the number of its place; see `twins`)
 //!            collection, generation, key, shard key, two lengths    an entry of a global index
 //! Records    a                                        which of the older collections have not been dropped

@@ -178,7 +178,10 @@ impl Search {
         let access = match point {
             Some(id) => Access::Point(DocumentKey::new(collection.id(), id)),
             None => {
-                let leg = |plan: Plan| Leg { index: plan.index.map(|chosen| usable[chosen].0.clone()), plan };
+                let leg = |plan: Plan| Leg {
+                    index: plan.index.map(|chosen| usable[chosen].0.clone()),
+                    plan: plan.over_stored_keys(),
+                };
                 let is_natural =
                     |hint: bson::RawBsonRef| hint.as_document().is_some_and(|it| field(it, "$natural").is_some());
                 let hints_id = plan.index.is_none() && hint.is_some_and(|hint| !is_natural(hint));
@@ -591,7 +594,8 @@ impl Run<'_, '_, '_> {
                             .filter(|key| keys.len() == 1 || is_within(&plan.ranges, key));
                         let order = in_range.next().map(|first| first[..].cmp(entry.key()));
                         is_ahead = order == Some(if plan.reverse { Ordering::Less } else { Ordering::Greater });
-                        Ok(order == Some(Ordering::Equal))
+                        let is_allowed = |range| index.spec.has_key_in(trusted(body), range);
+                        Ok(order == Some(Ordering::Equal) && plan.confined_to.as_ref().map_or(Ok(true), is_allowed)?)
                     })?;
                     self.searched.rows += listed / KEYS_PER_ROW;
                     if index.state.multikey && !is_ahead {

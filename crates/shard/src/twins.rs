@@ -15,6 +15,7 @@ use bson::spec::BinarySubtype;
 use bson::{RawBinaryRef, RawBsonRef};
 use serde::{Deserialize, Serialize};
 use waybill_document::Code;
+use waybill_document::stored_key;
 use waybill_protocol::{IndexId, Timestamp};
 use waybill_storage::{Scan, StoreError, Table, versions_end};
 
@@ -68,7 +69,7 @@ pub(crate) fn listed_places(
     first: &DocumentKey,
     shard_key: &[u8],
 ) -> Result<Vec<DocumentKey>, StoreError> {
-    let [start, end] = &first.numbered_entries(IndexId::BY_SHARD_KEY, shard_key);
+    let [start, end] = &first.numbered_entries(IndexId::BY_SHARD_KEY, &stored_key(shard_key));
     let mut rows = view.scan(Scan { table: Table::Indexes, start, end, reverse: false, one_document: false });
     let mut places = Vec::new();
     while rows.advance()? {
@@ -100,7 +101,7 @@ pub(crate) fn is_listed(view: View<'_>, first: &DocumentKey, shard_key: &[u8]) -
 }
 
 fn listed_first(view: View<'_>, first: &DocumentKey, shard_key: &[u8]) -> Result<bool, StoreError> {
-    let entry = EntryKey::new(IndexId::BY_SHARD_KEY, shard_key, first);
+    let entry = EntryKey::new(IndexId::BY_SHARD_KEY, &stored_key(shard_key), first);
     let (start, end) = (&entry.bytes()[..], &prefix_end(entry.bytes()));
     view.scan(Scan { table: Table::Indexes, start, end, reverse: false, one_document: false }).advance()
 }

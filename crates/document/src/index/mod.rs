@@ -5,6 +5,7 @@
 
 mod bounds;
 mod implication;
+mod long;
 mod pattern;
 mod plan;
 mod range;
@@ -13,6 +14,7 @@ mod tuples;
 mod union;
 
 pub use self::{
+    long::stored_key,
     pattern::KeyPattern,
     plan::{Candidate, Plan, plan},
     range::KeyRange,

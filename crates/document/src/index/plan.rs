@@ -4,7 +4,7 @@
 use bson::{RawBsonRef, RawDocument};
 use smallvec::SmallVec;
 
-use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan};
+use super::{IndexSpec, KeyPattern, KeyRange, Order, bounds, bounds::Scan, long};
 use crate::{Filter, Result, Sort, filter::Condition, key, value::Value, work};
 
 const RIVALS_MAX: usize = 3;
@@ -36,6 +36,8 @@ pub struct Plan {
     pub narrowed: bool,
     /// Plans by other fields, one of which may read far less. Each is what `plan` would give if its index were the only one.
     pub rivals: Vec<Plan>,
+    /// The keys that `min` and `max` allow, if `ranges` may hold others.
+    pub confined_to: Option<KeyRange>,
 }
 
 impl Plan {
@@ -51,6 +53,7 @@ impl Plan {
             leads_with_values: true,
             narrowed: true,
             rivals: Vec::new(),
+            confined_to: None,
         }
     }
 
@@ -64,6 +67,7 @@ impl Plan {
         let full = KeyRange::full();
         let range = KeyRange { start: min.map_or(Ok(full.start), encode)?, end: max.map_or(Ok(full.end), encode)? };
         ensure!(range.start < range.end, 51175, "The value provided for min() does not come before that for max()");
+        self.confined_to = Some(range.clone()).filter(KeyRange::is_long);
         (self.ranges, self.point, self.listed, self.narrowed) = (vec![range], None, false, true);
         Ok(())
     }
@@ -71,6 +75,15 @@ impl Plan {
     /// Leaves out the keys beyond `keys`, and so the matches that have only those.
     pub fn clip(&mut self, keys: &KeyRange) {
         self.ranges = self.ranges.iter().filter_map(|range| range.intersection(keys)).collect();
+    }
+
+    /// The last step: the same plan, in terms of the keys that an index stores. An `_id` is always stored whole.
+    pub fn over_stored_keys(mut self) -> Self {
+        if self.index.is_some() && self.ranges.iter().any(KeyRange::is_long) {
+            let is_point = |range: &KeyRange| *range == KeyRange::prefixed(range.start.clone());
+            self.ranges = long::stored_ranges(&self.ranges, self.listed && self.ranges.iter().all(is_point));
+        }
+        Self { rivals: self.rivals.into_iter().map(Self::over_stored_keys).collect(), ..self }
     }
 }
 
@@ -143,6 +156,7 @@ fn consider(filter: &Condition, sort: Option<&Sort>, index: Option<usize>, candi
             leads_with_values: listed > 0,
             narrowed,
             rivals: Vec::new(),
+            confined_to: None,
         },
     )
 }

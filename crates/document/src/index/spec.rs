@@ -6,7 +6,7 @@ use bson::{RawDocument, RawDocumentBuf, rawdoc};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::{KeyPattern, bounds, for_each_tuple, implication::implies};
+use super::{KeyPattern, KeyRange, bounds, for_each_tuple, implication::implies, long};
 use crate::{
     Error, FilterCache, KeptFilter, Result,
     filter::{Condition, Test},
@@ -34,8 +34,11 @@ pub struct IndexSpec {
 pub struct IndexKeys {
     /// Sorted and distinct. There are none if a sparse or partial index leaves the document out.
     pub keys: SmallVec<[Vec<u8>; 1]>,
-    /// Whether an indexed path met an array, even one of a single item. Plans must be told once any has.
+    /// Whether an indexed path met an array, even one of a single item, or a key is too long to store whole. Plans must be
+    /// told once that has happened.
     pub multikey: bool,
+    /// Of the whole keys.
+    pub bytes: usize,
     /// What listing them took. It is the same every time.
     pub work: usize,
 }
@@ -249,7 +252,23 @@ impl IndexSpec {
         spec.finish()
     }
 
+    /// As they are stored.
     pub fn keys(&self, document: &RawDocument) -> Result<IndexKeys> {
+        let mut listed = self.whole_keys(document)?;
+        if listed.keys.iter().any(|key| long::is_long(key)) {
+            listed.keys.iter_mut().for_each(|key| *key = long::stored_key(key).into());
+            listed.keys.sort_unstable();
+            listed.keys.dedup();
+            listed.multikey = true;
+        }
+        Ok(listed)
+    }
+
+    pub fn has_key_in(&self, document: &RawDocument, range: &KeyRange) -> Result<bool> {
+        Ok(self.whole_keys(document)?.keys.iter().any(|key| range.contains(key)))
+    }
+
+    fn whole_keys(&self, document: &RawDocument) -> Result<IndexKeys> {
         // Before the meter starts, since what it reads must not depend on the cache.
         let partial = self.partial.as_ref().map(KeptFilter::compiled).transpose()?;
         let meter = work::WorkMeter::start();
@@ -286,7 +305,7 @@ impl IndexSpec {
             );
             keys.sort_unstable();
             keys.dedup();
-            Ok(IndexKeys { keys, multikey, work: meter.read() })
+            Ok(IndexKeys { bytes: keys.iter().map(Vec::len).sum(), keys, multikey, work: meter.read() })
         })
     }
 

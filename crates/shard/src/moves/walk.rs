@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waybill_document::{KeyPattern, trusted};
+use waybill_document::{KeyPattern, stored_key, trusted};
 use waybill_protocol::{CollectionId, Document, IndexId, KeySpan, Timestamp};
 use waybill_storage::{IndexEntry, Mutation, Scan, StoreError, Table};
 
@@ -165,7 +165,7 @@ pub(super) fn relist(
     let [before, after] = before_and_after.map(|body| body.and_then(|body| shard_key.shard_key(trusted(body)).ok()));
     if before != after {
         for (key, state) in [(before, IndexEntry::DeadSince(time)), (after, IndexEntry::Live)] {
-            if let Some(entry) = key.map(|key| EntryKey::new(IndexId::BY_SHARD_KEY, &key, document)) {
+            if let Some(entry) = key.map(|key| EntryKey::new(IndexId::BY_SHARD_KEY, &stored_key(&key), document)) {
                 overlay.put(Table::Indexes, entry.bytes().clone(), state.encode().into(), Secrecy::UntilCommitted);
             }
         }

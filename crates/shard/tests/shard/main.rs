@@ -7,6 +7,7 @@ mod effort;
 mod escrow;
 mod half_written;
 mod kept_pages;
+mod long_keys;
 mod moves;
 mod prefetch;
 mod prepared;
