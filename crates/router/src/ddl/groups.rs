@@ -23,20 +23,22 @@ pub struct GroupInfo {
     pub name: String,
     pub addresses: Vec<String>,
     pub draining: bool,
+    /// It is given no data yet, but the cluster already needs it.
+    pub joining: bool,
 }
 
 impl Operation {
     /// All but the catalog's.
     pub async fn list_groups(&mut self) -> Result<Vec<GroupInfo>> {
         perform!(self, async {
-            let active = self.worker.load_groups().await?.into_iter().filter(|group| !group.joining);
-            let info = |GroupEntry { id, addresses, standing, .. }| GroupInfo {
+            let info = |GroupEntry { id, addresses, standing, joining, .. }| GroupInfo {
                 id,
                 name: GroupEntry::name_of(id),
                 addresses,
                 draining: standing != Standing::Active,
+                joining,
             };
-            Ok(active.map(info).collect())
+            Ok(self.worker.load_groups().await?.into_iter().map(info).collect())
         })
     }
 
@@ -86,7 +88,7 @@ impl Worker {
                 }
                 Some(other) if accepts_loss && self.adopt_successor(other).await? => {}
                 Some(_) if !accepts_loss && self.0.links.borrow().is_usurped(id) => return refuse(usurped(id)),
-                Some(other) if other.joining => break,
+                Some(other) if other.joining => return self.finish_joining(id).await,
                 Some(_) => return Ok(()),
                 None if self.process().directory.is_removed(id) => {
                     return refuse(format!("group {name} has been removed, and a name is never used again"));
@@ -102,6 +104,13 @@ impl Worker {
                 }
             }
         }
+    }
+
+    /// Does nothing unless the group is listed as joining. It may be repeated, by any router, from any point.
+    pub(crate) async fn finish_joining(&self, id: GroupId) -> Result<(), Cause> {
+        let Some(entry) = self.load_groups().await?.into_iter().find(|it| it.id == id && it.joining) else {
+            return Ok(());
+        };
         // A successor could not be asked until it was listed.
         self.enrol(id).await?;
         self.write_off(id, true).await?;
@@ -111,8 +120,11 @@ impl Worker {
         if let Some(elder) = self.load_groups().await?.iter().find(|group| group.takes_data()) {
             self.pass_on_all_sessions(elder.id, id).await?;
         }
-        let (filter, joined) = (rawdoc! { "_id": i64::from(id.0) }, rawdoc! { "$set": { "joining": false } });
-        self.replace_in_catalog(groups, filter, joined).await.map(drop)
+        // A successor that has been listed meanwhile has been told none of this.
+        let filter = rawdoc! { "_id": i64::from(id.0), "founding": entry.founding.0.cast_signed() };
+        self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": { "joining": false } })
+            .await
+            .map(drop)
     }
 
     /// A listed group is needed until it is removed, so a wrong address must be caught before it is listed. Returns the

@@ -36,6 +36,8 @@ const REST_PER_HOLDING: Duration = Duration::from_micros(100);
 const UNEVEN_FOR: u32 = 3;
 /// In the same rounds: how long a `shardCollection` is left to its own router. To help one that is alive only wastes work.
 const SHARDING_FOR: u32 = 10;
+/// The same for an `addShard`.
+const JOINING_FOR: u32 = 10;
 /// In the same rounds: how long a provisional collection may stay unused. Its transaction is over by then.
 const PROVISIONAL_FOR: u32 = 120;
 const REST_AFTER_FAILURE: u32 = 3;
@@ -107,6 +109,12 @@ impl Balancer {
         let (settings, census) = (worker.balancer_settings().await?, worker.census().await?);
         self.tell_laggards(&census);
         self.remember(&census);
+        for id in census.groups.iter().filter(|group| group.joining).map(|group| group.id) {
+            self.start(Subject::Group(id), async move |this| {
+                this.worker.sleep(JOINING_FOR * this.period).await;
+                this.worker.finish_joining(id).await
+            });
+        }
         for group in census.groups.iter().filter(|group| group.standing != Standing::Active) {
             let (id, has_data) = (group.id, census.entries.iter().any(|entry| entry.involves(group.id)));
             if group.standing == Standing::Closing || !has_data {

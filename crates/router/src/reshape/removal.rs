@@ -51,6 +51,8 @@ impl Operation {
                 "catalog" => Cause::new(Code::IllegalOperation, "the catalog's group cannot be removed"),
                 _ => cause,
             })?;
+            // It may have been given seats and receipts already, which only an ordinary removal passes on.
+            worker.finish_joining(group).await?;
             worker.removal(group, worker.begin_draining(group).await?).await
         })
         .await

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bson::rawdoc;
 use waybill_document::Code;
-use waybill_protocol::GroupId;
+use waybill_protocol::{GroupId, Request};
 use waybill_router::{HoldPoint, RangeChoice, RemovalState, Result};
 
 use crate::client::*;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Lose};
 
 fn fill(cluster: &mut Cluster) {
     let documents = (0..10).map(|id| insert(rawdoc! { "_id": id })).collect();
@@ -114,4 +114,48 @@ fn nor_does_one_that_is_vouched_for_twice_in_a_second() {
     cluster.run(1, write).unwrap();
     let count = async |client: Client| client.begin().await?.count(NOTES, query(rawdoc! {}), 0, None).await;
     assert_eq!(cluster.run(2, count).unwrap(), 1);
+}
+
+/// Its router dies once it has listed g1, and before it has told it anything.
+fn with_group_left_joining() -> Cluster {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    fill(&mut cluster);
+    cluster.start_group(G1);
+    let is_enrolment = |request: &Request| matches!(request, Request::Enrol(_));
+    let mut enrolments = 0;
+    cluster.lose(move |_, request| {
+        enrolments += usize::from(is_enrolment(request));
+        if is_enrolment(request) && enrolments > 1 { Lose::Request } else { Lose::Nothing }
+    });
+    let _adding = cluster.start(2, async |client| client.begin().await?.add_group("g1", vec!["g1".into()]).await);
+    cluster.pass(500);
+    cluster.kill_router(2);
+    cluster.heal();
+    assert_eq!(joined(&mut cluster), ["g0"]);
+    cluster
+}
+
+fn joined(cluster: &mut Cluster) -> Vec<String> {
+    let groups = cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap();
+    groups.into_iter().filter(|group| !group.joining).map(|group| group.name).collect()
+}
+
+#[test]
+fn the_balancer_finishes_adding_a_group_that_was_left_joining() {
+    let mut cluster = with_group_left_joining();
+    cluster.pass(30_000);
+    assert_eq!(joined(&mut cluster), ["g0", "g1"]);
+}
+
+#[test]
+fn a_group_that_was_left_joining_is_listed_and_can_be_removed() {
+    let mut cluster = with_group_left_joining();
+    assert_eq!(cluster.run(0, async |client| client.begin().await?.list_groups().await).unwrap().len(), 2);
+    while cluster.run(0, async |client| client.begin().await?.remove_group("g1").await).unwrap().state
+        != RemovalState::Completed
+    {
+        cluster.pass(100);
+    }
+    cluster.lose_primary(G1);
+    cluster.run(0, async |client| client.begin().await?.hold_snapshot().await).unwrap();
 }

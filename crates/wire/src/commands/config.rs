@@ -73,7 +73,7 @@ async fn documents(operation: &mut Operation, namespace: &str) -> Result<Vec<Raw
 }
 
 pub(super) async fn shards(operation: &mut Operation) -> Result<Vec<RawDocumentBuf>> {
-    let shards = operation.list_groups().await?.into_iter().map(|group| {
+    let shards = operation.list_groups().await?.into_iter().filter(|group| !group.joining).map(|group| {
         let host = format!("{}/{}", group.name, group.addresses.join(","));
         let mut shard = rawdoc! { "_id": group.name, "host": host, "state": 1 };
         if group.draining {

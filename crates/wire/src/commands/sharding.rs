@@ -40,6 +40,11 @@ pub(super) async fn list_shards(call: &mut Call<'_>, operation: &mut Operation) 
     call.finish_arguments()?;
     let shards = config::shards(operation).await?;
     call.reply.array("shards", shards.iter().map(|shard: &RawDocumentBuf| shard.as_bytes()), Writer::document);
+    let mut joining = operation.list_groups().await?;
+    joining.retain(|group| group.joining);
+    if !joining.is_empty() {
+        call.reply.array("joining", joining.iter().map(|group| group.name.as_str()), Writer::string);
+    }
     let removed = operation.removed_groups();
     if !removed.is_empty() {
         call.reply.array("removed", removed.iter().map(String::as_str), Writer::string);
