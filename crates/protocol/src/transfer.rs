@@ -42,8 +42,8 @@ pub enum Transfer {
     /// Checks one page of documents against the collection's coming shard key, and lists them by it. Answered with
     /// `Listed`.
     ListByKey { collection: CollectionRef, last_took: Duration, resume: Option<Bytes> },
-    /// Answered with `Usage`.
-    Usage,
+    /// Answered with `Usage`, of at most `limit` collections from that one on.
+    Usage { from: CollectionId, limit: u16 },
     /// A group that owns nothing stops taking data and casting votes, for good. Answered with `Ready`, which is true
     /// once nobody needs its outcomes or, with `await_readers`, its old versions.
     Close { await_readers: bool },
@@ -156,6 +156,8 @@ pub struct Usage {
     /// The least of the routers that this primary hears from. The catalog's choice runs the balancer.
     pub first_router: Option<RouterId>,
     pub collections: Vec<Holding>,
+    /// The first collection that was left out, if any was.
+    pub resume: Option<CollectionId>,
     /// Of all its moves together, if it has lately had any.
     pub sent: Option<Pace>,
     pub received: Option<Pace>,

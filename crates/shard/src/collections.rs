@@ -223,7 +223,11 @@ impl Collections {
     }
 
     pub(crate) fn all_live(&self) -> impl Iterator<Item = &Arc<CollectionState>> {
-        self.by_id.values().filter(|state| !state.definition.dropped)
+        self.live_from(CollectionId(0))
+    }
+
+    pub(crate) fn live_from(&self, first: CollectionId) -> impl Iterator<Item = &Arc<CollectionState>> {
+        self.by_id.range(first..).map(|(_, state)| state).filter(|state| !state.definition.dropped)
     }
 
     /// The name that a session used for this version of a collection. Another version may have had any, as may a missing collection.

@@ -14,7 +14,9 @@ use crate::{Operation, Result, Worker};
 
 /// Moves begin one after another, so the first seconds say little of the pace.
 const STEADY_AFTER: Duration = Duration::from_secs(6);
+/// For each page.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const HOLDINGS_PER_PAGE: u16 = 1024;
 
 /// What one group holds of one collection.
 #[derive(Clone, Debug)]
@@ -104,8 +106,8 @@ impl Operation {
 }
 
 impl Worker {
-    pub(super) async fn usage(&self, group: GroupId) -> Result<Usage, Cause> {
-        match self.transfer(group, Transfer::Usage).await? {
+    async fn usage(&self, group: GroupId, from: CollectionId, limit: u16) -> Result<Usage, Cause> {
+        match self.transfer(group, Transfer::Usage { from, limit }).await? {
             Transferred::Usage(usage) => Ok(usage),
             _ => Err(unexpected_reply()),
         }
@@ -113,17 +115,34 @@ impl Worker {
 
     /// Whether this is the router that the catalog's primary names for the cluster's background work.
     pub(crate) async fn is_first_router(&self) -> Result<bool, Cause> {
-        Ok(self.usage(GroupId::CATALOG).await?.first_router == Some(self.process().id))
+        Ok(self.usage(GroupId::CATALOG, CollectionId(0), 0).await?.first_router == Some(self.process().id))
     }
 
     pub(crate) async fn holding(&self, group: GroupId, collection: CollectionId) -> Result<Option<Holding>, Cause> {
-        Ok(self.usage(group).await?.collections.into_iter().find(|holding| holding.collection.id == collection))
+        Ok(self
+            .usage(group, collection, 1)
+            .await?
+            .collections
+            .into_iter()
+            .find(|holding| holding.collection.id == collection))
+    }
+
+    /// `None` unless the group gives every page promptly.
+    async fn whole_usage(&self, group: GroupId) -> Option<Usage> {
+        let page = async |from| {
+            self.until(self.now().instant + ANSWER_WITHIN, pin!(self.usage(group, from, HOLDINGS_PER_PAGE))).await?.ok()
+        };
+        let mut whole = page(CollectionId(0)).await?;
+        while let Some(from) = whole.resume {
+            let Usage { collections, resume, .. } = page(from).await?;
+            whole.collections.extend(collections);
+            whole.resume = resume;
+        }
+        Some(whole)
     }
 
     pub(super) async fn holdings(&self, groups: &[GroupEntry]) -> Holdings {
-        let deadline = self.now().instant + ANSWER_WITHIN;
-        let ask =
-            async |group: &GroupEntry| Some((group.id, self.until(deadline, pin!(self.usage(group.id))).await?.ok()?));
+        let ask = async |group: &GroupEntry| Some((group.id, self.whole_usage(group.id).await?));
         let mut holdings = Holdings::default();
         for (group, usage) in join_all(groups.iter().map(ask)).await.into_iter().flatten() {
             holdings

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::{RawArrayBuf, rawdoc};
-use waybill_protocol::Request;
+use waybill_protocol::{Request, Transfer};
 
 use crate::client::*;
 use crate::cluster::Cluster;
@@ -51,4 +51,26 @@ fn large_definitions_are_abridged_in_lists_and_few_are_cached_and_none_is_lost()
     }
     cluster.run(1, async |client| client.begin().await?.drop_database("freight").await).unwrap();
     assert!(list(&mut cluster).unwrap().is_empty());
+}
+
+#[test]
+fn a_group_tells_of_many_collections_a_page_at_a_time() {
+    const COLLECTIONS: usize = 1100;
+    let mut cluster = Cluster::new(1);
+    for number in 0..COLLECTIONS {
+        cluster
+            .run(0, async move |client| client.begin().await?.create_collection(&format!("freight.c{number}")).await)
+            .unwrap();
+        cluster
+            .run(0, async move |client| {
+                client.begin().await?.write(&format!("freight.c{number}"), vec![insert(rawdoc! {})], true).await
+            })
+            .unwrap();
+    }
+    cluster.requests.clear();
+    let shares = cluster.run(1, async |client| client.begin().await?.shares().await).unwrap();
+    assert_eq!(shares.iter().filter(|share| share.documents == 1).count(), COLLECTIONS);
+    let is_page =
+        |request: &Request| matches!(request, Request::Transfer(it) if matches!(**it, Transfer::Usage { .. }));
+    assert_eq!(cluster.requests.iter().filter(|(group, request)| *group == G0 && is_page(request)).count(), 2);
 }

@@ -131,7 +131,7 @@ impl Shard {
                 );
                 self.list_by_key(store, *collection, rows, resume.as_ref(), arrived)?
             }
-            Transfer::Usage => Transferred::Usage(self.usage()),
+            Transfer::Usage { from, limit } => Transferred::Usage(self.usage(*from, *limit)),
             Transfer::Close { await_readers } => Transferred::Ready(self.close(*await_readers)),
             Transfer::ListLedger { resume } => self.list_ledger(store, resume.as_deref())?,
             Transfer::ListOutcomes { with_prepared, resume } => {
@@ -162,9 +162,10 @@ impl Shard {
         held.filter(|held| !held.definition.ownership.begun.has_ended(leg.of)).cloned().ok_or_else(export::cut_short)
     }
 
-    fn usage(&self) -> Usage {
+    fn usage(&self, from: CollectionId, limit: u16) -> Usage {
         let (now, alive) = (self.now.instant, self.routers.alive());
-        let holdings = self.collections.all_live().map(|held| {
+        let mut live = self.collections.live_from(from);
+        let holdings = live.by_ref().take(limit.into()).map(|held| {
             let size = self.moves.sizes.of(held.id());
             let spare_bytes = |keys| self.moves.sizes.of_spare(held.id(), keys).bytes;
             Holding {
@@ -190,7 +191,8 @@ impl Shard {
             }
         });
         let (sent, received) = (self.moves.sent.read(now), self.moves.received.read(now));
-        Usage { first_router: alive.first().copied(), collections: holdings.collect(), sent, received }
+        let (collections, resume) = (holdings.collect(), live.next().map(|held| held.id()));
+        Usage { first_router: alive.first().copied(), collections, resume, sent, received }
     }
 
     /// Whether any write to this live collection has ever committed here.

@@ -128,7 +128,11 @@ fn a_tally_counts_no_orphan_as_they_are_deleted_and_written_over() {
         primary.pass(20);
         primary.fail_over();
     }
-    let Reply::Transferred(Transferred::Usage(usage)) = transfer(&mut primary, Transfer::Usage) else { panic!() };
+    let Reply::Transferred(Transferred::Usage(usage)) =
+        transfer(&mut primary, Transfer::Usage { from: CollectionId(0), limit: u16::MAX })
+    else {
+        panic!()
+    };
     assert!(usage.collections.iter().all(|holding| !holding.sweeping && holding.documents <= 2), "{usage:?}");
 }
 

@@ -101,7 +101,7 @@ fn a_tally_waits_for_a_check_of_the_lead() {
 fn usage_and_samples_wait_for_the_writes_that_they_show() {
     let (collection, keys, last_took) = (CollectionId(8), KeySpan::default(), Duration::from_secs(1));
     let survey = Transfer::Survey { collection, keys, bytes_per_sample: 1, last_took, resume: None };
-    for transfer in [Transfer::Usage, survey] {
+    for transfer in [Transfer::Usage { from: CollectionId(0), limit: u16::MAX }, survey] {
         let mut primary = with_pallets(1);
         stage(&mut primary, Change::Insert(bytes(rawdoc! { "_id": 1, "site": 1 })));
         held_until_replicated(&mut primary, Request::Transfer(transfer.into()));
