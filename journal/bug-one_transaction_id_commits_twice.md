@@ -16,4 +16,5 @@ refused before its first statement.
 
 **An independent check** started some 600 IDs of [its run](bug-parallel_statements_through_two_routers_half_commit.md) again through both routers, after
 the seats had moved, and none ran. An ID could be won twice [after vouching for an old disk](bug-seats-after-lost-disks.md), which is mended. Two ways
-to use one twice are still open, and neither is taken by a stock driver: `restored_transaction_commits_again` and `retryable_write_takes_a_transactions_number`.
+to use one twice were dealt with later, and neither is taken by a stock driver: [after a restore](bug-restored_transaction_commits_again.md), and
+[by a retryable write](bug-retryable_write_takes_a_transactions_number.md), of which a part remains.

@@ -23,7 +23,7 @@ A router that must fail a statement of an ID that it has not won is a *rival*. I
 answers after any three rulings. Unless one is *committing* or *passed*, those three seats will never grant a commit, which
 leaves two, so `TransientTransactionError` is true. With fewer than three it closes the connection, which promises nothing.
 
-Retryable writes, status queries and a router's own transactions do not claim.
+A retryable write [claims once](bug-retryable_write_takes_a_transactions_number.md), as if it were committing. Status queries and a router's own transactions do not claim.
 
 ## Where the seats are
 
@@ -50,8 +50,8 @@ A group that is short of disk or memory declines a claim, unless the router has 
 
 ## What it costs
 
-- **Speed.** Each transaction gains two replication rounds, one of them with its locks held, and ten small logged rows. Plain
-  reads and writes send nothing more. The table compares the builds before and after with `waybill bench`: five groups on one
+- **Speed.** Each transaction gains two replication rounds, one of them with its locks held, and ten small logged rows. Reads
+  send nothing more, and nor did writes when this was measured. The table compares the builds before and after with `waybill bench`: five groups on one
   32-core machine, without the branch profile. Each figure is the median of three runs of 8 s, with their range.
 
   | | Before | After |
@@ -68,12 +68,12 @@ A group that is short of disk or memory declines a claim, unless the router has 
 - **Availability.** Two runs that hear from no common group cannot exclude each other, so no design outlasts any number of silent
   groups. This one outlasts any one, and from four data groups on any two. Before, a transaction needed only its own groups.
   A moving seat counts as down, so with up to three groups an election can delay a bucket until the copy ends.
-- **Space.** Each session that ever runs a transaction leaves five rows of about 40 bytes, for good, and a seat that moves leaves its rows behind.
+- **Space.** Each session that ever runs a transaction or a retryable write leaves five rows of about 40 bytes, for good, and a seat that moves leaves its rows behind.
 - **Format.** There are new messages, two new kinds of row, and a new catalog document.
 
 ## What it does not do
 
-- A retryable write can still take a transaction's number in a group that never heard of it. The ID's status stays permanent.
+- A retryable write that three seats do not answer can still take a transaction's number, in a group that never heard of it. The ID's status stays permanent.
 - Seats are not backed up, so a restored cluster [refuses a replay by its outcomes](bug-restored_transaction_commits_again.md) instead.
 - Vouching for an old disk, or adding a wiped group again, gives up claims along with other writes. If it gives up a seat, routers
   open that again as it is, and they close one that it has forgotten giving away. Each takes about a second from the first claim that shows it.

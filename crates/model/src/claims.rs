@@ -20,6 +20,8 @@ pub(crate) enum Errand {
     Stray,
     /// The start of the session's next number.
     NextNumber,
+    /// A retryable write under the same number, which hears from a majority.
+    Write,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +70,7 @@ pub(crate) struct State {
     has_failed_early: bool,
     is_labelled_transient: bool,
     is_sealed: bool,
+    is_written: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -112,6 +115,10 @@ impl Claims {
             return Some(());
         }
         own.asking = None;
+        if errand == Errand::Write {
+            state.is_written = gravest == Ruling::Granted;
+            return Some(());
+        }
         match (own.has_run, has_won) {
             (false, true) => (own.has_run, own.asking) = (true, UNANSWERED),
             (true, true) => state.is_sealed = true,
@@ -141,6 +148,7 @@ impl Model for Claims {
             has_failed_early: false,
             is_labelled_transient: false,
             is_sealed: false,
+            is_written: false,
         }]
     }
 
@@ -160,7 +168,8 @@ impl Model for Claims {
             state.rows[seat] = Row::Passed;
             return Some(state);
         }
-        let (row, ruling) = self.rule(state.rows[seat], router, is_committing);
+        let is_write = self.routers[router] == Errand::Write;
+        let (row, ruling) = self.rule(state.rows[seat], router, is_committing || is_write);
         state.rows[seat] = row;
         state.is_commit_begun |= is_committing;
         if is_heard {
@@ -172,13 +181,13 @@ impl Model for Claims {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("at most one attempt runs", |_, state: &State| {
-                state.routers.iter().filter(|router| router.has_run).count() <= 1
+                state.routers.iter().filter(|router| router.has_run).count() + usize::from(state.is_written) <= 1
             }),
             Property::always("a failed statement stops the commit", |_, state: &State| {
                 !(state.is_sealed && state.has_failed_early)
             }),
             Property::always("the transient label is true", |_, state: &State| {
-                !(state.is_sealed && state.is_labelled_transient)
+                !((state.is_sealed || state.is_written) && state.is_labelled_transient)
             }),
             Property::sometimes("commits though a seat has refused it", |_, state: &State| {
                 state.is_sealed && state.rows.contains(&Row::Refused)
@@ -192,6 +201,7 @@ pub(crate) const EVERY_ERRAND: &[Errand] = &[Errand::Start, Errand::Start, Erran
 #[test]
 fn an_id_has_one_fate() {
     crate::report(Claims { seats: 3, routers: EVERY_ERRAND, without: None });
+    crate::report(Claims { seats: 3, routers: &[Errand::Start, Errand::Stray, Errand::Write], without: None });
     crate::report(Claims { seats: 5, routers: &[Errand::Start, Errand::Start], without: None });
 }
 

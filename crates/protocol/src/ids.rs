@@ -117,6 +117,11 @@ pub struct Attempt {
     pub serial: u64,
 }
 
+impl Attempt {
+    /// Every copy of a retryable write claims its number as this, whichever router it reaches. No transaction has it.
+    pub const ANY_WRITE: Self = Self { router: RouterId(0), serial: u64::MAX };
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,6 +5,9 @@
 //! once any three seats have answered a *rival*, the ID can commit only if one of them said that it was committing.
 //!
 //! Three rulings of any kind end the wait. A split between two routers is never waited out: both lose.
+//!
+//! A retryable write claims its number too, once, as if it were committing. But it must be served while only its own group
+//! is well, so it goes on without three rulings if the seats cannot give them.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -28,6 +31,8 @@ const MAJORITY: usize = SEATS_PER_BUCKET / 2 + 1;
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// A seat that has been missing for this long is sought in every group, whatever the catalog says.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
+/// How long a retryable write waits for seats that are not known to be down.
+const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One claim on its way round the seats. Dropping it drops its requests, so a silent group builds up no backlog.
 struct Canvass<'w> {
@@ -37,6 +42,8 @@ struct Canvass<'w> {
     rulings: [Option<Ruling>; SEATS_PER_BUCKET],
     calls: Calls<'w>,
     awaited: Groups,
+    /// They are short of disk or memory.
+    declined: Groups,
 }
 
 impl Worker {
@@ -44,6 +51,19 @@ impl Worker {
     pub(super) async fn claim(&self, id: TransactionId, attempt: Attempt) -> Result<Ruling, Cause> {
         let claim = Claim { id, attempt, is_committing: false, is_contended: false, insists: false };
         Canvass::new(self, claim).run(&[]).await
+    }
+
+    pub(crate) async fn claim_for_write(&self, id: TransactionId) -> Result<(), Cause> {
+        let claim = Claim { id, attempt: Attempt::ANY_WRITE, is_committing: true, is_contended: false, insists: false };
+        let reason = match Canvass::new(self, claim).run_briefly().await {
+            None | Some(Ruling::Granted) => return Ok(()),
+            Some(Ruling::Passed) => "this session has started a later one",
+            Some(Ruling::Refused | Ruling::Committing) => "a transaction has used it",
+        };
+        Err(Cause::new(
+            Code::TransactionTooOld,
+            format!("number {} cannot name a retryable write: {reason}", id.number),
+        ))
     }
 
     /// An error is the reason why it must abort.
@@ -79,7 +99,15 @@ pub(super) fn defeat(id: TransactionId, ruling: Ruling, reason: Option<&str>) ->
 impl<'w> Canvass<'w> {
     fn new(worker: &'w Worker, claim: Claim) -> Self {
         let (bucket, rulings) = (Seat::bucket_of(claim.id.session), [None; SEATS_PER_BUCKET]);
-        Self { worker, claim, bucket, rulings, calls: Calls::default(), awaited: Groups::new() }
+        Self {
+            worker,
+            claim,
+            bucket,
+            rulings,
+            calls: Calls::default(),
+            awaited: Groups::new(),
+            declined: Groups::new(),
+        }
     }
 
     /// Returns the gravest ruling, once a majority has ruled. While it waits for an election, the attempt's locks
@@ -119,6 +147,27 @@ impl<'w> Canvass<'w> {
         }
     }
 
+    /// Returns the gravest ruling, once a majority has ruled or it seems that none will. It never insists.
+    async fn run_briefly(mut self) -> Option<Ruling> {
+        let (worker, mut pause) = (self.worker, *PAUSES.start());
+        let give_up_at = worker.now().instant + WRITE_PATIENCE;
+        loop {
+            let (seating, now) = (worker.process().seating.get(), worker.now().instant);
+            let may_rule =
+                |group| !self.declined.contains(&group) && worker.0.links.borrow().serving_term(group).is_some();
+            if now >= give_up_at || !self.is_majority_without(|seat| !seating.places_of(seat).any(may_rule)) {
+                return self.rulings.into_iter().flatten().max();
+            }
+            self.ask(&seating, false);
+            match worker.until(now + pause, pin!(self.listen(&seating))).await {
+                Some(Some(ruling)) => return Some(ruling),
+                Some(None) => worker.sleep(pause).await,
+                None => {}
+            }
+            pause = (pause * 2).min(*PAUSES.end());
+        }
+    }
+
     /// Whichever groups may hold a seat that has not ruled, and have no request outstanding.
     fn ask(&mut self, seating: &Seating, is_overdue: bool) {
         let worker = self.worker;
@@ -140,6 +189,9 @@ impl<'w> Canvass<'w> {
         while self.rulings.iter().flatten().count() < MAJORITY {
             let (group, answer) = self.calls.next().await?;
             self.awaited.retain(|awaited| *awaited != group);
+            if matches!(answer.result, Ok(Reply::Done)) && !self.declined.contains(&group) {
+                self.declined.push(group);
+            }
             let Ok(Reply::Rulings(rulings)) = answer.result else { continue };
             for ((seat, known), ruling) in self.bucket.into_iter().zip(&mut self.rulings).zip(rulings) {
                 *known = known.or(ruling);

@@ -113,6 +113,41 @@ fn a_retryable_write_cannot_take_a_committed_transactions_number() {
 }
 
 #[test]
+fn a_number_names_one_run_whichever_groups_and_routers_it_reaches() {
+    let mut cluster = Cluster::with_stock();
+    let write = |cluster: &mut Cluster, router, id| {
+        cluster
+            .run(router, async move |it| it.retryable(id).write(add(1, 1)).await)
+            .map(drop)
+            .map_err(|it| it.cause.code)
+    };
+    run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
+    assert_eq!(write(&mut cluster, 1, id(1)), Err(Code::TransactionTooOld));
+
+    let token = cluster.write_in(0, id(2), vec![add(0, 1)]).unwrap();
+    assert_eq!(write(&mut cluster, 1, id(2)), Err(Code::TransactionTooOld));
+    cluster.commit(0, id(2), Some(token)).unwrap_err();
+
+    assert_eq!([write(&mut cluster, 1, id(3)), write(&mut cluster, 2, id(3))], [Ok(()), Ok(())]);
+    assert_eq!(run(&mut cluster, 0, id(3), vec![add(0, 1)]), Err(Code::ConflictingOperationInProgress));
+    assert_eq!(cluster.counts(), [1, 1, 0]);
+}
+
+#[test]
+fn a_retryable_write_needs_only_its_own_group() {
+    for is_full in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        for group in [G1, G2] {
+            if is_full { cluster.set_disk_full(group, true) } else { cluster.lose_primary(group) }
+        }
+        cluster.lose_primary(waybill_protocol::GroupId::CATALOG);
+        for session in 1..4 {
+            cluster.run(0, async move |client| client.retryable(id(session)).write(add(0, 1)).await).unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_refused_id_follows_its_range() {
     // In the ledger's first block, and in a later one.
     for number in [1, 5000] {

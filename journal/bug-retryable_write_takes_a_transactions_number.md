@@ -1,0 +1,39 @@
+# A retryable write took a transaction's number
+
+**How it showed.** A transaction and a retryable write were sent with one session and number, to different groups through different routers, and both took
+effect. There was no fault. No stock driver uses a number twice.
+
+**Cause.** Only transactions claimed their IDs, and only the group that applied a retryable write knew its number.
+
+**Fix.** A retryable write claims its number from the session's [seats](one-fate.md) before it runs, once, as if it were committing. All its copies claim as one
+attempt, so a retry is granted on any router. If a seat has given the number to a transaction, or has seen a higher one, the write gets `TransactionTooOld`. A
+transaction that comes second is refused as it would be by another transaction (`claim_for_write` in `router/src/transaction/claim.rs`).
+
+**What remains, and why no fix exists.** The write goes on without three rulings if those seats' groups have no primary, are short of room, or have not
+answered in half a second. `tests/bugs/retryable_write_takes_a_number_without_its_seats.py` shows both taking effect then. Promise 5 demands it:
+
+1. Group C is electing. A transaction in group A must commit, and C does not hear of it.
+2. C is back, and all the other groups are electing. A write to C through another router must be served.
+
+Neither C nor that router can tell this from a story with no transaction, so the write is applied in both or served in neither. Waiting for three seats was built
+and tried. With two groups of three stopped, or one of two and the catalog, the healthy group took 0 of 4 ordinary inserts, where it had taken 4 of 4.
+That harms every driver in an outage, to stop what no driver does, so it was taken out again.
+
+**Tests.** `a_number_names_one_run_whichever_groups_and_routers_it_reaches` fails without the fix. `a_retryable_write_needs_only_its_own_group`
+guards promise 5. The model's `an_id_has_one_fate` has a write that hears from a majority.
+
+**Cost.** It falls on every retryable write, which is nearly every write that a driver makes outside a transaction.
+
+- One more replication round, and five small logged rows for each command. These are medians of three alternate runs of 5 s, with five groups, on a machine that
+  was busy with other work. They are of the build that waited for three seats, which sends the same messages.
+
+  | Main job | Before | After |
+  |---|--:|--:|
+  | At 3,000 writes a second: median write, ms | 1.6 (1.2 to 5.1) | 3.6 (2.5 to 7.2) |
+  | Flat out: writes per processor-second | 1,652 (1,555 to 1,893) | 1,414 (1,284 to 1,651) |
+
+- While three of a session's seats are silent, and its router has not yet found them without a primary, each write waits half a second.
+- Each session that ever makes one leaves five rows of about 40 bytes, for good.
+- A write that is overtaken by its session's next number is now refused whichever group it is for, as on a MongoDB replica set.
+
+No message or row has changed its form.
