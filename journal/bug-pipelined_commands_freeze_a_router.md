@@ -10,3 +10,14 @@ command seemed to cost, since decompressing a frame or hashing a password is not
 **Test.** `frames_that_come_together_take_turns_with_other_clients` (wire).
 
 **Cost.** One turn of the event loop between commands that were sent without waiting. Drivers do that only for unacknowledged writes.
+
+## Independent check
+
+The script passes, and the change to `Rig::run_for` loosens nothing. But the same finds on 60 connections, two on each, still froze the thread
+for 21 s, and the groups aborted another user's transaction. So did 60 small compressed messages, from any user, for 18 s.
+
+Now the executor gives each user (without `auth`, each address) one share of each round, and returns to the sockets after a quarter of a second of
+counted work (`router/src/runtime/executor.rs`). Decoding a frame and hashing a password count as work. The other user's slowest find took 0.8 s, and its
+transaction committed. The test is `one_clients_many_connections_take_turns_with_other_clients` (wire). That mend awaits a check of its own.
+
+Shares are by user, as those of memory are. Twenty users, which one database's owner can make, held a find up for 6 s, though no transaction was lost.

@@ -72,3 +72,4 @@ Two tests in `test_tools_lose_nothing.py` demanded that a restore leave out what
 [all of it comes back](bug-first-release-backup-refused-whole.md), and fail at 8d0580a. `test_a_backup_that_could_not_be_restored_is_kept_and_fails` spoiled
 a validator, which is now restorable, so it spoils a partial filter, with the same assertions. For the same reason, one case of
 `test_the_check_finds_what_a_restore_would_refuse` became two: a validator that is no object, and such a filter. Awaiting an independent check.
+An independent check found it as strict: every order and count is still demanded, and no timer of a millisecond or more can fire early.

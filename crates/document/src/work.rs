@@ -62,6 +62,11 @@ impl WorkMeter {
         done() - self.0
     }
 
+    /// For work that is done outside this crate and outside any budget, so that meters show it.
+    pub fn note(work: usize) {
+        try_charge(work);
+    }
+
     /// For a caller that makes several calls with no chance to pause: fails once they have together spent a budget.
     pub fn check(&self) -> Result<()> {
         if self.read() > WORK_MAX { Err(too_much_work()) } else { Ok(()) }

@@ -20,7 +20,7 @@ use crate::expiry::EXPIRY_INTERVAL;
 use crate::router::Process;
 use crate::routing::Loads;
 use crate::runtime::{Executor, Introduction, Links, Pace, Timers, lock};
-use crate::{Effect, NodeId, Permit, Result, Router, TaskId};
+use crate::{Effect, NodeId, Permit, Result, Router, TaskId, Tenant};
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -192,7 +192,7 @@ impl Worker {
         self.0.links.borrow_mut().handle_link(now.instant, node, false);
     }
 
-    /// Fires the timers that are due, and runs tasks until all of them wait.
+    /// Fires the timers that are due, and runs tasks until all of them wait or have had their share.
     pub fn run(&self, now: Now) {
         self.0.now.set(now);
         // Primaries then hear of it before any write that it dates.
@@ -229,6 +229,11 @@ impl Worker {
     /// await channels and combinators, provided that this thread is the one that wakes them.
     pub fn spawn(&self, task: impl Future<Output = ()> + 'static) -> TaskId {
         self.0.executor.spawn(Box::pin(task))
+    }
+
+    /// Counts the calling task's work against this tenant's share of the thread, from now on.
+    pub fn work_for(&self, tenant: Tenant) {
+        self.0.executor.work_for(tenant);
     }
 
     /// Drops a task, as when its client has gone. Any future of this crate may be dropped at any point: its requests

@@ -107,12 +107,15 @@ impl Connection {
     }
 
     pub(crate) async fn serve(self: Rc<Self>) {
+        self.host.worker.work_for(self.tenant());
         while let Some(frame) = self.next_frame().await {
             let mut pacer = self.host.worker.pacer();
             if let Err(cause) = self.run(&frame).await {
                 return self.emit(Effect::Close { connection: self.id, cause });
             }
             self.owes_reply.set(false);
+            // It may have logged in.
+            self.host.worker.work_for(self.tenant());
             // However cheap it seemed: not all that a command can cost is counted.
             if !self.inbox.borrow().frames.is_empty() {
                 Box::pin(pacer.pause()).await;

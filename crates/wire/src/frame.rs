@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use waybill_document::{Code, Error, field, validate};
+use waybill_document::{Code, Error, WorkMeter, field, validate};
 use waybill_protocol::Document;
 
 use crate::compression::Compressor;
@@ -121,6 +121,7 @@ fn decompress(
     let compressor = Compressor::from_id(reader.take(1)?[0]).ok_or(Malformed("its compressor is unknown"))?;
     envelope.compressor = Some(compressor);
 
+    WorkMeter::note(length);
     let mut original = vec![0; HEADER_BYTES + length];
     original[4..12].copy_from_slice(&frame[4..12]);
     original[12..16].copy_from_slice(&opcode.to_le_bytes());
@@ -130,6 +131,8 @@ fn decompress(
 }
 
 fn sections(opcode: i32, frame: &Bytes, envelope: &mut Envelope) -> Result<Message, Malformed> {
+    // For checking its documents.
+    WorkMeter::note(frame.len());
     match opcode {
         OP_MSG => message_sections(frame, envelope),
         OP_QUERY => {

@@ -219,3 +219,33 @@ proptest! {
         prop_assert_eq!(rig.command(&rawdoc! { "ping": 1, "$db": "admin" }).get_f64("ok").unwrap(), 1.0);
     }
 }
+
+#[test]
+fn one_clients_many_connections_take_turns_with_other_clients() {
+    let numbers = rawdoc! { "$range": ["$$this", 100_000] };
+    let costly = rawdoc! { "$map": { "input": { "$range": [0, 3] }, "in": { "$size": numbers } } };
+    let find = message(0, &rawdoc! { "find": "things", "let": { "x": costly }, "misspelt": 1, "$db": "shop" });
+    let large = message(0, &rawdoc! { "ping": 1, "comment": "x".repeat(8 << 20), "$db": "admin" });
+    for frame in [find, large] {
+        let mut rig = Rig::new();
+        let crowd: Vec<_> = (2..6).map(ConnectionId).collect();
+        for id in &crowd {
+            rig.frontend.handle_opened(*id, [127, 0, 0, 2].into());
+        }
+        rig.worker.run(rig.now);
+        for id in &crowd {
+            assert!(rig.frontend.handle_frame(*id, frame.clone().into()));
+        }
+        rig.worker.run(rig.now);
+        let mut effects = rig.effects();
+        assert_eq!(effects.len(), 1);
+
+        assert!(rig.send(ping()));
+        effects.extend(rig.run_for(Duration::ZERO));
+        let answered = effects.iter().map(|effect| match effect {
+            Effect::Send { connection, .. } => *connection,
+            _ => panic!("expected a reply, not {effect:?}"),
+        });
+        assert_eq!(answered.collect::<Vec<_>>(), [crowd[0], crowd[1], CLIENT, crowd[2], crowd[3]]);
+    }
+}

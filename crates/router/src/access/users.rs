@@ -5,7 +5,7 @@
 
 use bson::{RawDocumentBuf, cstr, rawdoc};
 use waybill_catalog::{SystemCollection, User, UserName};
-use waybill_document::{Code, trusted};
+use waybill_document::{Code, WorkMeter, trusted};
 use waybill_scram::Verifier;
 
 use super::accounts::REFRESH_EVERY;
@@ -15,6 +15,8 @@ use crate::{Operation, Result, Worker};
 
 const USERS: SystemCollection = SystemCollection::Users;
 const USER_EXISTS: Code = Code(51003);
+/// Of one password.
+const HASHING_WORK: usize = 4 << 20;
 
 impl Operation {
     /// Of one database, or of all.
@@ -80,6 +82,7 @@ impl Worker {
     }
 
     pub fn new_verifier(&self, password: &str) -> Result<Verifier, Cause> {
+        WorkMeter::note(HASHING_WORK);
         Verifier::new(password, &self.secret_bytes()[..Verifier::SALT_BYTES])
             .map_err(|error| Cause::new(Code::BadValue, error.to_string()))
     }

@@ -1,8 +1,11 @@
 //! Runs one thread's tasks, in the order in which they were woken, so that one seed gives one trace.
 //!
+//! Invariant: a tenant's tasks get one share of each *round*, which lasts until no other task is ready. The rest wait for
+//! the next, in the same order, so its many connections hold up others for no longer than one would.
+//!
 //! No borrow is held while a task is polled or dropped, since either may spawn or cancel others.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::Future;
 use std::pin::Pin;
@@ -10,7 +13,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 
+use rustc_hash::FxHashMap;
+use waybill_document::{WORK_MAX, WorkMeter};
+
 use super::lock;
+use crate::Tenant;
+
+/// Of one round: about 8 ms. The step that passes it is finished first.
+const SHARE_WORK: usize = 8 << 20;
+/// Ordinary steps are smaller, and are not worth the counting.
+const COUNTED_STEP_WORK: usize = 16 << 10;
 
 type Task = Pin<Box<dyn Future<Output = ()>>>;
 
@@ -20,6 +32,15 @@ pub(crate) struct Executor {
     free: RefCell<Vec<usize>>,
     /// Never contended: it is a mutex only because a `Waker` must be `Send`.
     ready: Arc<Mutex<VecDeque<usize>>>,
+    /// Of the task that is being polled.
+    tenant: Cell<Option<Tenant>>,
+    round: RefCell<Round>,
+}
+
+#[derive(Default)]
+struct Round {
+    spent: FxHashMap<Tenant, usize>,
+    put_off: Vec<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +54,7 @@ struct Slot {
     generation: u64,
     /// Absent when the slot is free, and while the task is being polled.
     task: Option<Task>,
+    tenant: Option<Tenant>,
     /// Shared by the slot's successive tasks, for which a stray wake-up is harmless.
     signal: Arc<Signal>,
 }
@@ -48,10 +70,10 @@ impl Executor {
         let mut slots = self.slots.borrow_mut();
         let slot = self.free.borrow_mut().pop().unwrap_or_else(|| {
             let signal = Signal { slot: slots.len(), queued: AtomicBool::new(false), ready: self.ready.clone() };
-            slots.push(Slot { generation: 0, task: None, signal: Arc::new(signal) });
+            slots.push(Slot { generation: 0, task: None, tenant: None, signal: Arc::new(signal) });
             slots.len() - 1
         });
-        slots[slot].task = Some(task);
+        (slots[slot].task, slots[slot].tenant) = (Some(task), None);
         slots[slot].signal.wake_by_ref();
         TaskId { slot, generation: slots[slot].generation }
     }
@@ -72,19 +94,48 @@ impl Executor {
         !lock(&self.ready).is_empty()
     }
 
+    /// For the task that calls it, from now on.
+    pub(crate) fn work_for(&self, tenant: Tenant) {
+        self.tenant.set(Some(tenant));
+    }
+
+    /// One turn. Tasks may still be ready after it.
     pub(crate) fn run(&self) {
+        let mut turn_work = 0;
         while let Some(slot) = self.next_ready() {
-            let (id, task, waker) = {
-                let Slot { generation, task, signal } = &mut self.slots.borrow_mut()[slot];
-                signal.queued.store(false, Relaxed);
-                (TaskId { slot, generation: *generation }, task.take(), Waker::from(signal.clone()))
-            };
-            let Some(mut task) = task else { continue };
-            if task.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-                self.cancel(id);
-            } else if let Some(slot) = self.slots.borrow_mut().get_mut(slot).filter(|s| s.generation == id.generation) {
-                slot.task = Some(task);
+            let tenant = self.slots.borrow()[slot].tenant;
+            if self.round.borrow_mut().puts_off(slot, tenant) {
+                continue;
             }
+            let meter = WorkMeter::start();
+            self.tenant.set(tenant);
+            self.poll(slot);
+            if let (Some(tenant), work @ COUNTED_STEP_WORK..) = (self.tenant.take(), meter.read()) {
+                *self.round.borrow_mut().spent.entry(tenant).or_default() += work;
+                turn_work += work;
+                // A round of many tenants takes several turns, so that the groups still hear from this thread.
+                if turn_work >= WORK_MAX && self.has_ready() {
+                    return;
+                }
+            }
+        }
+        let Round { put_off, .. } = self.round.take();
+        if !put_off.is_empty() {
+            lock(&self.ready).extend(put_off);
+        }
+    }
+
+    fn poll(&self, slot: usize) {
+        let (id, task, waker) = {
+            let Slot { generation, task, signal, .. } = &mut self.slots.borrow_mut()[slot];
+            signal.queued.store(false, Relaxed);
+            (TaskId { slot, generation: *generation }, task.take(), Waker::from(signal.clone()))
+        };
+        let Some(mut task) = task else { return };
+        if task.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            self.cancel(id);
+        } else if let Some(slot) = self.slots.borrow_mut().get_mut(slot).filter(|s| s.generation == id.generation) {
+            (slot.task, slot.tenant) = (Some(task), self.tenant.get());
         }
     }
 
@@ -99,6 +150,14 @@ impl Executor {
 
     fn next_ready(&self) -> Option<usize> {
         lock(&self.ready).pop_front()
+    }
+}
+
+impl Round {
+    fn puts_off(&mut self, slot: usize, tenant: Option<Tenant>) -> bool {
+        let has_had_share = tenant.and_then(|tenant| self.spent.get(&tenant)).is_some_and(|work| *work >= SHARE_WORK);
+        self.put_off.extend(has_had_share.then_some(slot));
+        has_had_share
     }
 }
 
