@@ -84,7 +84,9 @@ impl Connection {
     pub(crate) fn receive(&self, frame: Bytes) -> bool {
         let mut inbox = self.inbox.borrow_mut();
         let is_behind = !inbox.frames.is_empty();
-        if is_behind && inbox.bytes > STRANGER_BYTES_MAX && self.is_stranger() {
+        // No allowance counts these, and a driver that has not logged in waits for each reply.
+        let is_far_ahead = inbox.frames.len() >= BACKLOG_FRAMES_MAX || inbox.bytes + frame.len() > STRANGER_BYTES_MAX;
+        if is_behind && is_far_ahead && self.is_stranger() {
             let cause = Some(Malformed("it comes too far ahead of a login"));
             self.emit(Effect::Close { connection: self.id, cause });
             return false;
@@ -129,6 +131,7 @@ impl Connection {
             if let Some(frame) = inbox.frames.pop_front() {
                 inbox.bytes -= frame.len();
                 if inbox.frames.is_empty() && std::mem::take(&mut inbox.paused) {
+                    inbox.frames.shrink_to(BACKLOG_FRAMES_MAX);
                     self.emit(Effect::Resume { connection: self.id });
                 }
                 Poll::Ready(Some(frame))

@@ -27,8 +27,12 @@ impl Rig {
     }
 
     fn of(service: &Service) -> Self {
+        Self::with(service, Config::new(vec!["catalog:1".into()]))
+    }
+
+    fn with(service: &Service, config: Config) -> Self {
         let now = Now { instant: Instant::default(), wall: Timestamp::new(1_800_000_000, 0) };
-        let worker = Router::new(Config::new(vec!["catalog:1".into()]), 1).worker(now);
+        let worker = Router::new(config, 1).worker(now);
         let mut frontend = Frontend::new(service, worker.clone());
         frontend.handle_opened(CLIENT, std::net::Ipv4Addr::LOCALHOST.into());
         Self { worker, frontend, now }
@@ -247,5 +251,17 @@ fn one_clients_many_connections_take_turns_with_other_clients() {
             _ => panic!("expected a reply, not {effect:?}"),
         });
         assert_eq!(answered.collect::<Vec<_>>(), [crowd[0], crowd[1], CLIENT, crowd[2], crowd[3]]);
+    }
+}
+
+#[test]
+fn a_stranger_may_queue_little() {
+    let long = message(0, &rawdoc! { "ping": 1, "comment": "x".repeat(10_000), "$db": "admin" });
+    for (frame, count, is_closed) in [(ping(), 8, false), (ping(), 100, true), (long, 2, true)] {
+        let mut config = Config::new(vec!["catalog:1".into()]);
+        config.access.is_enforced = true;
+        let mut rig = Rig::with(&Service::default(), config);
+        (0..count).for_each(|_| _ = rig.send(frame.clone()));
+        assert_eq!(rig.effects().iter().any(|effect| matches!(effect, Effect::Close { .. })), is_closed, "{count}");
     }
 }
