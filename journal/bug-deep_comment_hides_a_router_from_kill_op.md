@@ -15,3 +15,9 @@ operation that found no place. A bulletin that is refused is logged.
 
 **Cost.** None. `killAllSessions` still finds other routers' operations through their bulletins, for three seconds, so for a user
 with hundreds of them it has to be repeated.
+
+## Independent check
+
+Fifteen odd comments were all listed through another router: `$ref`, `$id`, dotted and empty names, code with a deep scope, a bad pattern, and depths
+about the limit. But by reading, one database's owner could make 32 users, and take every place again. The places are now shared among databases
+first, which `one_databases_many_users_hide_nobody_else` (wire) shows. That mend awaits a check of its own.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bson::{RawArrayBuf, rawdoc};
 use rustc_hash::FxHashMap;
 use waybill_catalog::{ADMIN_DATABASE, Role, User, UserName};
-use waybill_protocol::Instant;
+use waybill_protocol::{Instant, SessionId};
 use waybill_scram::Verifier;
 
 use super::grounds::LOST_A_RIGHT;
@@ -62,6 +62,13 @@ impl Worker {
     /// For a login. A user that this router knows already is found without the catalog.
     pub async fn find_account(&self, name: &UserName, limit: Option<Duration>) -> Result<Option<Arc<Account>>> {
         Ok(self.time_limit(limit).apply(pin!(self.load_account(name))).await?)
+    }
+
+    /// Tells whose a session is, among the users that this router knows.
+    pub fn users_by_session(&self) -> impl Fn(SessionId) -> Option<UserName> + use<> {
+        let known = lock(&self.process().accounts.known);
+        let names: FxHashMap<_, _> = known.values().map(|it| (it.owner.number(), it.name.clone())).collect();
+        move |session| names.get(&session.tag()).cloned()
     }
 
     /// What to challenge a user with who does not exist. Like a real one, it is the same on every router.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bson::{Binary, RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf, Uuid, cstr, rawdoc};
-use waybill_catalog::Action;
+use waybill_catalog::{Action, UserName};
 use waybill_document::{Filter, field, is_deeper_than, trusted};
 use waybill_protocol::{Instant, RouterId, SessionId};
 use waybill_router::{OpenTransaction, Result};
@@ -224,19 +224,27 @@ fn local(host: &Host, time: Instant, each_max: usize) -> Vec<RawDocumentBuf> {
     let mut transactions = host.worker.idle_transactions(time);
     transactions.sort_by_key(|transaction| transaction.began);
     keep_fair_share(&mut commands, each_max, |(.., running)| running.account.as_ref().map(|it| it.name.clone()));
-    let has_users = host.worker.router().config().access.is_enforced;
-    keep_fair_share(&mut transactions, each_max, |transaction| has_users.then(|| transaction.id.session.tag()));
+    if transactions.len() > each_max {
+        let user_of = host.worker.users_by_session();
+        keep_fair_share(&mut transactions, each_max, |transaction| user_of(transaction.id.session));
+    }
     let commands = commands.iter().map(|(serial, activity, it)| of_command(host, *serial, activity, it));
     commands.chain(transactions.iter().map(|it| of_transaction(host, it))).collect()
 }
 
-/// Keeps each user's first, then each user's second, and so on, so that one user's crowd hides nobody else.
-fn keep_fair_share<T, U: Ord>(items: &mut Vec<T>, count_max: usize, user: impl Fn(&T) -> U) {
+/// Shares the places evenly among databases, whose owners can make any number of users, and then among each one's users.
+fn keep_fair_share<T>(items: &mut Vec<T>, count_max: usize, user: impl Fn(&T) -> Option<UserName>) {
     if items.len() > count_max {
-        let mut counts = BTreeMap::new();
-        items.sort_by_cached_key(|item| *counts.entry(user(item)).and_modify(|count| *count += 1).or_insert(0_usize));
+        interleave(items, &user);
+        interleave(items, |item| user(item).map(|user| user.database));
         items.truncate(count_max);
     }
+}
+
+/// Each holder's first, then each holder's second, and so on.
+fn interleave<T, H: Ord>(items: &mut [T], holder: impl Fn(&T) -> H) {
+    let mut counts = BTreeMap::new();
+    items.sort_by_cached_key(|item| *counts.entry(holder(item)).and_modify(|count| *count += 1).or_insert(0_usize));
 }
 
 fn of_command(host: &Host, connection: u64, activity: &Activity, running: &InProgress) -> RawDocumentBuf {
@@ -329,4 +337,12 @@ fn abridged(command: &RawDocument) -> RawDocumentBuf {
         shown.append(cstr!("$truncated"), left_out.trim_end());
     }
     shown
+}
+
+#[test]
+fn one_databases_many_users_hide_nobody_else() {
+    let alice = UserName::new("alice", "freight");
+    let mut users: Vec<_> = (0..100).map(|n| UserName::new(&format!("u{n}"), "shop")).chain([alice.clone()]).collect();
+    keep_fair_share(&mut users, POSTED_MAX, |user| Some(user.clone()));
+    assert!(users.len() == POSTED_MAX && users.contains(&alice));
 }
