@@ -12,3 +12,8 @@ it. Quoted field names are cut as strings are. A session keeps 512 bytes of a re
 `tests/test_limits.py`.
 
 **Cost.** None.
+
+## Independent check
+
+The script passes, and the test fails at 8d0580a. By reading, nothing makes an `Error` or lengthens its message except through `Error::new`, and a
+session keeps no error's details. No way round was found.

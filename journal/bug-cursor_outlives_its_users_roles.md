@@ -14,3 +14,9 @@ zero would pass for the end of the results.
 **Test.** `test_a_command_that_outlasts_its_role_leaves_nothing_open` in `tests/test_authentication.py`.
 
 **Cost.** With logins, a few small allocations for each command. Not measured.
+
+## Independent check
+
+Ten cursors were opened, with and without a session, and their role was then taken away through another router: on a collection, a view, `config`,
+`listCollections`, `listIndexes`, `$lookup`, `$indexStats` with `$unionWith`, and `$currentOp`, by `read`, `readAnyDatabase`, `backup` and `clusterMonitor`. None could be read on,
+also when `dbAdmin` was left, except the two listings that it allows. The test fails at 8d0580a.

@@ -15,3 +15,8 @@ is exempt, since it can grant itself any role.
 
 **Cost.** MongoDB lets `dbAdmin` alone do both. A migration that makes partial indexes here needs `read` as well. An ordinary index
 still tells its maker how many documents have a field, and whether values repeat; docs/security.md says so.
+
+## Independent check
+
+Some fifty commands were tried as `dbAdmin` with `enableSharding`, on documents full of one word: failing indexes of each kind, `collMod`, `validate`, statistics of
+collections and views, views that would fail on a value, `explain`, and shard keys that cannot hold. No reply had the word. Both tests fail at 8d0580a.

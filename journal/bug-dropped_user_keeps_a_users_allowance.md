@@ -11,3 +11,7 @@ strangers already. The same goes for one that has logged out.
 **Test.** `test_a_dropped_users_connections_are_strangers` in `tests/test_limits.py`.
 
 **Cost.** One more lock on the user for each message.
+
+## Independent check
+
+The test fails at 8d0580a. By reading, logging in again on one connection keeps the old user until the new proof is good, so no honest client is a stranger meanwhile.

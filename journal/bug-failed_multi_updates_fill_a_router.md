@@ -14,3 +14,8 @@ reply could carry, the command fails and says that it stopped part of the way.
 `test_a_batch_stops_before_its_upserted_ids_fill_a_router` in `tests/test_limits.py`.
 
 **Cost.** A `bulkWrite` with over 16 MiB of errors gives the later ones without messages.
+
+## Independent check
+
+The script passes, and both tests fail at 8d0580a. By reading, every outcome passes through `Batch::record`, a `let` that each statement uses is
+bounded for the whole batch, and the cursor over a `bulkWrite`'s results is counted in its user's memory. No way round was found.

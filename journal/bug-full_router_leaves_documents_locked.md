@@ -16,3 +16,9 @@ refusal `TransientTransactionError`: the connection may be for the repeat of a c
 **Test.** `test_a_full_router_frees_the_locks_of_a_client_that_cannot_come_back` in `tests/test_limits.py`.
 
 **Cost.** While a router is full, a transaction that pauses for over 5 s has to run again, even if its client has a connection.
+
+## Independent check
+
+The script passes, and the test fails at 8d0580a. By reading, only an open transaction is aborted, never one whose commit has begun, and a client
+that hangs up during a statement aborts its own. Behind a proxy all clients have one address, so there a stranger who is refused does start the 5 s for
+everyone's idle transactions. That costs a rerun, and only while that address is refused anyway.

@@ -10,3 +10,7 @@ timing for ten seconds.
 **Test.** `a_router_that_is_leaving_seems_slow_to_a_new_driver_too` (wire).
 
 **Cost.** A connection to a draining router takes 250 ms longer to open, also for a transaction that is pinned there.
+
+## Independent check
+
+The script passes, and so does `tests/test_restarting.py`. A slow first `hello` does not count as work, so it does not prolong a drain, and HTTP probes are untouched.

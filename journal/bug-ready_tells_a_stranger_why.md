@@ -11,3 +11,7 @@ the store's, and nothing keeps a key out of those.
 **Test.** `test_a_stranger_is_not_told_why_a_node_is_not_ready` in `tests/test_tls.py`.
 
 **Cost.** An orchestrator's log of failed probes says less.
+
+## Independent check
+
+The test fails at 8d0580a. Status codes are as they were, so no probe is affected.

@@ -13,3 +13,8 @@ its user no longer has one of them. A right on every database counts before one 
 
 **Cost.** The documents said that losing a role ends *all* of a user's transactions and cursors. That sentence was the bug, and now
 speaks of those that used the role.
+
+## Independent check
+
+The script passes, the test fails at 8d0580a, and no way was found to end another's work. One nuisance remains, by reading. Once `shop`'s owner has granted a role to a user of
+`freight`, `freight`'s owner can no longer set that user's password, since that would take over the role. It can still drop the user, and `root` can do either.

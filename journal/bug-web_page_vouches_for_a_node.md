@@ -11,3 +11,8 @@ node also refuses anything but `GET` if it has an `Origin`, which browsers alway
 **Test.** `test_vouching_needs_consent_and_frees_a_rebooted_node` in `tests/test_operations.py`.
 
 **Cost.** Those two pages cannot be reached by a machine's own name if that leads to loopback.
+
+## Independent check
+
+The test fails at 8d0580a. By reading, a node that listens beyond loopback, as in a pod or behind a load balancer, answers any name, and probes and
+`/metrics` do everywhere. So a page that rebinds its name can still read the metrics of a cluster without TLS, and a router's three figures in `/status`.
