@@ -24,11 +24,12 @@ transaction to `FreshRead`.
 **Cost.**
 
 - A request to *every* group for each transaction, or for all that begin together on one thread. So that this stays bounded, a thread's roll calls
-  are a millisecond apart for each 16 groups, and a first statement waits for the next: up to 3 ms at 60 groups. That size was not measured.
+  are a millisecond apart for each 16 groups, and a first statement waits for the next: up to 3 ms at 60 groups.
 - A commit across groups takes one more round trip, with its locks held. If a participant loses its primary between its vote and that
   message, the commit waits for the election, as it already did if the vote was lost.
-- With five groups, the main job at 3,000 writes a second needed about 5% more processor time: 621, 686 and 1,269 writes per processor-second,
-  against 652, 714 and 1,337 in alternate runs of 5 s. The machine was busy with other work, and no change in latency showed through that.
+- **That work grows with the cluster.** With 60 groups on one idle machine, the main job at 4,000 writes a second did 212 writes per processor-second
+  (205 to 215) where it had done 290 (285 to 294), and its median move took 41 ms (39 to 47) in place of 28 (23 to 31). With five groups it was 703 (676 to 705) against
+  708 (705 to 723), and 9.5 ms (9.4 to 10.1) against 8.1 (7.4 to 8.4). Those are three alternate runs of 8 s, of this commit and the one before, built without link-time optimisation.
 - A transaction that touches a group which answered late, and had acknowledged a later write by then, may be run again even if it only reads.
 - Protocol: the requests `RollCall` and `Foretell`, and the reply `Acknowledged`.
 
