@@ -12,7 +12,7 @@ peer has answered", so whatever changes the peers has to keep that true for a me
   never change, and raft-rs is told nothing. All that is new is shutting the predecessor out (`replica/src/membership.rs`).
 
 The price is paid when the old node is *well*. A learner would copy the data while three members still voted; here the
-group runs on two until the copy ends. For a dead member, which is the usual case, the two designs are alike in that.
+group runs on two until the copy ends, though [both hold every write](bug-replacing_a_well_member_leaves_one_copy.md). For a dead member, which is the usual case, the two designs are alike in that.
 
 **Choices within it.**
 

@@ -9,10 +9,9 @@
 use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex};
-use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError};
+use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError, roster_in};
 
 use crate::Replica;
-use crate::membership::is_roster_entry;
 
 #[derive(Default)]
 pub(crate) struct Applier {
@@ -115,7 +114,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             if first == LogIndex(1) {
                 entries[0] = self.founding_entry();
             }
-            let changes_roster = entries.iter().any(|entry| is_roster_entry(entry));
+            let changes_roster = entries.iter().any(|entry| roster_in(entry).is_some());
             self.applier.applying = Some(Applying { through, changes_roster, waited: Duration::ZERO });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {

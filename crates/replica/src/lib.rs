@@ -39,7 +39,6 @@ pub use config::ReplicaConfig;
 pub use events::{Event, EventKind};
 pub use founding::FOUNDING_KEY;
 pub use handover::RouterLinks;
-pub use membership::ROSTER_KEY;
 pub use message::PeerMessage;
 pub use progress::{Progress, Unit};
 pub use relay::{Relayed, Tunnel};

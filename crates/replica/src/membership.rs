@@ -7,21 +7,19 @@
 //! the gate takes for granted is that the predecessor has stopped making them. That is this module's job:
 //!
 //! 1. The newcomer applies to the primary, which logs a new *roster* if the other two members are well. The log puts
-//!    replacements in one order.
+//!    replacements in one order. From that entry on, no primary counts the predecessor's syncs. So by the time that it is
+//!    shut out, *both* other members hold every committed entry, and its disk is not one of only two copies.
 //! 2. A message is heeded only between nodes with the same roster, and a member syncs its roster before it answers a
 //!    probe. A node that hears of a later roster adopts it, and leaves if it is left out.
 //! 3. The newcomer passes the gate only when both others have answered, so by then neither heeds the predecessor. It
 //!    asks twice: a member that forgets the roster after its second answer is told again by the other.
 
-use waybill_protocol::{Instant, LogIndex, MemberId, Roster, Rule, decode, encode};
-use waybill_storage::{Batch, LogFiles, MarkFile, Mutation, ReplicaStore, StoreError, Table};
+use waybill_protocol::{Instant, LogIndex, MemberId, Roster, Rule, decode};
+use waybill_storage::{LogFiles, MarkFile, ROSTER_KEY, ReplicaStore, StoreError, Table, roster_entry};
 
 use crate::Replica;
 use crate::gate::Gate;
 use crate::message::{Application, Body};
-
-/// The latest roster is also a row, so that a checkpoint carries it and every primary starts with it.
-pub const ROSTER_KEY: &[u8] = b"#roster";
 
 /// In election timeouts. A new primary refuses until it has heard from its backups, so one refusal is not final.
 const REFUSAL_FINAL: f64 = 3.0;
@@ -67,7 +65,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         roster.replacement(self.config.member).is_some_and(|holder| holder.address == self.own_address())
     }
 
-    /// After the store has been opened or replaced, or has taken an entry that `is_roster_entry`.
+    /// After the store has been opened or replaced, or has taken a roster's entry.
     pub(crate) fn load_roster(&mut self) {
         let malformed = |error| StoreError::Damaged(format!("the roster: {error}"));
         let row = self.store.get(Table::Records, ROSTER_KEY);
@@ -227,23 +225,19 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     fn is_replacing(&self) -> bool {
-        self.leading.as_ref().is_some_and(|leading| leading.roster_entry > self.applied())
+        self.log().last_roster_entry().is_some_and(|(index, _)| index > self.applied())
+    }
+
+    /// If the log holds a roster that is to shut this member's node out, the entry from which its syncs do not count.
+    /// There is only ever one: a node takes entries only from a primary with the same roster as its own.
+    pub(crate) fn discounted_from(&self, member: MemberId) -> Option<LogIndex> {
+        let (index, next) = self.log().last_roster_entry()?;
+        (next.version() > self.membership.version && next.replacement(member) != self.roster().replacement(member))
+            .then_some(index)
     }
 
     fn propose_roster(&mut self, roster: &Roster) {
-        let mut batch = Batch::default();
-        batch.push(Mutation::Put { table: Table::Records, key: ROSTER_KEY, value: &encode(roster) });
-        let index: LogIndex = self.propose(batch.into_entry());
-        self.leading.iter_mut().for_each(|leading| leading.roster_entry = index);
+        self.propose(roster_entry(roster));
         self.counters.replacements_accepted += 1;
     }
-}
-
-/// A roster has an entry to itself, with no operations, so ordinary entries are told apart by their first four bytes.
-pub(crate) fn is_roster_entry(entry: &[u8]) -> bool {
-    Batch::operations(entry) == 0
-        && matches!(
-            Batch::mutations(entry).next(),
-            Some(Ok(Mutation::Put { table: Table::Records, key: ROSTER_KEY, .. }))
-        )
 }

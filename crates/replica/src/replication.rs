@@ -34,8 +34,6 @@ pub(crate) struct Leading {
     committed_at_heartbeats: [LogIndex; 4],
     /// The latest entry that goes to both backups at once.
     hurried: LogIndex,
-    /// The last roster that it proposed.
-    pub(crate) roster_entry: LogIndex,
 }
 
 pub(crate) struct Backup {
@@ -153,7 +151,6 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             unsettled_bytes: 0,
             committed_at_heartbeats: Default::default(),
             hurried: LogIndex(0),
-            roster_entry: LogIndex(0),
         });
         // Backups learn of their standing, and the primary of their health, without waiting for the next tick.
         self.send_heartbeats();
@@ -303,7 +300,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if term == self.term() && !self.log_holds(through) {
             return;
         }
-        self.step_reply(Message { index: through.index.0, ..raft_message(MessageType::MsgAppendResponse, from, term) });
+        let index = self.discounted_from(from).map_or(through.index.0, |first| through.index.0.min(first.0 - 1));
+        self.step_reply(Message { index, ..raft_message(MessageType::MsgAppendResponse, from, term) });
         let Some(first) = self.leading.as_ref().map(|leading| leading.first_backup) else { return };
         if (first == self.config.member || self.matched(from) > self.matched(first))
             && let Some(leading) = &mut self.leading

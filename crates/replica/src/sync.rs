@@ -114,8 +114,11 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 if self.has_stopped() {
                     return;
                 }
-                let end = self.log().durable_end();
-                self.raft.on_persist_entries(end.index.0, end.term.0);
+                // Should it stand again, raft-rs hears of these entries with the sync of its vote.
+                if self.leading.is_none() || self.discounted_from(self.config.member).is_none() {
+                    let end = self.log().durable_end();
+                    self.raft.on_persist_entries(end.index.0, end.term.0);
+                }
                 self.absorb();
                 self.release_held();
                 self.settle_proposals();

@@ -10,6 +10,7 @@ mod mark;
 mod memory;
 mod replica_store;
 mod retention;
+mod roster;
 mod store;
 
 pub use batch::{Batch, Mutation};
@@ -25,4 +26,5 @@ pub use replica_store::{CheckpointFile, GivenUp, LogPosition, ReplicaStore};
 pub use retention::{
     HORIZON_KEY, IndexEntry, Sweeper, VERSION_SUFFIX_BYTES, VersionKind, split_version, version_key, versions_end,
 };
+pub use roster::{ROSTER_KEY, roster_entry, roster_in};
 pub use store::{Miss, Rows, Scan, Store, StoreError, Table};

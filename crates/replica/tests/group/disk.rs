@@ -9,8 +9,8 @@ use bytes::Bytes;
 use waybill_protocol::{LogIndex, decode, encode};
 use waybill_replica::FOUNDING_KEY;
 use waybill_storage::{
-    Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, Mark, MarkFile, Mutation, ReplicaStore, Rows,
-    Scan, Store, StoreError, Table,
+    Batch, CheckpointFile, FileNumber, GivenUp, LogFiles, LogPosition, Mark, MarkFile, Mutation, ROSTER_KEY,
+    ReplicaStore, Rows, Scan, Store, StoreError, Table,
 };
 
 #[derive(Clone, Default)]
@@ -27,6 +27,8 @@ pub(crate) struct Image {
     pub(crate) staged: BTreeMap<String, Vec<u8>>,
     pub(crate) set_aside: Vec<Vec<u64>>,
     pub(crate) has_no_room_aside: bool,
+    /// The only other row that a replica reads. No checkpoint carries it.
+    pub(crate) roster: Option<Vec<u8>>,
     pub(crate) full: bool,
     /// The store finishes no write, though the log does.
     pub(crate) is_store_stuck: bool,
@@ -63,7 +65,8 @@ pub(crate) fn entry(write: u64) -> Bytes {
 }
 
 fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
-    rows_in(entry).filter(|(key, _)| *key != FOUNDING_KEY).map(|(key, _)| u64::from_le_bytes(key.try_into().unwrap()))
+    let writes = rows_in(entry).filter(|(key, _)| ![FOUNDING_KEY, ROSTER_KEY].contains(key));
+    writes.map(|(key, _)| u64::from_le_bytes(key.try_into().unwrap()))
 }
 
 fn rows_in(entry: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -128,8 +131,8 @@ fn write_at(file: &mut Vec<u8>, offset: u64, bytes: &[u8]) {
 
 impl Store for Disk {
     fn get(&self, _: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        // A replica reads only that and the roster, and these groups replace nobody.
-        Ok(self.0.borrow().store.2.clone().filter(|_| key == FOUNDING_KEY))
+        let image = self.0.borrow();
+        Ok(if key == FOUNDING_KEY { image.store.2.clone() } else { image.roster.clone() })
     }
 
     fn scan<'a>(&'a self, _: Scan<'_>) -> Box<dyn Rows + 'a> {
@@ -161,6 +164,9 @@ impl ReplicaStore for Disk {
         image.store.1.extend(entries.iter().flat_map(|entry| writes_in(entry)));
         if let Some((_, row)) = rows_in(&entries[0]).find(|(key, _)| *key == FOUNDING_KEY) {
             image.store.2 = Some(row.to_vec());
+        }
+        if let Some((_, row)) = entries.iter().flat_map(|entry| rows_in(entry)).find(|(key, _)| *key == ROSTER_KEY) {
+            image.roster = Some(row.to_vec());
         }
         image.store.0 = through;
         Some(Ok(()))

@@ -9,6 +9,7 @@ mod gate;
 mod given_up;
 mod harness;
 mod identity;
+mod replacing;
 mod resync;
 mod room;
 mod unwell;

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use waybill_protocol::{LogIndex, Term};
+use waybill_protocol::{LogIndex, Roster, Term};
 
 use super::frame::narrow;
-use crate::{Batch, LogPosition};
+use crate::{Batch, LogPosition, roster_in};
 
 #[derive(Debug, Default)]
 pub(super) struct Index {
@@ -14,6 +14,7 @@ pub(super) struct Index {
     terms: TermHistory,
     /// For the entries after `base`.
     slots: VecDeque<Slot>,
+    last_roster: Option<(LogIndex, Roster)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +41,7 @@ impl TermHistory {
 
 impl Index {
     pub(super) fn after(base: LogPosition) -> Self {
-        Self { base, terms: TermHistory(vec![base]), slots: VecDeque::new() }
+        Self { base, terms: TermHistory(vec![base]), ..Self::default() }
     }
 
     pub(super) fn base(&self) -> LogPosition {
@@ -53,6 +54,10 @@ impl Index {
 
     pub(super) fn terms(&self) -> &TermHistory {
         &self.terms
+    }
+
+    pub(super) fn last_roster(&self) -> Option<(LogIndex, &Roster)> {
+        self.last_roster.as_ref().map(|(index, roster)| (*index, roster))
     }
 
     pub(super) fn slot(&self, index: u64) -> Slot {
@@ -74,6 +79,10 @@ impl Index {
         while self.terms.0.pop_if(|start| start.index >= position.index).is_some() {}
         if self.terms.0.last().is_none_or(|start| start.term != position.term) {
             self.terms.0.push(position);
+        }
+        self.last_roster.take_if(|(index, _)| *index >= position.index);
+        if let Some(roster) = roster_in(entry) {
+            self.last_roster = Some((position.index, roster));
         }
         let (offset, entry_bytes) = (narrow(offset), narrow(entry.len()));
         self.slots.push_back(Slot { offset, entry_bytes, operations: Batch::operations(entry) });

@@ -130,6 +130,11 @@ impl<F: LogFiles> Log<F> {
         (self.roster, self.state_changed) = (roster, true);
     }
 
+    /// The last that was appended or recovered, unless it has been rolled back. It may not be majority-committed.
+    pub fn last_roster_entry(&self) -> Option<(LogIndex, &Roster)> {
+        self.index.last_roster()
+    }
+
     /// The log holds the entries after this one.
     pub fn base(&self) -> LogPosition {
         self.index.base()

@@ -1,0 +1,76 @@
+//! Replacing a member that is well, while the third one lags.
+
+use crate::harness::{ALL, Group};
+
+/// The old node runs on, as the twin.
+fn start_replacement(group: &mut Group, member: usize) {
+    group.twin = Some((member, std::mem::take(&mut group.members[member])));
+    let usual = group.config.clone();
+    group.config.replaces = Some(std::mem::replace(&mut group.config.addresses[member], "new".to_owned()));
+    group.start(member);
+    group.config = usual;
+}
+
+fn has_taken_effect(group: &Group) -> bool {
+    let machines = group.members.iter().chain(group.twin.iter().map(|(_, twin)| twin));
+    machines.filter_map(|machine| machine.replica.as_ref()).any(|replica| replica.roster().version() > 0)
+}
+
+/// The primary has logged the replacement, behind writes that only it and the old node have synced.
+fn replace_beside_a_laggard(seed: u64) -> (Group, [usize; 3]) {
+    let mut group = Group::new(seed, |_| {});
+    group.write(10);
+    group.run(2000);
+    let [primary, old, laggard] = group.roles();
+    group.members[laggard].sync_ms = 2500;
+    group.write(10);
+    group.members[laggard].sync_ms = 0;
+    start_replacement(&mut group, old);
+    group.run_until("it is accepted", |group| group.status(primary).counters.replacements_accepted == 1);
+    (group, [primary, old, laggard])
+}
+
+/// Only the laggard's disk is left, and an operator has to vouch for an empty one. The harness looks for lost writes.
+fn go_on_from_the_laggard(group: &mut Group, [primary, old, laggard]: [usize; 3]) {
+    group.run_until("the old node is shut out", has_taken_effect);
+    group.twin = None;
+    ALL.into_iter().for_each(|member| group.crash(member));
+    [primary, old].into_iter().for_each(|member| drop(group.members[member].disk.0.take()));
+    group.heal();
+    group.start(laggard);
+    group.start(primary);
+    group.run(1000);
+    assert!(group.vouch(primary));
+    group.write(30);
+}
+
+#[test]
+fn a_well_member_is_shut_out_only_once_both_others_hold_all_that_it_acknowledged() {
+    let (mut group, roles) = replace_beside_a_laggard(1);
+    group.write_every_ms = Some(5);
+    go_on_from_the_laggard(&mut group, roles);
+}
+
+#[test]
+fn so_it_is_under_a_later_primary_even_the_old_node_itself() {
+    let mut winners = [false; 2];
+    for seed in 0..12 {
+        let (mut group, roles @ [primary, old, laggard]) = replace_beside_a_laggard(seed);
+        group.crash(old);
+        group.swap_twins();
+        group.isolate(laggard);
+        // The old node syncs the entry, and the primary never hears that it has.
+        group.cut[old][primary] = true;
+        group.run(100);
+        group.crash(primary);
+        group.run(2000);
+        group.cut[old][primary] = false;
+        group.start(primary);
+        group.run(3000);
+        assert!(!has_taken_effect(&group));
+        winners[usize::from(group.status(primary).counters.elections == 0)] = true;
+        group.heal();
+        go_on_from_the_laggard(&mut group, roles);
+    }
+    assert_eq!(winners, [true; 2]);
+}
