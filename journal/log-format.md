@@ -30,4 +30,4 @@ The tests cut 69 successive frames at every byte, from both ends, and flip every
 all three are level, a member keeps 32 MiB and whatever its store has not flushed. Always keeping the default 1 GiB
 would take 183 GiB for sixty groups on one machine, and every start reads the whole log.
 
-**Not done.** The log is not scrubbed: damage in it is found when the entry is read for a backup, or at the next start.
+**Rot.** The log is [read back daily, and no write stays in it alone](bug-rot_gathers_unseen_in_quiet_logs.md) for more than some minutes.

@@ -31,6 +31,7 @@ mod replication;
 mod resync;
 mod retention;
 mod room;
+mod rot;
 mod silence;
 mod status;
 mod sync;

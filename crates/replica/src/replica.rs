@@ -23,6 +23,7 @@ use crate::peers::{Outbox, Peer};
 use crate::replication::{Following, Leading};
 use crate::resync::Resync;
 use crate::room::Room;
+use crate::rot::RotTimers;
 use crate::silence::Silence;
 use crate::sync::Syncer;
 use crate::{Counters, Relayed, ReplicaConfig};
@@ -60,6 +61,7 @@ pub struct Replica<S, F: LogFiles, M> {
     pub(crate) handover: Handover,
     pub(crate) resync: Resync,
     pub(crate) room: Room,
+    pub(crate) rot_timers: RotTimers,
     pub(crate) donation: Option<Donation>,
 
     next_tick: Instant,
@@ -116,6 +118,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             handover: Handover::default(),
             resync: Resync::default(),
             room: Room::default(),
+            rot_timers: RotTimers::new(now),
             donation: None,
             next_tick: now,
             counters: Counters::default(),
@@ -225,6 +228,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             self.tend_handover();
             self.tend_resync();
             self.tend_donation();
+            self.guard_against_rot();
             self.trim_log();
             self.note_lag();
         }

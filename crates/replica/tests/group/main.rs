@@ -12,4 +12,5 @@ mod identity;
 mod replacing;
 mod resync;
 mod room;
+mod rot;
 mod unwell;

@@ -8,6 +8,7 @@ mod files;
 mod frame;
 mod index;
 mod recovery;
+mod scrub;
 mod segments;
 mod standing;
 
@@ -23,6 +24,7 @@ use self::frame::{ENTRY_OVERHEAD_BYTES, FRAME_HEADER_BYTES, Record, State};
 use self::index::Index;
 pub use self::index::TermHistory;
 pub use self::recovery::Found;
+use self::scrub::Scrub;
 use self::segments::Segments;
 pub use self::standing::{Admission, Admissions, Floor, Standing, Vouching};
 use crate::LogPosition;
@@ -50,6 +52,7 @@ pub struct Log<F> {
     /// The last entry that could not be read back, or 0.
     damaged_index: Cell<u64>,
     file_reads: Cell<u64>,
+    scrub: Option<Scrub>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +103,7 @@ impl<F: LogFiles> Log<F> {
             index: recovered.index,
             damaged_index: Cell::new(0),
             file_reads: Cell::new(0),
+            scrub: None,
         };
         Ok((log, recovered.found))
     }
@@ -246,6 +250,27 @@ impl<F: LogFiles> Log<F> {
     /// An entry that failed its checksum since the start. None up to it is read again; truncating past it repairs that.
     pub fn damaged_through(&self) -> Option<LogIndex> {
         Some(LogIndex(self.damaged_index.get())).filter(|index| *index > self.base().index)
+    }
+
+    /// Starts a new segment, so that all before it can be read back by `continue_scrub`.
+    pub fn begin_scrub(&mut self) {
+        self.segments.seal();
+        self.state_changed = true;
+        self.scrub = Some(Scrub::through(self.issued_sync));
+    }
+
+    /// Reads a slice. Damage is reported by `damaged_through`, once the store has `applied` all that must go with it.
+    pub fn continue_scrub(&mut self, applied: LogIndex) {
+        self.scrub.take_if(|scrub| scrub.next_sync().is_none());
+        if let Some(scrub) = &mut self.scrub
+            && let Some((segment, last)) = scrub.next_sync().and_then(|sync| self.segments.closed_with(sync))
+            && !scrub.read_slice(&self.files, self.salt, segment)
+            && last <= applied.0
+        {
+            self.damaged_index.set(self.damaged_index.get().max(last));
+            // It may hold no entry at all.
+            while self.drop_segment(self.base().index) {}
+        }
     }
 
     /// Starts a new segment, unless the one holding this entry can be dropped already.

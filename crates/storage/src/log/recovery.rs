@@ -6,7 +6,8 @@
 //!
 //! Bytes that cannot be read may hold any frame, so they are damage wherever the end of the log might be.
 //!
-//! Damage to the very last frame looks like a torn tail. The restart gate catches that, as it does any old disk.
+//! Damage to the very last frame looks like a torn tail. The restart gate catches that, as it does any old disk; and
+//! within minutes the store holds those entries too.
 
 use std::cell::Cell;
 use std::collections::VecDeque;

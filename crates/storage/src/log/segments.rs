@@ -73,6 +73,12 @@ impl Segments {
         self.live.get(1).map(|next| next.first_index - 1)
     }
 
+    /// The segment with that frame, or else the oldest, and the last entry that would go with it; unless it is the newest.
+    pub(super) fn closed_with(&self, sync: u64) -> Option<(Segment, u64)> {
+        let place = self.live.partition_point(|segment| segment.first_sync <= sync).saturating_sub(1);
+        self.live.get(place + 1).map(|next| (self.live[place], next.first_index - 1))
+    }
+
     pub(super) fn release_oldest(&mut self) {
         self.released.extend(self.live.pop_front().map(|segment| (segment.file, segment.file_bytes)));
     }
