@@ -121,6 +121,9 @@ def test_health_readiness_and_status_through_an_outage(watched):
             eventually(lambda: value(router, "waybill_groups_without_primary") == 2, "the router notices")
             assert (get(router, "/health")[0], get(router, "/ready")[0]) == (200, 503)
 
+            # Nor is a member ready that caught up once, and has had no primary since.
+            eventually(lambda: get(survivor, "/ready")[0] == 503, "the survivor is not ready")
+
             # One that starts now cannot catch up, so it is alive and not ready.
             watched.restart("catalog-c")
             eventually(lambda: watched.process("catalog-c")["state"] == "recovering", "it has started")

@@ -209,6 +209,8 @@ pub(crate) struct Heartbeat {
     pub(crate) replicated: LogIndex,
     /// Too few backups can take entries, so nothing commits until one has resynced.
     pub(crate) starved: bool,
+    /// The addressee answers, and has acknowledged all that was committed a few beats ago.
+    pub(crate) keeps_up: bool,
     /// Every backup's echoes are late, so they are to time each other's.
     pub(crate) sluggish: bool,
 }

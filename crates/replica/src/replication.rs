@@ -52,7 +52,10 @@ pub(crate) struct Backup {
 pub(crate) struct Following {
     /// The latest from the latest term.
     pub(crate) heartbeat: Option<Heartbeat>,
+    /// Since it started, or last resynced.
     pub(crate) caught_up: bool,
+    /// When it caught up, last led, or was last told that it keeps up.
+    pub(crate) kept_up_at: Instant,
     /// Present while it is catching up from the log.
     pub(crate) lagging_since: Option<Start>,
     /// That term's primary lacks entries that are committed here. Either it has been replaced and does not know, or
@@ -143,7 +146,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         if self.is_asked_to_time_peers() {
             self.handover.note_relieving(self.now);
         }
-        self.following = Following { caught_up: true, ..Following::default() };
+        self.following = Following { caught_up: true, kept_up_at: self.now, ..Following::default() };
         self.leading = Some(Leading {
             backups: self.peers.iter().map(|peer| Backup::new(peer.member)).collect(),
             first_backup: self.config.member,
@@ -359,7 +362,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         for place in 0..self.peers.len() {
             let member = self.peers[place].member;
             let commit = committed.min(self.matched(member));
-            self.send(member, Body::Heartbeat(Heartbeat { term, commit, target, base, replicated, starved, sluggish }));
+            let answers = self.leading.as_ref().is_some_and(|leading| leading.backups[place].is_responsive());
+            let keeps_up = answers && self.matched(member) >= pace;
+            let heartbeat = Heartbeat { term, commit, target, base, replicated, starved, keeps_up, sluggish };
+            self.send(member, Body::Heartbeat(heartbeat));
         }
     }
 
@@ -377,6 +383,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             let previous = self.following.heartbeat;
             if previous.is_none_or(|previous| (previous.term, previous.base, previous.target) <= (term, base, target)) {
                 self.following.heartbeat = Some(heartbeat);
+            }
+            if heartbeat.keeps_up || !self.following.caught_up {
+                self.following.kept_up_at = self.now;
             }
             // Under load a backup is always a little behind the latest heartbeat.
             self.following.caught_up |= self.applied() >= previous.unwrap_or(heartbeat).target;

@@ -28,6 +28,8 @@ pub struct ReplicaStatus {
     pub lag_entries: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
+    /// It did catch up, but has since been cut off or left behind, so the group cannot spare another member.
+    pub fallen_behind: bool,
     pub counters: Counters,
     pub resync: Option<ResyncProgress>,
     /// Oldest first.
@@ -50,6 +52,9 @@ pub enum State {
     Backup,
     Recovering,
 }
+
+/// In election timeouts. It outlasts an election, and a stall under load.
+const FALLEN_BEHIND_AFTER: f64 = 3.0;
 
 /// Counts since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +118,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         };
         let stall = self.is_store_stalled().then_some("its store to finish a write");
         let disk = self.is_disk_full().then_some("space on its disk").or(stall).map(str::to_owned);
+        let is_adrift = state == State::Backup
+            && self.now - self.following.kept_up_at > self.election_timeouts(FALLEN_BEHIND_AFTER);
+        let recovering = recovering.or_else(|| is_adrift.then(|| "a primary that it can keep up with".to_owned()));
         ReplicaStatus {
             state,
             term: self.term(),
@@ -134,6 +142,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             lag_entries,
             log_bytes: self.log().bytes(),
             disk_full: self.is_disk_full(),
+            fallen_behind: is_adrift || state == State::Backup && self.is_store_stalled(),
             counters: Counters { log_reads: self.log().file_reads(), ..self.counters },
             resync: self.resync.copying(),
             events: self.events.iter().copied().collect(),
@@ -141,6 +150,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn note_lag(&mut self) {
+        if self.leading.is_some() || !self.following.caught_up {
+            self.following.kept_up_at = self.now;
+        }
         let is_lagging = !self.following.caught_up && self.resync_need().is_none();
         let target = self.following.heartbeat.filter(|_| is_lagging).map(|heartbeat| heartbeat.target);
         let start = target.map(|target| Start { at: self.now, left: target.0.saturating_sub(self.applied().0) });

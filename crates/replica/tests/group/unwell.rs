@@ -184,3 +184,33 @@ fn lateness_that_moves_with_the_lead_moves_it_only_once_a_minute() {
         assert_eq!(group.status(0).term.0 - term.0, handovers);
     }
 }
+
+#[test]
+fn a_backup_that_stops_keeping_up_says_so_until_it_does_again() {
+    for fault in ["cut off", "unheard", "log hangs", "store hangs"] {
+        let mut group = Group::new(1, |_| {});
+        let [primary, backup, other] = group.roles();
+        group.write_every_ms = fault.contains("hangs").then_some(5);
+        match fault {
+            "cut off" => group.isolate(backup),
+            "unheard" => group.cut[backup][primary] = true,
+            "log hangs" => group.members[backup].sync_ms = 6000,
+            _ => group.members[backup].disk.0.borrow_mut().is_store_stuck = true,
+        }
+        group.run(5000);
+        let fallen_behind = |group: &Group| [primary, backup, other].map(|it| group.status(it).fallen_behind);
+        assert_eq!(fallen_behind(&group), [false, true, false], "{fault}");
+        assert!(group.status(backup).waiting_for.is_some());
+        group.members[backup].disk.0.borrow_mut().is_store_stuck = false;
+        crate::chaos::repair(&mut group);
+        group.run(3000);
+        assert_eq!(fallen_behind(&group), [false; 3], "{fault}");
+
+        // An election leaves nobody behind.
+        group.crash(primary);
+        for _ in 0..500 {
+            group.run(10);
+            assert!(!group.status(backup).fallen_behind && !group.status(other).fallen_behind);
+        }
+    }
+}

@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub log_base: u64,
     pub log_bytes: u64,
     pub disk_full: bool,
+    /// A backup that did catch up, and has since been cut off or left behind.
+    pub fallen_behind: bool,
     /// Routers' threads that reach it only through another member.
     pub relayed_links: u64,
 }
@@ -52,6 +54,11 @@ pub enum NodeState {
 }
 
 impl NodeStatus {
+    /// What a rolling restart waits for: the member votes, has caught up, and keeps up.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.state, NodeState::Primary | NodeState::Backup) && !self.fallen_behind
+    }
+
     /// What it is waiting for, with its progress.
     pub fn wait(&self) -> Option<String> {
         let progress = self.progress.map(|progress| format!(": {progress}")).unwrap_or_default();
@@ -161,11 +168,10 @@ fn vouch(core: &mut Core, now: Now) -> Response {
     Response::text("200 OK", "The node now trusts its disk.")
 }
 
-/// Ready is what a rolling restart waits for: the member votes, and has caught up. The reason is for those who may
-/// read `/status`, since it can quote an error of the store's.
+/// The reason is for those who may read `/status`, since it can quote an error of the store's.
 fn readiness(core: &Core, may_explain: bool) -> Response {
     let status = summary(core.status());
-    match status.waiting_for.filter(|_| status.state == NodeState::Recovering) {
+    match status.waiting_for.as_ref().filter(|_| !status.is_ready()) {
         None => Response::text("200 OK", status.state.name()),
         Some(_) if !may_explain => Response::text("503 Service Unavailable", status.state.name()),
         Some(need) => Response::text("503 Service Unavailable", &format!("waiting for {need}")),
@@ -197,6 +203,7 @@ pub(super) fn summary(status: waybill_node::NodeStatus) -> NodeStatus {
         log_base: replica.log_base.0,
         log_bytes: replica.log_bytes,
         disk_full: replica.disk_full,
+        fallen_behind: replica.fallen_behind,
         relayed_links: relayed_links as u64,
     }
 }

@@ -136,7 +136,7 @@ impl ProcessStatus {
 
     pub(crate) fn is_healthy(&self) -> bool {
         match &self.detail {
-            Detail::Node { status, .. } => matches!(status.state, NodeState::Primary | NodeState::Backup),
+            Detail::Node { status, .. } => status.is_ready(),
             Detail::Router { connections, .. } => connections.is_some(),
         }
     }
