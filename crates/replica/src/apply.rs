@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use waybill_protocol::{Instant, LogIndex};
-use waybill_storage::{LogFiles, LogPosition, MarkFile, ReplicaStore, StoreError, roster_in};
+use waybill_storage::{Batch, LogFiles, LogPosition, MarkFile, Mutation, ReplicaStore, StoreError, Table, roster_in};
 
 use crate::Replica;
 
@@ -23,6 +23,8 @@ pub(crate) struct Applier {
     /// The store is left alone until a copy replaces it. It is wiped only as `room` allows: a bug might make every
     /// member's store look damaged in turn.
     pub(crate) damage: Option<String>,
+    /// On a full disk, a collection was dropped by then. Its space comes back only once that has been flushed.
+    pub(crate) dropped_at: LogIndex,
     applying: Option<Applying>,
     /// When a backlog was last cleared, and how much the log had been given by then.
     cleared: (Instant, u64),
@@ -32,6 +34,7 @@ pub(crate) struct Applier {
 struct Applying {
     through: LogPosition,
     changes_roster: bool,
+    frees_space: bool,
     /// Counted in ticks, so that a pause of the whole process is not blamed on the store.
     waited: Duration,
 }
@@ -90,7 +93,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     pub(crate) fn apply_committed(&mut self) {
-        if let Some(Applying { through, changes_roster, .. }) = self.applier.applying
+        if let Some(Applying { through, changes_roster, frees_space, .. }) = self.applier.applying
             && let Some(result) = self.store.finish_apply()
         {
             self.applier.applying = None;
@@ -100,6 +103,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             }
             if changes_roster && self.applier.applied == through {
                 self.load_roster();
+            }
+            if frees_space {
+                self.applier.dropped_at = self.applied();
             }
             self.following.caught_up |= self.following.heartbeat.is_some_and(|beat| beat.target <= self.applied());
             self.settle_proposals();
@@ -115,7 +121,8 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
                 entries[0] = self.founding_entry();
             }
             let changes_roster = entries.iter().any(|entry| roster_in(entry).is_some());
-            self.applier.applying = Some(Applying { through, changes_roster, waited: Duration::ZERO });
+            let frees_space = self.is_disk_full() && entries.iter().any(|entry| drops_documents(entry));
+            self.applier.applying = Some(Applying { through, changes_roster, frees_space, waited: Duration::ZERO });
             self.store.start_apply(entries, through);
             if index == self.majority_committed() {
                 self.applier.cleared = (self.now, self.log().appended_bytes());
@@ -152,4 +159,9 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     pub(crate) fn check<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
         result.map_err(|error| self.handle_store_error(error)).ok()
     }
+}
+
+fn drops_documents(entry: &[u8]) -> bool {
+    Batch::mutations(entry)
+        .any(|mutation| matches!(mutation, Ok(Mutation::DeleteRange { table: Table::Documents, .. })))
 }

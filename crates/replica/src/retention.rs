@@ -58,7 +58,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
         self.counters.log_truncations += u64::from(self.log().base() != base);
 
         let overdue = self.log().bytes_after(persisted) > retention.min(UNFLUSHED_BYTES_MAX);
-        if persisted < self.applied() && (overdue || damaged.is_some()) {
+        if persisted < self.applied() && (overdue || damaged.is_some() || persisted < self.applier.dropped_at) {
             let requested = self.store.request_flush();
             self.check(requested);
         }

@@ -10,6 +10,7 @@ mod by_key;
 mod checksums;
 mod database;
 mod directories;
+mod dropped_ranges;
 mod given_up;
 mod long_keys;
 mod manifest;

@@ -10,6 +10,7 @@ use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 
 use crate::background::{Background, Listener, SweeperFactory};
 use crate::by_key::set_filter_by_key;
+use crate::dropped_ranges::compact_dropped_ranges;
 use crate::long_keys::cut_files_at_long_keys;
 use crate::no_wait::{is_after_miss, use_own_files};
 
@@ -130,6 +131,7 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     }
     if table != Table::Records {
         options.add_compact_on_deletion_collector_factory_count_only(TOMBSTONE_RUN, TOMBSTONE_RUN / 8 * 7);
+        compact_dropped_ranges(&mut options);
     }
     options.set_block_based_table_factory(&blocks);
     options

@@ -225,6 +225,20 @@ fn fill_with_large_versions(store: &mut RocksStore) -> MemoryStore {
 }
 
 #[test]
+fn a_range_that_is_dropped_gives_its_space_back_with_no_further_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open(directory.path());
+    fill_with_large_versions(&mut store);
+    let blob_bytes = |store: &RocksStore| store.property("rocksdb.live-blob-file-size");
+    assert!(blob_bytes(&store) > 1 << 20);
+    let mut batch = Batch::default();
+    batch.push(Mutation::DeleteRange { table: Table::Documents, start: b"0", end: b":" });
+    apply(&mut store, batch.into_entry(), position(11)).unwrap();
+    persist(&mut store);
+    eventually(|| (blob_bytes(&store) == 0).then_some(()));
+}
+
+#[test]
 fn large_versions_are_kept_apart_swept_and_copied() {
     let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [mut store, mut copy] = directories.each_ref().map(|directory| open(directory.path()));

@@ -70,9 +70,9 @@ fn writes_in(entry: &[u8]) -> impl Iterator<Item = u64> {
 }
 
 fn rows_in(entry: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    Batch::mutations(entry).map(|mutation| {
-        let Ok(Mutation::Put { key, value, .. }) = mutation else { unreachable!() };
-        (key, value)
+    Batch::mutations(entry).filter_map(|mutation| match mutation.unwrap() {
+        Mutation::Put { key, value, .. } => Some((key, value)),
+        _ => None,
     })
 }
 

@@ -1,7 +1,7 @@
 //! Damaged, full and failing disks.
 
 use waybill_replica::State;
-use waybill_storage::{LogError, StoreError};
+use waybill_storage::{Batch, LogError, Mutation, StoreError, Table};
 
 use crate::harness::{ALL, Group};
 
@@ -189,4 +189,16 @@ fn room_is_what_a_majority_has_beyond_half_its_reserve_and_what_was_logged_since
     assert!(group.replica(primary).room_bytes() < 180_000);
     measure(&mut group, primary, 250_000);
     assert_eq!(group.replica(primary).room_bytes(), 150_000);
+}
+
+#[test]
+fn a_drop_is_flushed_at_once_where_the_disk_is_full() {
+    let mut group = Group::new(14, |_| {});
+    let [primary, full, roomy] = group.roles();
+    group.replica(full).handle_free_space(1000);
+    let mut batch = Batch::default();
+    batch.push(Mutation::DeleteRange { table: Table::Documents, start: b"a", end: b"b" });
+    let index = group.replica(primary).propose(batch.into_entry());
+    group.run(1000);
+    assert_eq!([full, roomy].map(|it| group.members[it].disk.0.borrow().flushed.0.index == index), [true, false]);
 }

@@ -108,6 +108,18 @@ fn a_move_does_not_take_one_document_that_is_changing_its_shard_key_for_two() {
 }
 
 #[test]
+fn a_group_whose_disks_are_full_can_be_removed_unswept() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
+    fill(&mut cluster, 0, 0..10);
+    cluster.add_group(1);
+    let ask = |cluster: &mut Cluster| cluster.run(0, async |client| client.begin().await?.remove_group("g0").await);
+    cluster.set_disk_full(G0, true);
+    ask(&mut cluster).unwrap();
+    cluster.pass(60_000);
+    assert_eq!(ask(&mut cluster).unwrap().state, RemovalState::Completed);
+}
+
+#[test]
 fn a_removal_that_is_stuck_says_why_on_any_router() {
     let mut cluster = Cluster::with_balancer(1, Some(Duration::from_secs(1)));
     fill(&mut cluster, 0, 0..10);

@@ -38,7 +38,8 @@ impl Shard {
                 let ownership = &held.definition.ownership;
                 let moves = oldest_read.map_or(&[][..], |time| ownership.moves_after(time));
                 ownership.includes(self.group)
-                    || !held.custody.is_tidy()
+                    // Full disks are never swept, and these are about to be thrown away.
+                    || if self.disk_full { !held.custody.inbound.is_empty() } else { !held.custody.is_tidy() }
                     || moves.iter().any(|it| it.from == self.group)
             });
             if is_needed || self.now.instant - self.moves.primary_since < ROUTERS_HEARD_WITHIN {
