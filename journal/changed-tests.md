@@ -51,6 +51,10 @@ placements, and that the change of shard key succeeds, there and back, in all th
 `Rig::run_for`, in `wire/tests/frontend.rs`, ran its worker exactly twice, and so demanded that 32 queued frames be answered in one turn, which was
 [the bug](bug-pipelined_commands_freeze_a_router.md). It now also runs it whenever `poll_timeout` is within a microsecond, as a server does. No assertion changed.
 
+In `server/src/net/tests.rs`, `messages_of_any_size_arrive_in_order_from_the_callers_own_address` and `a_node_that_does_not_read_costs_messages_and_not_memory`
+now call `offer`, which keeps the order and the dropping that `send` had. No assertion changed. Dropping in `send` was
+[the bug](bug-large_replies_starve_other_requests.md), and it has two new tests. Awaiting an independent check.
+
 ## Checks that had been loosened before this round
 
 - **`check_tidy`** (17102c9) could wait 90 s for each late move. All its waits for moves share one 90 s again.

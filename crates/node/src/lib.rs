@@ -6,6 +6,7 @@
 //! 2. Pass on all the input that is ready, with the `handle_*` calls.
 //! 3. Call `flush` once, so that one entry, one sync and one send serve all of it. It also runs the timers that are due.
 //! 4. Drain `poll_effect`, and write all that is bound for one socket together.
+//! 5. Say with `handle_unsent` what the sockets would not take.
 //!
 //! Call `flush` once after `open`, too.
 
@@ -196,6 +197,16 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Node<S, F, M> {
     /// process dies it spares the group the election timeout.
     pub fn handle_peer_lost(&mut self, now: Now, member: MemberId) {
         self.replica.handle_peer_lost(now.instant, member);
+    }
+
+    /// The links that have bytes yet to send, each with the member that it leads to unless that is a router. A primary
+    /// makes no more replies for one than it can soon send.
+    pub fn handle_unsent(&mut self, links: impl Iterator<Item = (LinkId, Option<MemberId>, usize)>) {
+        let Some(primary) = &mut self.primary else { return };
+        primary.shard.set_unsent(links.flat_map(|(link, member, bytes)| {
+            let tunnels = member.into_iter().flat_map(|member| self.tunnels.through(member));
+            tunnels.chain(member.is_none().then_some(link)).map(move |link| (link, bytes))
+        }));
     }
 
     /// The result of `LogJob::run` for the outstanding `Effect::WriteLog`.

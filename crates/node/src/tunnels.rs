@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waybill_protocol::{Instant, LinkId};
+use waybill_protocol::{Instant, LinkId, MemberId};
 use waybill_replica::Tunnel;
 
 #[derive(Default)]
@@ -44,6 +44,10 @@ impl Tunnels {
 
     pub(crate) fn get(&self, link: LinkId) -> Option<Tunnel> {
         self.open.get(&link).map(|open| open.tunnel)
+    }
+
+    pub(crate) fn through(&self, member: MemberId) -> impl Iterator<Item = LinkId> {
+        self.open.iter().filter(move |(_, open)| open.tunnel.via == member).map(|(&link, _)| link)
     }
 
     pub(crate) fn count_open(&self) -> usize {

@@ -23,11 +23,12 @@ pub struct DecodeError(#[from] postcard::Error);
 /// For a request or a reply. Whatever can grow is paged at a few megabytes, and the largest single item is a statement
 /// or a result that holds several whole documents.
 pub const MESSAGE_BYTES_MAX: usize = 96 << 20;
+/// From this size on, a message gives way to smaller ones on a busy link.
+pub const LARGE_MESSAGE_BYTES: usize = 64 << 10;
 
-/// Every request and reply passes this before it is sent. One that fails would hold up its link and its receiver's
+/// The `encoded_size` of every request and reply passes this before it is sent. One that fails would hold up its link and its receiver's
 /// thread, and would do so again each time that it was resent.
-pub fn check_size(message: &impl Serialize) -> Result<(), Error> {
-    let bytes = encoded_size(message);
+pub fn check_size(bytes: usize) -> Result<(), Error> {
     if bytes <= MESSAGE_BYTES_MAX {
         return Ok(());
     }

@@ -27,6 +27,25 @@ pub struct PeerMessage {
     pub(crate) body: Body,
 }
 
+impl PeerMessage {
+    /// Whether it should pass entries and files that were sent before it. They can take longer than the election
+    /// timeout. The rest are best kept in order: an append that passes another is only refused.
+    pub fn is_urgent(&self) -> bool {
+        match &self.body {
+            Body::Heartbeat(_)
+            | Body::HeartbeatReply { .. }
+            | Body::Confirm { .. }
+            | Body::Confirmed { .. }
+            | Body::RequestEcho { .. }
+            | Body::Echo { .. }
+            | Body::RequestVote { .. }
+            | Body::Vote { .. } => true,
+            Body::Relay { message, .. } => message.len() < waybill_protocol::LARGE_MESSAGE_BYTES,
+            _ => false,
+        }
+    }
+}
+
 /// One run of one member, drawn at random when it starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Incarnation(#[serde(with = "postcard::fixint::le")] pub(crate) u64);

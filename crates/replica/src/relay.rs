@@ -12,7 +12,7 @@ use crate::message::{Body, Incarnation};
 /// numbers for other routers' links, and they must not be given this one's replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tunnel {
-    pub(crate) via: MemberId,
+    pub via: MemberId,
     pub(crate) run: Incarnation,
     pub(crate) link: LinkId,
 }

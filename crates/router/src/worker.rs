@@ -212,8 +212,13 @@ impl Worker {
 
     /// `apply` must not call this worker.
     pub fn drain_effects(&self, apply: impl FnMut(Effect<'_>)) {
+        self.drain_effects_within(|_, _| true, apply);
+    }
+
+    /// Holds a request back while the link to its node has no room for one of so many bytes. Call it again when one has.
+    pub fn drain_effects_within(&self, has_room: impl Fn(NodeId, usize) -> bool, apply: impl FnMut(Effect<'_>)) {
         let wall = if self.process().config.follows_fastest_clock { self.now().wall } else { Timestamp::ZERO };
-        self.0.links.borrow_mut().drain(wall, apply);
+        self.0.links.borrow_mut().drain(self.now().instant, wall, has_room, apply);
     }
 
     /// When `run` is next needed, if nothing arrives first.

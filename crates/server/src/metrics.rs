@@ -21,7 +21,11 @@ impl Page {
     pub(crate) fn new(links: &LinkMetrics) -> Self {
         let mut registry = Registry::with_prefix("waybill");
         registry.register("links", "Open links to other processes of the cluster", links.open.clone());
-        registry.register("dropped_messages", "Messages dropped at a full link", links.dropped_messages.clone());
+        registry.register(
+            "dropped_messages",
+            "Entries and relayed messages dropped at a full link",
+            links.dropped_messages.clone(),
+        );
         Self(registry)
     }
 

@@ -87,6 +87,15 @@ impl Shard {
             self.run(store, task)?;
             self.run_woken(store)?;
         }
+        // At least one, or a standing backlog would starve them.
+        while let Some(ticket) = self.waiting.windows.first_with_room() {
+            let task = self.waiting.take(&mut self.locks, ticket).expect("only a parked request waits for its link");
+            self.run(store, task)?;
+            self.run_woken(store)?;
+            if self.break_is_due() {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -79,6 +79,7 @@ mod turns;
 mod twins;
 mod upkeep;
 mod waiting;
+mod windows;
 mod write;
 
 pub use activity::{Activity, Job, Requester};

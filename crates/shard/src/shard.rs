@@ -7,6 +7,7 @@ use waybill_document::Code;
 use waybill_protocol::{
     Attempt, CollectionId, Failure, Founding, GroupId, IndexId, Instant, LinkId, NodeMessage, Now, Reply, Request,
     RequestId, RouterMessage, Rule, StatementResult, Term, Testimony, Timestamp, Vote, WriteScope, check_size,
+    encoded_size,
 };
 use waybill_storage::{Store, StoreError};
 
@@ -48,6 +49,7 @@ use crate::timeline::Timeline;
 use crate::turns::Turns;
 use crate::upkeep::{Marks, UPKEEP_PERIOD};
 use crate::waiting::{Wait, Waiting};
+use crate::windows::Need;
 use crate::write::Liberties;
 use crate::{Requester, ShardConfig};
 
@@ -336,7 +338,8 @@ impl Shard {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let builds = (!self.builds.is_empty()).then_some(self.builds_due);
-        let backlog = self.waiting.has_backlog().then_some(self.now.instant);
+        let may_run = self.waiting.has_backlog() || self.waiting.windows.first_with_room().is_some();
+        let backlog = may_run.then_some(self.now.instant);
         [
             Some(self.upkeep_due),
             backlog,
@@ -392,7 +395,16 @@ impl Shard {
     }
 
     pub fn poll_message(&mut self) -> Option<(LinkId, NodeMessage)> {
-        self.outbox.poll()
+        let (link, message) = self.outbox.poll()?;
+        if let NodeMessage::Reply { id, .. } = message {
+            self.waiting.windows.release(link, id);
+        }
+        Some((link, message))
+    }
+
+    /// How much each link has yet to send, of the messages that have been polled. Those that have none may be left out.
+    pub fn set_unsent(&mut self, unsent: impl Iterator<Item = (LinkId, usize)>) {
+        self.waiting.windows.set_unsent(unsent);
     }
 
     /// What the backups' wall clocks say.
@@ -435,6 +447,12 @@ impl Shard {
     }
 
     pub(crate) fn run(&mut self, store: &dyn Store, mut task: Task) -> Result<(), StoreError> {
+        if matches!(task.request, Request::Read(_) | Request::Write(_))
+            && !self.waiting.windows.may_run(task.link, task.arrived)
+        {
+            self.park(task, Wait::Link(Need::Run));
+            return Ok(());
+        }
         self.overlay.take_seen();
         self.show_activity(task.id, &task.request);
         let cached = Cached::for_request(store, &task.request, &mut task.progress.parks);
@@ -657,7 +675,7 @@ impl Shard {
 
     pub(crate) fn finish(&mut self, task: Task, outcome: Result<(Reply, Gate)>) -> Result<(), StoreError> {
         let (result, gate) = match outcome {
-            Ok((reply, gate)) => (check_size(&reply).map(|()| reply).map_err(Failure::Error), gate),
+            Ok((reply, gate)) => (Ok(reply), gate),
             Err(Halt::Fail(failure @ (Failure::Overloaded | Failure::Congested | Failure::UnknownCollection))) => {
                 (Err(failure), Gate::default())
             }
@@ -668,6 +686,14 @@ impl Shard {
                 return Ok(());
             }
         };
+        let bytes = encoded_size(&result);
+        let result = check_size(bytes).map_err(Failure::Error).and(result);
+        let is_page = matches!(result, Ok(Reply::Page(_)));
+        if is_page && !self.waiting.windows.admit_page(task.link, task.arrived, bytes) {
+            self.park(Task { progress: Progress::default(), ..task }, Wait::Link(Need::LargePage));
+            return Ok(());
+        }
+        self.waiting.windows.hold(task.link, task.id, bytes, is_page);
         self.outbox.send(task.link, NodeMessage::Reply { id: task.id, clock: self.timeline.clock(), result }, gate);
         Ok(())
     }

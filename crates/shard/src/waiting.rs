@@ -19,6 +19,7 @@ use crate::outbox::Gate;
 use crate::rank::convoy;
 use crate::read_locks::is_read_lock;
 use crate::shard::{Shard, Task};
+use crate::windows::{Need, Windows};
 
 /// A transaction that has waited this long for a lock counts as stalled, and its read locks give way.
 const SUSPECT_DEADLOCK: Duration = Duration::from_millis(1);
@@ -50,6 +51,8 @@ pub(crate) enum Wait {
     Backlog(Instant),
     /// For these rows to be brought into memory; see `prefetch`.
     Disk(Vec<Miss>),
+    /// For room on its link; see `windows`.
+    Link(Need),
 }
 
 /// Names one spell of waiting.
@@ -62,6 +65,7 @@ pub(crate) struct Waiting {
     by_request: FxHashMap<(LinkId, RequestId), Ticket>,
     reviews: BTreeSet<(Instant, Ticket)>,
     backlog: BTreeSet<(Instant, Ticket)>,
+    pub(crate) windows: Windows,
     last_ticket: Ticket,
 }
 
@@ -116,6 +120,7 @@ impl Waiting {
         match &wait {
             Wait::ToWrite(key) => locks.dequeue(key, ticket, task.rank),
             Wait::Backlog(rank) => drop(self.backlog.remove(&(*rank, ticket))),
+            Wait::Link(need) => self.windows.dequeue(task.link, *need, (task.arrived, ticket)),
             Wait::ToRead(_) | Wait::Until(_) | Wait::Disk(_) => {}
         }
         Some(task)
@@ -188,6 +193,10 @@ impl Shard {
             Wait::Until(at) => at,
             Wait::Backlog(rank) => {
                 self.waiting.backlog.insert((rank, ticket));
+                NEVER
+            }
+            Wait::Link(need) => {
+                self.waiting.windows.enqueue(task.link, need, (task.arrived, ticket));
                 NEVER
             }
             Wait::Disk(ref mut misses) => {

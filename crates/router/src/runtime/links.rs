@@ -16,7 +16,7 @@ use waybill_catalog::{GroupEntry, Groups};
 use waybill_document::Code;
 use waybill_protocol::{
     Attempt, Failure, GroupId, Identity, Instant, MemberId, Reply, Request, RequestId, RouterId, RouterMessage,
-    Sighting, Stall, Term, Timestamp, check_size, encode,
+    Sighting, Stall, Term, Timestamp, check_size, encode, encoded_size,
 };
 
 use super::flights::Flights;
@@ -32,6 +32,8 @@ const SWEEP_GAP_MAX: Duration = Duration::from_millis(40);
 /// Links lose messages only when they break, which is noticed. So this is a last resort, and doubles each time.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 const RESEND_AFTER_MAX: Duration = Duration::from_secs(4);
+/// A large request is given longer, or its copies could fill a slow link.
+const RESEND_AFTER_PER_MIB: Duration = Duration::from_millis(250);
 const BACKLOG_AT_ONCE: u32 = 64;
 const BACKLOG_SPACING: Duration = Duration::from_micros(600);
 const BACKLOG_TIME_MAX: Duration = Duration::from_secs(2);
@@ -106,11 +108,14 @@ pub(crate) struct Links {
     /// Since when it has been in touch with no group at all.
     cut_off_since: Option<Instant>,
     outbox: Vec<Outgoing>,
+    /// Requests that their links had no room for.
+    held_back: BTreeSet<RequestId>,
 }
 
 pub(super) struct Flight {
     pub(super) group: GroupId,
     pub(super) message: RouterMessage,
+    bytes: usize,
     waiter: Waiter,
     started: Instant,
     /// Then, or when its group last said that it was getting on.
@@ -160,6 +165,7 @@ impl Links {
             rested_at: Instant::default(),
             cut_off_since: None,
             outbox: Vec::new(),
+            held_back: BTreeSet::new(),
         }
     }
 
@@ -284,10 +290,11 @@ impl Links {
         }
         self.last_id.0 += 1;
         let id = self.last_id;
-        let size = check_size(&request);
+        let bytes = encoded_size(&request);
         let flight = Flight {
             group,
             message: RouterMessage::Request { id, request },
+            bytes,
             waiter: Waiter::Waiting(None),
             started: now,
             moved_at: now,
@@ -302,7 +309,7 @@ impl Links {
         self.sweep_by(flight.due());
         self.flights.insert(id, flight);
         self.outbox.push(Outgoing::Request(id));
-        if let Err(cause) = size {
+        if let Err(cause) = check_size(bytes) {
             self.answer(id, Err(cause.into()));
         } else if self.removed.contains(&group) {
             self.redirect(id);
@@ -545,11 +552,30 @@ impl Links {
     }
 
     /// `wall` is for the pings.
-    pub(crate) fn drain(&mut self, wall: Timestamp, mut apply: impl FnMut(Effect<'_>)) {
+    pub(crate) fn drain(
+        &mut self,
+        now: Instant,
+        wall: Timestamp,
+        has_room: impl Fn(NodeId, usize) -> bool,
+        mut apply: impl FnMut(Effect<'_>),
+    ) {
+        // They go in their first order, and once each.
+        let was_holding_back = !self.held_back.is_empty();
+        if was_holding_back {
+            self.outbox.retain(|outgoing| match outgoing {
+                Outgoing::Request(id) => {
+                    self.held_back.insert(*id);
+                    false
+                }
+                _ => true,
+            });
+            self.outbox.extend(std::mem::take(&mut self.held_back).into_iter().map(Outgoing::Request));
+        }
         let reaches_catalog = self.serving_term(GroupId::CATALOG).is_some();
         let ping =
             RouterMessage::Ping { router: self.router, oldest_snapshot: self.oldest_snapshot, wall, reaches_catalog };
         for outgoing in self.outbox.drain(..) {
+            let mut request = None;
             let (id, member, message) = match &outgoing {
                 &Outgoing::Dial(group) => {
                     if let Some(Group { addresses, .. }) = self.groups.get(&group) {
@@ -568,7 +594,10 @@ impl Links {
                     continue;
                 }
                 Outgoing::Request(id) => match self.flights.get(*id).filter(|flight| flight.is_unanswered()) {
-                    Some(flight) => (flight.group, None, &flight.message),
+                    Some(flight) => {
+                        request = Some((*id, flight.bytes));
+                        (flight.group, None, &flight.message)
+                    }
                     None => continue,
                 },
                 Outgoing::ToPrimary(group, message) => (*group, None, message),
@@ -582,6 +611,10 @@ impl Links {
             if !group.is_up(to.member) {
                 continue;
             }
+            if let Some((id, _)) = request.filter(|&(_, bytes)| !has_room(to, bytes)) {
+                self.held_back.insert(id);
+                continue;
+            }
             let mut send = |message: &RouterMessage| match via {
                 Some(_) => apply(Effect::Send { to, message: &relay(addressee, message) }),
                 None => apply(Effect::Send { to, message }),
@@ -590,6 +623,11 @@ impl Links {
                 group.take_riders().for_each(|rider| send(&rider));
             }
             send(message);
+            if let Some((id, bytes)) = request.filter(|&(_, bytes)| was_holding_back || bytes >> 20 > 0)
+                && let Some(flight) = self.flights.get_mut(id)
+            {
+                flight.resend_due = now + flight.resend_after + RESEND_AFTER_PER_MIB * (bytes >> 20) as u32;
+            }
         }
     }
 
@@ -597,6 +635,10 @@ impl Links {
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_unanswered()) else { return };
         if flight.stall != Stall::Running {
             flight.report(Stall::Running, &mut self.outbox);
+        }
+        // A copy that was sent while the answer was on its way may be waiting to fill the link again.
+        if flight.resend_after > RESEND_AFTER && matches!(result, Ok(Reply::Page(_))) {
+            self.outbox.push(Outgoing::ToPrimary(flight.group, RouterMessage::Cancel { id }));
         }
         match std::mem::replace(&mut flight.waiter, Waiter::Answered(result)) {
             Waiter::Waiting(Some(waker)) => waker.wake(),

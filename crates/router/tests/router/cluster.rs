@@ -35,6 +35,8 @@ pub(crate) struct Cluster {
     pub(crate) paused: Option<usize>,
     /// A primary that is in one long turn, and sends nothing until that ends.
     pub(crate) busy: Option<GroupId>,
+    /// Every link lacks room for a request of this size.
+    pub(crate) no_room_from: usize,
     loss: Loss,
     doomed_replies: Vec<(usize, RequestId)>,
     /// Every request delivered to a group other than the catalog.
@@ -79,6 +81,7 @@ impl Cluster {
             groups: BTreeMap::new(),
             workers: Vec::new(),
             paused: None,
+            no_room_from: usize::MAX,
             busy: None,
             loss: Box::new(|_, _| Lose::Nothing),
             doomed_replies: Vec::new(),
@@ -274,7 +277,8 @@ impl Cluster {
         let meter = WorkMeter::start();
         worker.run(self.now);
         self.unbroken_work = self.unbroken_work.max(meter.read());
-        worker.drain_effects(|effect| match effect {
+        let has_room = |_, bytes| bytes < self.no_room_from;
+        worker.drain_effects_within(has_room, |effect| match effect {
             Effect::Dial { group, .. } => dialled.push(group),
             Effect::HangUp { .. } => {}
             Effect::Send { to, message } => sent.push((to.group, message.clone())),

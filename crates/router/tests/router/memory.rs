@@ -1,11 +1,12 @@
-//! Reads that wait for one group must not keep the memory that reads of the others need.
+//! Reads that wait for one group must not keep the memory that reads of the others need, nor may requests
+//! pile up on a link.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::Request;
+use waybill_protocol::{Change, Request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -76,4 +77,27 @@ fn scans_that_are_stranded_with_half_a_batch_stand_aside_or_fail_clearly() {
     let results: Vec<_> = scans.into_iter().map(|it| cluster.finish(it).map_err(|error| error.cause.code)).collect();
     assert!(results.contains(&Ok(PER_SITE)), "{results:?}");
     assert!(results.iter().all(|it| [Ok(PER_SITE), Err(Code::ExceededMemoryLimit)].contains(it)), "{results:?}");
+}
+
+#[test]
+fn requests_that_a_link_has_no_room_for_are_sent_later_in_order_and_once() {
+    let mut cluster = Cluster::with_stock();
+    cluster.no_room_from = 50_000;
+    let large = |id| insert(rawdoc! { "_id": id, "site": 0, "text": "x".repeat(100_000) });
+    let writes: Vec<_> =
+        (10..15).map(|id| cluster.start(0, async move |client| client.write(large(id)).await)).collect();
+    cluster.run(0, async |client| client.write(add(0, 1)).await).unwrap();
+    cluster.pass(5000);
+    assert!(!writes.iter().any(Pending::is_done));
+    cluster.requests.clear();
+    cluster.no_room_from = usize::MAX;
+    writes.into_iter().for_each(|write| _ = cluster.finish(write).unwrap());
+    let inserted = cluster.requests.iter().filter_map(|(_, request)| match request {
+        Request::Write(write) => match &write.statements[0].change {
+            Change::Insert(document) | Change::InsertTwin(document) => Some(document.clone()),
+            _ => None,
+        },
+        _ => None,
+    });
+    assert_eq!(numbers(&inserted.collect::<Vec<_>>(), "_id"), [10, 11, 12, 13, 14]);
 }

@@ -1,4 +1,7 @@
 //! The framing of links: a length, a checksum, then one message. Both numbers are 32 bits, little-endian.
+//!
+//! A long frame is sent in pieces, between which other frames may come. Each piece is framed in its turn, with the top
+//! bit of its length set and its checksum inverted.
 
 use std::io::{self, ErrorKind};
 
@@ -6,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use waybill_protocol::encode_into;
 
 const HEADER_BYTES: usize = 8;
+const PIECE_BIT: u32 = 1 << 31;
+pub(super) const PIECE_BYTES: usize = 256 << 10;
 
 pub(crate) fn append(message: &impl Serialize, output: &mut Vec<u8>) {
     let start = output.len();
@@ -31,6 +36,32 @@ pub(crate) fn take<'a>(input: &mut &'a [u8], payload_bytes_max: usize) -> io::Re
     }
     *input = rest;
     Ok(Some(payload))
+}
+
+pub(super) fn append_piece(piece: &[u8], output: &mut Vec<u8>) {
+    output.extend_from_slice(&(piece.len() as u32 | PIECE_BIT).to_le_bytes());
+    output.extend_from_slice(&(!crc32c::crc32c(piece)).to_le_bytes());
+    output.extend_from_slice(piece);
+}
+
+pub(super) fn is_piece(input: &[u8]) -> bool {
+    input.first_chunk().is_some_and(|length| u32::from_le_bytes(*length) & PIECE_BIT != 0)
+}
+
+/// As `take`, if `is_piece`.
+pub(super) fn take_piece<'a>(input: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {
+    let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let length = (u32::from_le_bytes(*length) & !PIECE_BIT) as usize;
+    if length > PIECE_BYTES {
+        return Err(invalid(format!("a piece of {length} bytes is too long")));
+    }
+    let Some((checksum, rest)) = rest.split_first_chunk() else { return Ok(None) };
+    let Some((piece, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    if !crc32c::crc32c(piece) != u32::from_le_bytes(*checksum) {
+        return Err(invalid("a piece of a frame failed its checksum"));
+    }
+    *input = rest;
+    Ok(Some(piece))
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(payload: &'a [u8]) -> io::Result<T> {

@@ -1,10 +1,12 @@
 //! One thread's links to other processes of the cluster.
 //!
 //! A link is announced `Up` before its first message and `Down` after its last, and its id is never used again.
-//! Sending never blocks and never grows memory without bound: a message that does not fit is dropped, which the
-//! protocol allows for. A dialled link that fails is dialled again.
+//! A dialled link that fails is dialled again.
+//!
+//! Sending never blocks. What is given to `send` is lost only with its link, so its caller must heed `has_room` or
+//! `backlogs`. Small messages keep their order, and so do large ones, but the small pass the large.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -14,15 +16,20 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use waybill_protocol::{FORMAT_VERSION, LinkId};
+use waybill_protocol::{FORMAT_VERSION, LARGE_MESSAGE_BYTES, LinkId};
 
 use super::dial::{self, Destination};
 use super::greeting::{Answer, Greeting, Party};
+use super::queue::{Passing, Queue};
 use super::{Complaints, LinkTls, Source, Stream, frame};
 use crate::metrics::LinkMetrics;
 
-const UNSENT_BYTES_MAX: usize = 64 << 20;
+const ROOM_BYTES: usize = 8 << 20;
+const OFFERED_BYTES_MAX: usize = 64 << 20;
+/// A last resort, far beyond what any sender that heeds its link can reach. The link is then broken.
+const UNSENT_BYTES_MAX: usize = 512 << 20;
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
+const PIECES_PER_TURN: usize = 16;
 const GREETING_BYTES_MAX: usize = 4 << 10;
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A fresh attempt is quicker than TCP's own retries, which back off.
@@ -50,6 +57,8 @@ pub(crate) struct Links {
     ready: Vec<LinkId>,
     /// Links with output that `flush` has not tried to send.
     dirty: Vec<LinkId>,
+    /// Links with output that it could not send.
+    behind: BTreeSet<LinkId>,
     /// Nothing needs dialling or giving up before this.
     due: Option<Instant>,
 }
@@ -62,6 +71,9 @@ pub(crate) enum LinkEvent<'a> {
 
 struct Link {
     stream: Stream,
+    queue: Queue,
+    /// Of the frame that is arriving in pieces.
+    pieces: Vec<u8>,
     stage: Stage,
     give_up_at: Option<Instant>,
     failure: Option<io::Error>,
@@ -103,6 +115,7 @@ impl Links {
             last_id: 0,
             ready,
             dirty,
+            behind: BTreeSet::new(),
             due: None,
         }
     }
@@ -161,12 +174,12 @@ impl Links {
         if link.stream.is_readable() {
             enlist(id, &mut link.is_ready, &mut self.ready);
         }
-        if link.stream.unsent_bytes() > 0 {
+        if link.unsent_bytes() > 0 {
             enlist(id, &mut link.is_dirty, &mut self.dirty);
         }
     }
 
-    /// Reads each ready link once, and dials what is due. An error from `handle` ends that link.
+    /// Reads a little of each ready link, and dials what is due. An error from `handle` ends that link.
     pub(crate) fn receive(
         &mut self,
         now: Instant,
@@ -176,7 +189,7 @@ impl Links {
         let count = self.ready.len();
         for index in 0..count {
             let id = self.ready[index];
-            if let Err(error) = self.read(id, scratch, &mut handle) {
+            if let Err(error) = self.read_a_turn(id, scratch, &mut handle) {
                 if let Some(Link { stage: Stage::Up(party), .. }) = self.links.get(&id) {
                     self.metrics.open.dec();
                     // The link is ending whatever this returns.
@@ -192,13 +205,39 @@ impl Links {
     }
 
     pub(crate) fn send(&mut self, id: LinkId, message: &impl Serialize) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        if link.stream.unsent_bytes() > UNSENT_BYTES_MAX {
+        self.push(id, message, Passing::Allowed);
+    }
+
+    /// For a message that its sender can repeat. It passes no other, and is dropped if the link is far behind.
+    pub(crate) fn offer(&mut self, id: LinkId, message: &impl Serialize) {
+        if self.links.get(&id).is_some_and(|link| link.unsent_bytes() > OFFERED_BYTES_MAX) {
             self.metrics.dropped_messages.inc();
-            return;
+        } else {
+            self.push(id, message, Passing::Barred);
         }
-        frame::append(message, link.stream.output());
+    }
+
+    fn push(&mut self, id: LinkId, message: &impl Serialize, passing: Passing) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        if link.unsent_bytes() > UNSENT_BYTES_MAX {
+            return self.fail(id, io::Error::other("it has fallen too far behind"));
+        }
+        link.queue.push(&mut link.stream, message, passing);
         enlist(id, &mut link.is_dirty, &mut self.dirty);
+    }
+
+    pub(crate) fn has_room(&self, id: LinkId, bytes: usize) -> bool {
+        let ahead =
+            |link: &Link| if bytes < LARGE_MESSAGE_BYTES { link.stream.unsent_bytes() } else { link.unsent_bytes() };
+        self.links.get(&id).is_none_or(|link| ahead(link) < ROOM_BYTES)
+    }
+
+    /// The links that the last `flush` left with bytes to send, and how many.
+    pub(crate) fn backlogs(&self) -> impl Iterator<Item = (LinkId, Party, usize)> {
+        self.behind.iter().filter_map(|&id| match self.links.get(&id)? {
+            link @ Link { stage: Stage::Up(party), .. } => Some((id, *party, link.unsent_bytes())),
+            _ => None,
+        })
     }
 
     pub(crate) fn send_to_each(&mut self, is_meant: impl Fn(Party) -> bool, message: &impl Serialize) {
@@ -211,7 +250,18 @@ impl Links {
         while let Some(id) = self.dirty.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };
             link.is_dirty = false;
-            if let Err(error) = link.stream.flush() {
+            let had_room = link.unsent_bytes() < ROOM_BYTES;
+            let flushed = link.queue.flush(&mut link.stream);
+            // No event need follow, and a sender may be waiting.
+            if !had_room && link.unsent_bytes() < ROOM_BYTES {
+                enlist(id, &mut link.is_ready, &mut self.ready);
+            }
+            if link.unsent_bytes() > 0 {
+                self.behind.insert(id);
+            } else {
+                self.behind.remove(&id);
+            }
+            if let Err(error) = flushed {
                 self.fail(id, error);
             }
         }
@@ -233,7 +283,8 @@ impl Links {
         if self.ready.is_empty() { self.due } else { Some(now) }
     }
 
-    fn read(
+    /// Pieces are little work, and at one a turn a busy thread would take seconds over each large message.
+    fn read_a_turn(
         &mut self,
         id: LinkId,
         scratch: &mut [u8],
@@ -241,6 +292,26 @@ impl Links {
     ) -> io::Result<()> {
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.is_ready = false;
+        for _ in 0..PIECES_PER_TURN {
+            self.read(id, scratch, handle)?;
+            let link = &self.links[&id];
+            if !link.stream.is_readable() {
+                return Ok(());
+            } else if link.pieces.is_empty() {
+                break;
+            }
+        }
+        self.links.get_mut(&id).into_iter().for_each(|link| enlist(id, &mut link.is_ready, &mut self.ready));
+        Ok(())
+    }
+
+    fn read(
+        &mut self,
+        id: LinkId,
+        scratch: &mut [u8],
+        handle: &mut impl FnMut(LinkId, Party, LinkEvent<'_>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         if let Some(error) = link.failure.take() {
             return Err(error);
         }
@@ -248,6 +319,17 @@ impl Links {
         let received = link.stream.receive(scratch, |bytes| {
             let mut rest = bytes;
             loop {
+                if let Stage::Up(party) = link.stage
+                    && frame::is_piece(rest)
+                {
+                    let Some(piece) = frame::take_piece(&mut rest)? else { return Ok(bytes.len() - rest.len()) };
+                    link.pieces.extend_from_slice(piece);
+                    if let Some(payload) = frame::take(&mut &link.pieces[..], MESSAGE_BYTES_MAX)? {
+                        handle(id, party, LinkEvent::Message(payload))?;
+                        link.pieces = Vec::new();
+                    }
+                    continue;
+                }
                 let limit = if matches!(link.stage, Stage::Up(_)) { MESSAGE_BYTES_MAX } else { GREETING_BYTES_MAX };
                 let Some(payload) = frame::take(&mut rest, limit)? else { return Ok(bytes.len() - rest.len()) };
                 let party = match link.stage {
@@ -278,9 +360,6 @@ impl Links {
             // At once, since a refusal is followed by closing.
             frame::append(&answer, link.stream.output());
             link.stream.flush()?;
-        }
-        if link.stream.is_readable() {
-            enlist(id, &mut link.is_ready, &mut self.ready);
         }
         received
     }
@@ -321,8 +400,16 @@ impl Links {
         let session =
             self.tls.as_ref().map(|tls| if matches!(stage, Stage::Accepted) { tls.answer() } else { tls.call() });
         let stream = stream.with_tls(session.transpose()?);
-        let link =
-            Link { stream, stage, give_up_at: Some(give_up_at), failure: None, is_ready: false, is_dirty: false };
+        let link = Link {
+            stream,
+            queue: Queue::default(),
+            pieces: Vec::new(),
+            stage,
+            give_up_at: Some(give_up_at),
+            failure: None,
+            is_ready: false,
+            is_dirty: false,
+        };
         self.links.insert(id, link);
         self.wake_at(give_up_at);
         Ok(id)
@@ -337,6 +424,7 @@ impl Links {
 
     fn remove(&mut self, now: Instant, id: LinkId, error: &io::Error) {
         let Some(link) = self.links.remove(&id) else { return };
+        self.behind.remove(&id);
         match link.stage {
             Stage::Accepted if error.kind() == ErrorKind::InvalidData => {
                 if let Some(unlogged) = self.complaints.allow(now) {
@@ -357,6 +445,12 @@ impl Links {
 
     fn wake_at(&mut self, time: Instant) {
         self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+}
+
+impl Link {
+    fn unsent_bytes(&self) -> usize {
+        self.stream.unsent_bytes() + self.queue.bytes()
     }
 }
 

@@ -6,6 +6,7 @@ mod frame;
 mod greeting;
 mod links;
 mod listener;
+mod queue;
 mod stream;
 #[cfg(test)]
 mod tests;

@@ -68,6 +68,10 @@ impl End {
     fn say(&mut self, text: &str) {
         self.links.send(self.link.unwrap(), &text);
     }
+
+    fn offer(&mut self, text: &str) {
+        self.links.offer(self.link.unwrap(), &text);
+    }
 }
 
 fn run_until(router: &mut End, node: &mut End, done: impl Fn(&End, &End) -> bool) {
@@ -90,7 +94,7 @@ fn linked() -> (End, End) {
 fn messages_of_any_size_arrive_in_order_from_the_callers_own_address() {
     let (mut router, mut node) = linked();
     let messages = ["first".into(), "x".repeat(20 << 20), "last".into()];
-    messages.iter().for_each(|message| router.say(message));
+    messages.iter().for_each(|message| router.offer(message));
     run_until(&mut router, &mut node, |_, node| node.heard.len() == 4);
     assert!(node.heard[1..] == messages);
     assert_eq!(node.callers[0].ip(), Ipv4Addr::new(127, 0, 0, 9));
@@ -110,7 +114,7 @@ fn a_restarted_node_is_dialled_again_on_a_new_link() {
 fn a_node_that_does_not_read_costs_messages_and_not_memory() {
     let (mut router, _paused) = linked();
     let message = "x".repeat(1 << 20);
-    (0..200).for_each(|_| router.say(&message));
+    (0..200).for_each(|_| router.offer(&message));
     assert_eq!(router.metrics.dropped_messages.get(), 200 - 64);
     let mut bystander = End::node("larkspur");
     run_until(&mut router, &mut bystander, |router, _| router.heard == ["up", "down"]);
@@ -124,4 +128,31 @@ fn a_call_for_another_cluster_or_member_is_refused() {
         run_until(&mut router, &mut node, |router, node| node.callers.len() == 2 || !router.heard.is_empty());
         assert!(router.heard.is_empty() && node.heard.is_empty());
     }
+}
+
+#[test]
+fn a_small_message_passes_large_ones_and_none_is_dropped() {
+    let (mut router, mut node) = linked();
+    let sizes = (frame::PIECE_BYTES - 8..frame::PIECE_BYTES + 2).chain([30 << 20, 30 << 20, 30 << 20, 1 << 20]);
+    let large: Vec<_> = sizes.map(|size| "x".repeat(size)).collect();
+    large.iter().for_each(|message| router.say(message));
+    router.turn();
+    let link = router.link.unwrap();
+    assert!(router.links.has_room(link, 100) && !router.links.has_room(link, 1 << 20));
+    assert_eq!(router.links.backlogs().count(), 1);
+    router.say("heartbeat");
+    run_until(&mut router, &mut node, |_, node| node.heard.len() == large.len() + 2);
+    let place = node.heard.iter().position(|message| message == "heartbeat").unwrap();
+    node.heard.remove(place);
+    assert!(place <= 12 && node.heard[1..] == large, "it came in place {place}");
+    assert!(router.links.has_room(link, 1 << 20) && router.links.backlogs().next().is_none());
+}
+
+#[test]
+fn a_link_whose_sender_does_not_heed_it_is_broken() {
+    let (mut router, mut node) = linked();
+    let message = "x".repeat(32 << 20);
+    (0..18).for_each(|_| router.say(&message));
+    run_until(&mut router, &mut node, |router, _| router.heard.len() > 1);
+    assert_eq!(router.heard[1], "down");
 }

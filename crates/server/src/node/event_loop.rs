@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use waybill_node::{Effect, Fatal, PeerMessage, Prefetch};
-use waybill_protocol::{LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
+use waybill_protocol::{LARGE_MESSAGE_BYTES, LinkId, MemberId, NodeMessage, Now, RouterMessage, encode};
 use waybill_storage::LogJob;
 
 use super::disk::Disk;
@@ -213,13 +213,25 @@ impl EventLoop {
                     let mailbox = self.mailbox.clone();
                     self.core.store_mut().prefetch(misses, move || mailbox.post(Mail::Prefetched(id)));
                 }
-                Effect::ToRouter { link, message } => links.send(link, &message),
+                Effect::ToRouter { link, message } => match &message {
+                    // This link cannot slow the primary that made it.
+                    NodeMessage::Relayed { message: bytes, .. } if bytes.len() >= LARGE_MESSAGE_BYTES => {
+                        links.offer(link, &message);
+                    }
+                    _ => links.send(link, &message),
+                },
                 Effect::ToPeer(message) => {
-                    let (to, message) = (message.to, MemberMessage::ForCore(message));
-                    self.peers.links_with(to).for_each(|link| links.send(link, &message));
+                    let (to, is_urgent, message) = (message.to, message.is_urgent(), MemberMessage::ForCore(message));
+                    for link in self.peers.links_with(to) {
+                        if is_urgent { links.send(link, &message) } else { links.offer(link, &message) }
+                    }
                 }
             }
         }
         links.flush();
+        self.core.handle_unsent(links.backlogs().map(|(link, party, bytes)| match party {
+            Party::Router => (link, None, bytes),
+            Party::Node(_, member) => (link, Some(member), bytes),
+        }));
     }
 }

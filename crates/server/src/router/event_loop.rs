@@ -1,5 +1,6 @@
 //! One of a router's worker threads.
 
+use std::cell::RefCell;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
@@ -110,18 +111,21 @@ impl EventLoop {
     }
 
     fn send_to_nodes(&mut self, instant: Instant) {
-        self.core.drain_effects(|effect| match effect {
+        let links = RefCell::new(&mut self.links);
+        let has_room = |to, bytes| self.nodes.get(&to).is_none_or(|&link| links.borrow().has_room(link, bytes));
+        self.core.drain_effects_within(has_room, |effect| match effect {
             Effect::Dial { group, addresses } => {
                 for (member, address) in (1..).map(MemberId).zip(addresses) {
-                    self.links.call(instant, Party::Node(group, member), address);
+                    links.borrow_mut().call(instant, Party::Node(group, member), address);
                 }
             }
             Effect::HangUp { group, members } => {
-                (1..=members as u64).for_each(|member| self.links.hang_up(Party::Node(group, MemberId(member))));
+                (1..=members as u64)
+                    .for_each(|member| links.borrow_mut().hang_up(Party::Node(group, MemberId(member))));
             }
             Effect::Send { to, message } => {
                 if let Some(link) = self.nodes.get(&to) {
-                    self.links.send(*link, message);
+                    links.borrow_mut().send(*link, message);
                 }
             }
         });

@@ -146,3 +146,37 @@ fn the_replies_that_open_transactions_keep_are_counted() {
     }
     assert_eq!(primary.shard.status().open, 3);
 }
+
+#[test]
+fn a_busy_link_gets_large_pages_in_turn_and_small_replies_at_once() {
+    let mut primary = Primary::new(ShardConfig::default());
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 0, "image": "x".repeat(9 << 20) })));
+    primary.write(Change::Insert(bytes(rawdoc! { "_id": 1 })));
+    let read = |primary: &mut Primary, id: i32| {
+        let time = ReadTime::Fresh { floor: Timestamp::ZERO };
+        let sent = primary.send(Request::Read(primary.read_request(query(rawdoc! { "_id": id }), time, None)));
+        primary.pass(1);
+        sent
+    };
+    let answered = |primary: &mut Primary, ids: &[RequestId]| {
+        primary.pass(20);
+        Vec::from_iter((0..ids.len()).filter(|&place| primary.answer(ids[place]).is_some()))
+    };
+    let large: Vec<_> = (0..6).map(|_| read(&mut primary, 0)).collect();
+    assert_eq!(answered(&mut primary, &large), [0, 1]);
+
+    primary.shard.set_unsent([(LINK, 18 << 20)].into_iter());
+    let small = read(&mut primary, 1);
+    assert_eq!(answered(&mut primary, &[large[2], small]), [1]);
+    primary.shard.set_unsent([(LINK, 9 << 20)].into_iter());
+    let late = read(&mut primary, 0);
+    assert_eq!(answered(&mut primary, &[large[2], large[3], late]), [0]);
+
+    primary.shard.set_unsent([(LINK, 64 << 20)].into_iter());
+    let write = primary.alone(update(rawdoc! { "_id": 1 }, rawdoc! { "$inc": { "n": 1 } }));
+    let waiting = [large[3], large[4], large[5], late, primary.send(write)];
+    assert!(answered(&mut primary, &waiting).is_empty());
+    primary.shard.set_unsent([].into_iter());
+    assert_eq!(answered(&mut primary, &waiting), [0, 1, 4]);
+    assert_eq!(answered(&mut primary, &waiting), [2, 3]);
+}

@@ -10,7 +10,7 @@ pub(crate) type Answer = Result<Reply, Failure>;
 
 pub(crate) const GROUP: GroupId = GroupId(0);
 pub(crate) const ROUTER: RouterId = RouterId(1);
-const LINK: LinkId = LinkId(1);
+pub(crate) const LINK: LinkId = LinkId(1);
 
 pub(crate) struct Primary {
     pub(crate) store: MemoryStore,

@@ -1,0 +1,82 @@
+//! The messages that a link has yet to hand to its socket.
+//!
+//! A large message goes a piece at a time, so that small ones can pass it. Otherwise one document on a slow network
+//! would hold up heartbeats for longer than the election timeout.
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+
+use super::{Stream, frame};
+
+#[derive(Default)]
+pub(super) struct Queue {
+    frames: VecDeque<Vec<u8>>,
+    /// How much of the first has been handed over.
+    fed: usize,
+    bytes: usize,
+    /// What has gone straight to the stream since it was last fed.
+    passed: usize,
+}
+
+/// Whether a small message may pass those in the queue.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Passing {
+    Allowed,
+    Barred,
+}
+
+impl Queue {
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn push(&mut self, stream: &mut Stream, message: &impl Serialize, passing: Passing) {
+        let output = stream.output();
+        let start = output.len();
+        frame::append(message, output);
+        let bytes = output.len() - start;
+        if bytes <= frame::PIECE_BYTES && (passing == Passing::Allowed || self.frames.is_empty()) {
+            self.passed = self.passed.saturating_add(bytes);
+        } else {
+            let is_all = start == 0 && bytes > frame::PIECE_BYTES;
+            self.frames.push_back(if is_all { std::mem::take(output) } else { output.split_off(start) });
+            self.bytes += bytes;
+        }
+    }
+
+    /// Writes what the kernel will take. If any is left here, some is left in the stream too.
+    pub(super) fn flush(&mut self, stream: &mut Stream) -> std::io::Result<()> {
+        loop {
+            self.feed(stream);
+            stream.flush()?;
+            if self.frames.is_empty() || stream.unsent_bytes() > 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Once the last helping has left. The next matches all that has passed it, so the queue gets half of a busy link.
+    fn feed(&mut self, stream: &mut Stream) {
+        let unsent = stream.unsent_bytes();
+        if self.frames.is_empty() || unsent > self.passed {
+            return;
+        }
+        let bytes_left = self.bytes.saturating_sub(unsent.max(frame::PIECE_BYTES));
+        self.passed = 0;
+        while self.bytes > bytes_left {
+            let first = &self.frames[0];
+            let part = &first[self.fed..first.len().min(self.fed + frame::PIECE_BYTES)];
+            if part.len() == first.len() {
+                stream.output().extend_from_slice(part);
+            } else {
+                frame::append_piece(part, stream.output());
+            }
+            (self.fed, self.bytes) = (self.fed + part.len(), self.bytes - part.len());
+            if self.fed == first.len() {
+                self.frames.pop_front();
+                self.fed = 0;
+            }
+        }
+    }
+}
