@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use waybill_protocol::{Instant, MemberId};
+use waybill_protocol::{Instant, LogIndex, MemberId};
 
 pub(crate) struct Echoes {
     paths: Vec<Path>,
@@ -16,6 +16,10 @@ pub(crate) struct Echoes {
     is_working: bool,
     /// Until then, late echoes are put down to this member's own work, which would follow the lead to any other.
     excused_until: Instant,
+    /// The latest entry that fills the links by itself, and by when a sound network would have carried it.
+    large_entry: (LogIndex, Instant),
+    /// Until then, late echoes are put down to that entry. Slow syncs are not.
+    sending_until: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,25 +46,45 @@ const PROMPT_SAMPLES_MIN: u32 = 10;
 const ROUNDS_UNHEARD_MAX: u32 = 3;
 const LONG_TURN: Duration = Duration::from_millis(10);
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
+/// At 80 Mbit/s, shared by two backups. A link that takes longer is to blame after all.
+const SENDING_PER_MIB: Duration = Duration::from_millis(200);
+const SENDING_MAX: Duration = Duration::from_secs(4);
 
 impl Echoes {
     pub(crate) fn new(peers: impl Iterator<Item = MemberId>) -> Self {
         let paths = peers.map(|peer| Path { peer, ..Path::default() }).collect();
-        Self { paths, round: 0, due_at: Instant::default(), is_working: false, excused_until: Instant::default() }
+        Self {
+            paths,
+            round: 0,
+            due_at: Instant::default(),
+            is_working: false,
+            excused_until: Instant::default(),
+            large_entry: Default::default(),
+            sending_until: Instant::default(),
+        }
     }
 
     pub(crate) fn set_working(&mut self, is_working: bool) {
         self.is_working = is_working;
     }
 
+    pub(crate) fn note_proposal(&mut self, now: Instant, index: LogIndex, bytes: usize) {
+        if bytes >> 20 > 0 {
+            self.large_entry = (index, now + SENDING_MAX.min(SENDING_PER_MIB * (bytes >> 20) as u32));
+        }
+    }
+
     /// `overdue` is how late the heartbeat's own timer ran. Returns the number to send to every peer.
-    pub(crate) fn begin_round(&mut self, now: Instant, overdue: Duration) -> u64 {
+    pub(crate) fn begin_round(&mut self, now: Instant, overdue: Duration, committed: LogIndex) -> u64 {
         if self.is_working && overdue >= LONG_TURN {
             self.excused_until = now + EXCUSED_FOR;
         }
+        if committed < self.large_entry.0 && now < self.large_entry.1 {
+            self.sending_until = now + EXCUSED_FOR;
+        }
         for path in &mut self.paths {
             if std::mem::replace(&mut path.is_awaited, true) && path.rounds_unheard <= ROUNDS_UNHEARD_MAX {
-                path.record(now >= self.excused_until);
+                path.record(now >= self.excused_until.max(self.sending_until));
             }
             path.rounds_unheard = path.rounds_unheard.saturating_add(1);
         }
@@ -72,7 +96,7 @@ impl Echoes {
         for path in self.paths.iter_mut().filter(|path| path.peer == from) {
             path.rounds_unheard = 0;
             if round == self.round && std::mem::take(&mut path.is_awaited) {
-                path.record(now - self.due_at >= LATE && now >= self.excused_until);
+                path.record(now - self.due_at >= LATE && now >= self.excused_until.max(self.sending_until));
             }
         }
     }
@@ -112,5 +136,26 @@ impl Path {
         self.samples = self.samples.saturating_add(1);
         self.score = if is_late { (self.score + LATE_WEIGHT).min(SCORE_MAX) } else { self.score.saturating_sub(1) };
         self.is_slow = self.score >= SLOW || self.is_slow && self.score > 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn echoes_behind_a_large_entry_are_excused_but_not_for_ever() {
+        let (mut echoes, mut now) = (Echoes::new([MemberId(2)].into_iter()), Instant::default());
+        echoes.note_proposal(now, LogIndex(1), 15 << 20);
+        let mut is_slow_after = |rounds| {
+            for _ in 0..rounds {
+                now = now + 3 * LATE;
+                let round = echoes.begin_round(now, Duration::ZERO, LogIndex(0));
+                echoes.handle_echo(now + 2 * LATE, MemberId(2), round);
+            }
+            echoes.are_all_slow()
+        };
+        assert!(!is_slow_after(20));
+        assert!(is_slow_after(20));
     }
 }

@@ -119,6 +119,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             leading.unsettled.push_back((index, data.len()));
             leading.unsettled_bytes += data.len();
         }
+        self.echoes.note_proposal(self.now, index, data.len());
         self.counters.entries_proposed += 1;
         let entries = vec![Entry { data, ..Entry::default() }].into();
         self.step(Message { entries, ..raft_message(MessageType::MsgPropose, self.config.member, Term(0)) });
@@ -416,7 +417,7 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     /// They leave in the same write as the heartbeats, and so cost a primary no packet.
     pub(crate) fn request_echoes(&mut self, overdue: Duration) {
         if self.leading.is_some() || self.is_asked_to_time_peers() {
-            let round = self.echoes.begin_round(self.now, overdue);
+            let round = self.echoes.begin_round(self.now, overdue, self.majority_committed());
             self.send_to_all(&Body::RequestEcho { round });
         } else {
             self.echoes.forget(|_| true);
