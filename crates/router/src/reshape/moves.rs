@@ -122,6 +122,8 @@ impl Worker {
                 match self.run_move(&next, next.moves.last).await {
                     Err(cause) if cause.code == Code::Interrupted && interruptions < INTERRUPTIONS_MAX => {
                         interruptions += 1;
+                        // The change that called it off has yet to be stored, and would only call it off again.
+                        self.sleep(WAIT_PAUSE * interruptions).await;
                     }
                     ended => return ended,
                 }

@@ -1,6 +1,7 @@
 //! What a move costs those who have no part in it.
 
 use bson::rawdoc;
+use waybill_document::Code;
 use waybill_protocol::{GroupId, Request, Transfer};
 use waybill_router::*;
 
@@ -98,4 +99,27 @@ fn a_cursor_outlives_hundreds_of_moves() {
     }
     ids.sort_unstable();
     assert_eq!(ids, Vec::from_iter(0..600));
+}
+
+/// The rename calls the move off, and needs several round trips before the move may begin again.
+#[test]
+fn a_move_that_is_called_off_lets_the_change_through() {
+    let mut cluster = Cluster::with_stock();
+    let crates = (10..6000).map(|n| insert(rawdoc! { "_id": n, "site": 1, "count": 0 })).collect();
+    cluster.run(0, async |client| client.write_all(crates, false).await).unwrap();
+    let moving = cluster.start(0, async |client| {
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+        client.begin().await?.move_range(STOCK, range, "g2").await
+    });
+    cluster.pass(10);
+    let renaming =
+        cluster.start(1, async |client| client.begin().await?.rename_collection(STOCK, "freight.other", true).await);
+    // Its router is the slower.
+    for step in 0..5000 {
+        cluster.paused = (step % 3 > 0).then_some(1);
+        cluster.pass(1);
+    }
+    cluster.paused = None;
+    cluster.finish(renaming).unwrap();
+    assert_eq!(cluster.finish(moving).unwrap_err().cause.code, Code::NamespaceNotFound);
 }
