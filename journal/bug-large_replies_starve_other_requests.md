@@ -21,4 +21,5 @@ Now every reader gets 21 to 24 answers in 45 s, the longest read waits 3 s, and 
 On a busy link a large read is run twice.
 
 **Not covered.** A backup that relays for a router cannot slow the router, nor the primary if the router's link is the slower. It still drops relayed
-messages of over 64 KiB when 64 MiB are unsent, and the router sends those again. Small ones are never dropped. No test puts a relay under such load.
+messages of over 64 KiB when 64 MiB are unsent, and the router sends those again. Small ones are never dropped. That is still open, as `relay_drops_large_messages`:
+of 100 clients with queries of 15 MB, 63 waited over 10 s. It needs the far end of a tunnel to acknowledge what it has taken, which is a new message.
