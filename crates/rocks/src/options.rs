@@ -94,9 +94,8 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     // Indexes and filters live in the cache, in small pieces, so that memory does not grow with the data.
     blocks.set_cache_index_and_filter_blocks(true);
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    // Only the few newest files' are pinned. Clients choose the keys, and a top level may repeat every long one.
-    blocks.set_top_level_index_pinning_tier(BlockBasedPinningTier::FlushAndSimilar);
-    blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    // None is pinned. Clients choose the keys, and a top level may repeat every long one.
+    blocks.set_top_level_index_pinning_tier(BlockBasedPinningTier::None);
 
     let mut options = Options::default();
     options.set_write_buffer_size(budget.write_buffer_bytes);
