@@ -84,3 +84,16 @@ A group that is short of disk or memory declines a claim, unless the router has 
 `model/src/claims.rs` and `seats.rs` [exhaust](model-checking.md) the two protocols, each alone. The simulator's `STRAY_SEEDS` run them
 together, with clients that share IDs, send their commands to any router and commit after failures, while groups come and go. Those
 seeds fail if either claim, the closing of a seat or the copying of its rows is switched off.
+
+After the roll call and the claims of retryable writes were added, the `promises` drill was run once with each of these, on four groups. All held. They were made by
+the author of those changes, so they are no independent check.
+
+| Seed | Workloads and faults | Faults | Acknowledged |
+|---|---|--:|--:|
+| 9201 | as when it failed | 0 | 45,304 |
+| 9206 | as when it failed | 11 | 66,726 |
+| 9239 | as when it failed | 9 | 51,950 |
+| 28002 | inc, register, lookup, queue, availability, status, split, move; storm, kill-group, late-router, pause-primary, swap-group | 6 | 410,414 |
+
+Seed 28001 came between the two changes. It ran rerun, order, advance and others while clocks jumped and groups were added and removed. It held, and no read
+was seen to miss another driver's earlier write.
