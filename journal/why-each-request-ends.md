@@ -35,4 +35,6 @@ seed has two twins, whose clients wait (`crates/sim/src/patience.rs`):
 - `PATIENT_SEEDS` + the seed has faults. Once they are over, each request must end of its own accord.
 - `CALM_SEEDS` + the seed has none. Each request must end within 5 s, while the other clients go on for 10.
 
+With a hang put into the second try of a write that searches, 8 of 10 seeds of each twin failed, and none of the originals.
+
 The commands that wait for moves are left out, for the reason above. Their moves must still end once the load has stopped.

@@ -127,7 +127,7 @@ fn a_silent_clients_locks_go_with_nobody_asking() {
 
 #[test]
 fn each_request_ends_though_no_client_gives_up() {
-    let workloads = [0, COUNTER_SEEDS, YARD_SEEDS.start, STRAY_SEEDS.start, RESHAPE_SEEDS.start];
+    let workloads = [0, COUNTER_SEEDS, YARD_SEEDS.start, STRAY_SEEDS.start, RESHAPE_SEEDS.start, STOCKTAKE_SEEDS.start];
     let firsts = workloads.into_iter().flat_map(|first| [PATIENT_SEEDS + first, CALM_SEEDS + first]);
     passing(firsts.flat_map(|first| first..first + 10));
 }
