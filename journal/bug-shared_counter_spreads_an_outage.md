@@ -19,3 +19,7 @@ brings back the case that fa9afcb took out. The simulator's `HASTY_COUNTER_SEEDS
 seeds seldom wait so long.
 
 **Cost.** The row for a staged commit has a new format. A decision that waits so long logs two more rows.
+
+**Independent check.** Read for a pause or a failover between any two steps, a second decision, and a move of a document that has been
+let go. Both tests fail on the code before it. The simulator took the path once in 300 seeds, so the hasty seeds were added: 300 of them took it
+115 times, and passed.

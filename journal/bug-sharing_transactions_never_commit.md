@@ -12,3 +12,5 @@ for the counter and needs no pins. Other refusals, such as those of a failover, 
 **Test.** `a_transaction_whose_reads_could_not_be_pinned_does_not_share_when_it_is_run_again`, in `crates/router/tests/router/livelocks.rs`.
 
 **Cost.** Such a session passes its counters one at a time, and loses one attempt in each 10 s on each router that it uses.
+
+**Independent check.** Read, and run with its script. Its test fails on the code before it. Nothing was found.

@@ -15,3 +15,5 @@ No turn lasts that long. A wait for a lock is reported at once, as before, so de
 `a_transaction_whose_statement_holds_a_primary_for_one_long_turn_commits_in_the_end`, in `crates/router/tests/router/livelocks.rs`.
 
 **Cost.** When a primary falls silent, a transaction that has already lost twice keeps its locks in other groups for up to a second.
+
+**Independent check.** Read, and run with its script. Both tests fail on the code before it. Nothing was found.

@@ -16,3 +16,6 @@ A write may still find that each document is taken, or put further down the orde
 **Tests.** The three `a_sorted_write_…` in `crates/router/tests/router/livelocks.rs`.
 
 **Cost.** A busy first document is locked for the length of one search.
+
+**Independent check.** Two of the tests fail on the code before it; the third guards the answer, and passed then too. An upsert still had the
+same fault, and was [mended](bug-upsert_of_a_busy_id_never_ends.md). The time of a try whose commit was aborted by an outage counts towards the 60 s too.

@@ -13,3 +13,6 @@ such a field or the whole document, and a `$jsonSchema` always is.
 **Test.** `a_search_does_not_wait_for_increments_of_a_document_that_its_other_conditions_rule_out`, in `crates/shard/tests/shard/prepared.rs`.
 
 **Cost.** None known. A search that tests only the counter still waits, since the shared document may be one of its matches.
+
+**Independent check.** Read for whether the body that is tested can be stale: after a write between shares, behind a followed write, and on
+a successor. It cannot, in any field that matters. Its test fails on the code before it.
