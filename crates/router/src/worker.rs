@@ -236,9 +236,9 @@ impl Worker {
         self.0.executor.spawn(Box::pin(task))
     }
 
-    /// Counts the calling task's work against this tenant's share of the thread, from now on.
-    pub fn work_for(&self, tenant: Tenant) {
-        self.0.executor.work_for(tenant);
+    /// Counts the calling task's work against this tenant's share of the thread, and that of its user's database, from now on.
+    pub fn work_for(&self, tenant: Tenant, database: Option<&str>) {
+        self.0.executor.work_for(tenant, database);
     }
 
     /// Drops a task, as when its client has gone. Any future of this crate may be dropped at any point: its requests

@@ -109,7 +109,7 @@ impl Connection {
     }
 
     pub(crate) async fn serve(self: Rc<Self>) {
-        self.host.worker.work_for(self.tenant());
+        self.name_payer();
         while let Some(frame) = self.next_frame().await {
             let mut pacer = self.host.worker.pacer();
             if let Err(cause) = self.run(&frame).await {
@@ -117,12 +117,17 @@ impl Connection {
             }
             self.owes_reply.set(false);
             // It may have logged in.
-            self.host.worker.work_for(self.tenant());
+            self.name_payer();
             // However cheap it seemed: not all that a command can cost is counted.
             if !self.inbox.borrow().frames.is_empty() {
                 Box::pin(pacer.pause()).await;
             }
         }
+    }
+
+    fn name_payer(&self) {
+        let login = self.login.borrow();
+        self.host.worker.work_for(self.tenant(), login.account.as_ref().map(|account| account.name.database.as_str()));
     }
 
     async fn next_frame(&self) -> Option<Bytes> {

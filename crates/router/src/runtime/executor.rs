@@ -8,12 +8,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::Future;
+use std::hash::BuildHasher;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use waybill_document::{WORK_MAX, WorkMeter};
 
 use super::lock;
@@ -21,6 +22,8 @@ use crate::Tenant;
 
 /// Of one round: about 8 ms. The step that passes it is finished first.
 const SHARE_WORK: usize = 8 << 20;
+/// Of all the users of one database, whose owner can make any number. One user's longest step leaves room for the rest.
+const DATABASE_SHARE_WORK: usize = 2 * WORK_MAX;
 /// Ordinary steps are smaller, and are not worth the counting.
 const COUNTED_STEP_WORK: usize = 16 << 10;
 
@@ -33,13 +36,21 @@ pub(crate) struct Executor {
     /// Never contended: it is a mutex only because a `Waker` must be `Send`.
     ready: Arc<Mutex<VecDeque<usize>>>,
     /// Of the task that is being polled.
-    tenant: Cell<Option<Tenant>>,
+    payer: Cell<Option<Payer>>,
     round: RefCell<Round>,
+}
+
+#[derive(Clone, Copy)]
+struct Payer {
+    tenant: Tenant,
+    /// A hash of the name of the user's database.
+    database: Option<u64>,
 }
 
 #[derive(Default)]
 struct Round {
-    spent: FxHashMap<Tenant, usize>,
+    by_tenant: FxHashMap<Tenant, usize>,
+    by_database: FxHashMap<u64, usize>,
     put_off: Vec<usize>,
 }
 
@@ -54,7 +65,7 @@ struct Slot {
     generation: u64,
     /// Absent when the slot is free, and while the task is being polled.
     task: Option<Task>,
-    tenant: Option<Tenant>,
+    payer: Option<Payer>,
     /// Shared by the slot's successive tasks, for which a stray wake-up is harmless.
     signal: Arc<Signal>,
 }
@@ -70,10 +81,10 @@ impl Executor {
         let mut slots = self.slots.borrow_mut();
         let slot = self.free.borrow_mut().pop().unwrap_or_else(|| {
             let signal = Signal { slot: slots.len(), queued: AtomicBool::new(false), ready: self.ready.clone() };
-            slots.push(Slot { generation: 0, task: None, tenant: None, signal: Arc::new(signal) });
+            slots.push(Slot { generation: 0, task: None, payer: None, signal: Arc::new(signal) });
             slots.len() - 1
         });
-        (slots[slot].task, slots[slot].tenant) = (Some(task), None);
+        (slots[slot].task, slots[slot].payer) = (Some(task), None);
         slots[slot].signal.wake_by_ref();
         TaskId { slot, generation: slots[slot].generation }
     }
@@ -95,23 +106,23 @@ impl Executor {
     }
 
     /// For the task that calls it, from now on.
-    pub(crate) fn work_for(&self, tenant: Tenant) {
-        self.tenant.set(Some(tenant));
+    pub(crate) fn work_for(&self, tenant: Tenant, database: Option<&str>) {
+        self.payer.set(Some(Payer { tenant, database: database.map(|name| FxBuildHasher.hash_one(name)) }));
     }
 
     /// One turn. Tasks may still be ready after it.
     pub(crate) fn run(&self) {
         let mut turn_work = 0;
         while let Some(slot) = self.next_ready() {
-            let tenant = self.slots.borrow()[slot].tenant;
-            if self.round.borrow_mut().puts_off(slot, tenant) {
+            let payer = self.slots.borrow()[slot].payer;
+            if self.round.borrow_mut().puts_off(slot, payer) {
                 continue;
             }
             let meter = WorkMeter::start();
-            self.tenant.set(tenant);
+            self.payer.set(payer);
             self.poll(slot);
-            if let (Some(tenant), work @ COUNTED_STEP_WORK..) = (self.tenant.take(), meter.read()) {
-                *self.round.borrow_mut().spent.entry(tenant).or_default() += work;
+            if let (Some(payer), work @ COUNTED_STEP_WORK..) = (self.payer.take(), meter.read()) {
+                self.round.borrow_mut().charge(payer, work);
                 turn_work += work;
                 // A round of many tenants takes several turns, so that the groups still hear from this thread.
                 if turn_work >= WORK_MAX && self.has_ready() {
@@ -135,7 +146,7 @@ impl Executor {
         if task.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
             self.cancel(id);
         } else if let Some(slot) = self.slots.borrow_mut().get_mut(slot).filter(|s| s.generation == id.generation) {
-            (slot.task, slot.tenant) = (Some(task), self.tenant.get());
+            (slot.task, slot.payer) = (Some(task), self.payer.get());
         }
     }
 
@@ -154,8 +165,18 @@ impl Executor {
 }
 
 impl Round {
-    fn puts_off(&mut self, slot: usize, tenant: Option<Tenant>) -> bool {
-        let has_had_share = tenant.and_then(|tenant| self.spent.get(&tenant)).is_some_and(|work| *work >= SHARE_WORK);
+    fn charge(&mut self, Payer { tenant, database }: Payer, work: usize) {
+        *self.by_tenant.entry(tenant).or_default() += work;
+        if let Some(database) = database {
+            *self.by_database.entry(database).or_default() += work;
+        }
+    }
+
+    fn puts_off(&mut self, slot: usize, payer: Option<Payer>) -> bool {
+        let has_had_share = payer.is_some_and(|Payer { tenant, database }| {
+            self.by_tenant.get(&tenant) >= Some(&SHARE_WORK)
+                || database.and_then(|it| self.by_database.get(&it)) >= Some(&DATABASE_SHARE_WORK)
+        });
         self.put_off.extend(has_had_share.then_some(slot));
         has_had_share
     }
@@ -171,4 +192,27 @@ impl Wake for Signal {
             lock(&self.ready).push_back(self.slot);
         }
     }
+}
+
+#[test]
+fn one_databases_many_users_take_turns_with_other_databases() {
+    let (executor, order) = (std::rc::Rc::new(Executor::default()), std::rc::Rc::new(RefCell::new(Vec::new())));
+    let starts = [(1, "shop"), (2, "shop"), (3, "shop"), (4, "shop"), (5, "freight")].map(|(user, database)| {
+        let (this, order, (start, started)) = (executor.clone(), order.clone(), futures::channel::oneshot::channel());
+        executor.spawn(Box::pin(async move {
+            this.work_for(std::net::IpAddr::from([10, 0, 0, user]).into(), Some(database));
+            started.await.unwrap();
+            WorkMeter::note(WORK_MAX);
+            order.borrow_mut().push(user);
+        }));
+        start
+    });
+    executor.run();
+    starts.into_iter().for_each(|start| start.send(()).unwrap());
+    executor.run();
+    assert_eq!(*order.borrow(), [1], "the turn ends, for the sockets' sake");
+    while executor.has_ready() {
+        executor.run();
+    }
+    assert_eq!(*order.borrow(), [1, 2, 5, 3, 4]);
 }
