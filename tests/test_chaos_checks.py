@@ -274,6 +274,23 @@ def test_a_bystander_waits():
     assert availability(scope="catalog", g0=(12, 16)) == {"others-serve"}
 
 
+def test_an_errand_waits_for_a_group_that_it_does_not_need():
+    def judged(errand, silence, *struck):
+        def answered(start, end):
+            return [time for time in range(60) if not start < time < end]
+
+        probes = [Probe(group, "router", answered(10, 18 if group in struck else 0)) for group in ("g0", "g1", "g2")]
+        errands = [Probe("g1", "router", answered(*silence), errand=errand)]
+        faults = [Fault("fault", [scope], 10, 40) for scope in struck]
+        return rules(Record(probes=probes, errands=errands, faults=faults, load=[0, 60]))
+
+    assert not judged("a join", (12, 14), "g0")
+    assert not judged("a join", (12, 16), "g1")
+    assert judged("a join", (12, 16), "g0", "g2") == judged("a view", (12, 16), "catalog") == {"others-serve"}
+    assert judged("a transaction", (12, 16), "g0") == {"others-serve"}
+    assert not judged("a transaction", (12, 16), "g0", "catalog")
+
+
 def test_a_probe_is_owed_nothing_before_its_group_comes_or_after_it_goes():
     def judged(span):
         return rules(Record(probes=[Probe("g3", "router", list(range(20, 40)), span)], load=[0, 60]))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from drills.cluster import Cluster, ClusterError, wait_for
 
-from . import audit, backups, delay, faults, global_indexes, load, pipelines, probes, schedule, schema
+from . import audit, backups, delay, errands, faults, global_indexes, load, pipelines, probes, schedule, schema
 from .connections import Connections
 from .disks import Disks
 from .record import Record
@@ -66,15 +66,16 @@ class Drill:
         if self.record.reshaped:
             schema.create_roaming(database)
             course = Course(self.seed, cluster, disks, connections, self.record)
-            probe_keys, rounds = {}, course.rounds(kinds)
+            probe_keys, errand_keys, rounds = {}, {}, course.rounds(kinds)
         else:
             groups = sorted({process.group for process in cluster.status() if process.group})
             course, rounds = None, schedule.rounds(self.seed, kinds, groups, list(ports))
             probe_keys = probes.choose_keys(database, list(ports)) if ports else {}
+            errand_keys = errands.create(connections.any_router[errands.DATABASE], list(ports)) if ports else {}
             if self.record.has_global_indexes:
                 rounds = global_indexes.with_lone_faults(rounds, self.seed, kinds, groups)
         with (
-            load.applied(self.record, self.seed, cluster.uri, ports, probe_keys),
+            load.applied(self.record, self.seed, cluster.uri, ports, probe_keys, errand_keys),
             course.running() if course else contextlib.nullcontext(),
             placements.noted(database, self.record) if course else contextlib.nullcontext(),
             backups.taken(cluster, self.record) if self.takes_backups else contextlib.nullcontext(),

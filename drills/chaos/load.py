@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
-from . import global_indexes, probes, schema
+from . import errands, global_indexes, probes, schema
 from .connections import Connections
 from .global_indexes import GlobalClient
 from .pipelines import PipelineClient
@@ -23,11 +23,13 @@ _running: Callable[[], bool]
 
 
 @contextlib.contextmanager
-def applied(record: Record, seed: int, uri: str, ports: dict[str, int], probe_keys: dict) -> Iterator[None]:
+def applied(
+    record: Record, seed: int, uri: str, ports: dict[str, int], probe_keys: dict, errand_keys: dict
+) -> Iterator[None]:
     """Keeps up the load for the length of a `with` block, then adds what it saw to `record`."""
     context = multiprocessing.get_context("spawn")
     stop, began = context.Event(), time.monotonic()
-    with ProcessPoolExecutor(PROCESSES + 2, context, initializer=_watch, initargs=(stop,)) as pool:
+    with ProcessPoolExecutor(PROCESSES + 3, context, initializer=_watch, initargs=(stop,)) as pool:
         try:
             extras = {
                 GlobalClient: record.has_global_indexes,
@@ -39,6 +41,7 @@ def applied(record: Record, seed: int, uri: str, ports: dict[str, int], probe_ke
             arguments = kinds, seed, uri, list(ports.values()), began
             clients = [pool.submit(_run_clients, process, *arguments) for process in range(PROCESSES)]
             probing = pool.submit(_run_probes, uri, ports, probe_keys)
+            on_errands = pool.submit(_run_errands, uri, ports, errand_keys)
             inserting = pool.submit(_run_inserts, uri, ports, probe_keys if record.has_global_indexes else {})
             time.sleep(3)
             record.load[0] = time.monotonic()
@@ -48,6 +51,7 @@ def applied(record: Record, seed: int, uri: str, ports: dict[str, int], probe_ke
             stop.set()
         record.operations += [operation for process in clients for operation in process.result()]
         record.probes += probing.result()
+        record.errands += on_errands.result()
         record.inserts += inserting.result()
 
 
@@ -80,6 +84,17 @@ def _run_probes(uri: str, ports: dict[str, int], keys: dict[tuple[str, str], int
         result = Probe(*group_and_router, acknowledged=[])
         database = connections.by_port[ports[result.router]][schema.DATABASE]
         probes.probe(result, database, keys[group_and_router], _running)
+        return result
+
+    with Connections(uri, list(ports.values())) as connections, ThreadPoolExecutor(len(keys) or 1) as threads:
+        return list(threads.map(run, keys))
+
+
+def _run_errands(uri: str, ports: dict[str, int], keys: dict[tuple[str, str, str], list[int]]) -> list[Probe]:
+    def run(errand: tuple[str, str, str]) -> Probe:
+        group, router, kind = errand
+        result = Probe(group, router, acknowledged=[], errand=kind)
+        errands.run(result, connections.by_port[ports[router]][errands.DATABASE], keys[errand], _running)
         return result
 
     with Connections(uri, list(ports.values())) as connections, ThreadPoolExecutor(len(keys) or 1) as threads:

@@ -118,6 +118,8 @@ class Probe:
     acknowledged: list[float]
     # When it began and ended, if its group was not there for the whole load.
     span: list[float] | None = None
+    # Its kind, if it is one of `errands`.
+    errand: str | None = None
 
 
 @dataclass
@@ -136,6 +138,7 @@ class Record:
     operations: list[Operation] = field(default_factory=list)
     probes: list[Probe] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    errands: list[Probe] = field(default_factory=list)
     # `[time, what]`: a process that exited unasked, a node that never caught up, an audit that got no answer.
     incidents: list = field(default_factory=list)
     # When the probes began and ended.
@@ -171,6 +174,7 @@ class Record:
             record = cls(**json.load(file))
         record.operations = [Operation(**operation) for operation in record.operations]
         record.probes = [Probe(**probe) for probe in record.probes]
+        record.errands = [Probe(**errand) for errand in record.errands]
         record.inserts = [Insert(**insert) for insert in record.inserts]
         record.faults = [Fault(**fault) for fault in record.faults]
         record.changes = [Change(**change) for change in record.changes]

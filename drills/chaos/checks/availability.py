@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterator
 
+from ..errands import TRANSACTION
 from ..record import Probe, Record
 from .history import History, Violation
 
@@ -27,6 +28,10 @@ def check(history: History) -> Iterator[Violation]:
         for gap in _group_gaps(record, bystander):
             if _overlap_s(gap, outage) >= SHARED_SILENCE_S and not _is_touched(record, bystander, gap):
                 what = f"{bystander} was silent for {gap[1] - gap[0]:.1f} s while {struck} was down"
+                yield Violation("others-serve", what, [{"gap": gap, "outage": outage}, *faults_near(record, gap)])
+        for errand, gap in _errand_gaps(record, bystander):
+            if _overlap_s(gap, outage) >= SHARED_SILENCE_S and not _is_touched(record, bystander, gap):
+                what = f"{errand} in {bystander} got no answer for {gap[1] - gap[0]:.1f} s while {struck} was down"
                 yield Violation("others-serve", what, [{"gap": gap, "outage": outage}, *faults_near(record, gap)])
 
 
@@ -65,6 +70,16 @@ def _group_gaps(record: Record, group: str) -> list[Span]:
     """When the group acknowledged nothing through any router."""
     probes = [probe for probe in record.probes if probe.group == group]
     return [(start, end) for start, end in _gaps(record, probes) if end - start >= SHARED_SILENCE_S]
+
+
+def _errand_gaps(record: Record, group: str) -> Iterator[tuple[str, Span]]:
+    """When an errand ended through no router. A transaction's seats are promised to outlast only one group's outage."""
+    groups = {"catalog", *(probe.group for probe in record.probes)}
+    for errand in sorted({probe.errand for probe in record.errands if probe.group == group}):
+        for gap in _gaps(record, [it for it in record.errands if (it.group, it.errand) == (group, errand)]):
+            is_long = gap[1] - gap[0] >= SHARED_SILENCE_S
+            if is_long and (errand != TRANSACTION or sum(_is_touched(record, it, gap) for it in groups) <= 1):
+                yield errand, gap
 
 
 def _gaps(record: Record, probes: list[Probe]) -> Iterator[Span]:

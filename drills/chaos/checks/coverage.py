@@ -97,6 +97,7 @@ def count(history: History) -> dict:
         "resyncs": sum(resyncs for resyncs, _ in record.repairs.values()),
         "rolled_back_ops": sum(rolled_back for _, rolled_back in record.repairs.values()),
         "probe_writes": sum(len(probe.acknowledged) for probe in record.probes),
+        "errands": sum(len(errand.acknowledged) for errand in record.errands),
         "outages_with_bystanders": len(list(availability.outages_with_bystanders(record))),
         "longest_unexcused_gap_s": round(max(gaps_s, default=0), 2),
     }
