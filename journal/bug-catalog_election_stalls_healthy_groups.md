@@ -8,15 +8,14 @@ used. The same went for every router if the election fell between a move's hando
 **Fix.** Each `Install` carries a copy of the catalog's entry, which the group keeps in a row. While the catalog is silent, a router asks the groups
 for their copies (`router/src/routing/copies.rs`). A copy is only ever an entry that some router might have cached, and is checked in the same way,
 so it gives no stale answer. A move's router gives both groups the donor's choice before it goes to the catalog. That choice is final, and its copy
-claims no new revision.
+claims no new revision. If that router has died, any other works the same copy out from the donor's word.
 
-**Tests.** The first four in `crates/router/tests/router/copies.rs`. Three fail without the fix. The fourth shows that a donor's election holds up no
+**Tests.** The first five in `crates/router/tests/router/copies.rs`. Four fail without the fix. The other shows that a donor's election holds up no
 other group at any step of a move, which was so already.
 
 **Cost.** A new row, `j`, a new field in `Install`, and a new request, `FetchCopy`, which change the format. An `Install` is about twice as large, and a
 router waits 50 ms for the catalog before it asks every group. Not measured.
 
 **What still waits.** A name that no group has a live collection for: that it is missing is a fact that the catalog alone owns, and a group that has
-never been sent a new collection cannot tell it from a missing one. A rename that loses the catalog half way, since only the catalog can decide it. And the two
-groups of a move whose router dies between the handover and the next message, if the catalog or the donor elects then too. That takes two faults, and could be mended
-by having the donor build the entry.
+never been sent a new collection cannot tell it from a missing one. A rename that loses the catalog half way, since only the catalog can decide it. And the
+recipient of a move whose router and donor both fail between the handover and the catalog's record of it: the decision is in the donor's log.

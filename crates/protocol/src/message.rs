@@ -97,7 +97,7 @@ pub enum Request {
     Enrol(Founding),
     /// Answered with `Placement`.
     Install(Install),
-    /// Answered with `Copy`: the latest that the group keeps under this name, unless that is no later than `known`.
+    /// Answered with `Copy`: the latest that the group keeps under this name, unless its definition is no later than `known`.
     FetchCopy { name: NameHash, known: Option<CollectionRef> },
     /// Answered with `Occupancy`, by a primary that has made sure of its lead.
     Probe(Probe),

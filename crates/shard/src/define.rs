@@ -45,9 +45,11 @@ impl Shard {
         known: Option<CollectionRef>,
     ) -> Result<Option<EntryCopy>> {
         let mut latest: Option<EntryCopy> = None;
-        for id in self.collections.all_live().filter(|held| held.name == name).map(|held| held.id()) {
-            let is_news = |copy: &EntryCopy| known.is_none_or(|known| known.id != id || known.version < copy.version);
-            let copy = self.overlay.view(store).record(&keys::copy(id))?.filter(is_news);
+        for held in self.collections.all_live().filter(|held| held.name == name) {
+            if known.is_some_and(|known| known.id == held.id() && known.version >= held.definition.version) {
+                continue;
+            }
+            let copy = self.overlay.view(store).record(&keys::copy(held.id()))?;
             latest = latest.into_iter().chain(copy).max_by_key(|copy| copy.revision);
         }
         Ok(latest)

@@ -223,14 +223,9 @@ impl Worker {
                 None => self.ask_donor(entry, current).await?,
             };
             let mut next = entry.finish_turn(current, &chosen)?;
-            if chosen.collection.version != next.version || chosen.collection.dropped {
-                // Somebody stored the choice long ago.
+            if self.share_choice(entry, current, &chosen)?.is_none() {
                 return Ok(());
             }
-            // The choice is final, so routers may go by it even if the catalog is down. It claims no new revision, since
-            // the catalog may give that to another change.
-            let choice = CollectionEntry { revision: entry.revision, ..next.clone() };
-            self.call_each(&[current.donor, current.recipient], |_| Request::Install(choice.install())).detach();
             while !self.store_entry(&next).await? {
                 // A split, or the beginning of another move, may have come between.
                 let route = self.load_route(&entry.namespace).await?;
@@ -248,6 +243,28 @@ impl Worker {
             Ok(())
         }
         .boxed_local()
+    }
+
+    /// What the entry will be once its turn is settled. Needs no catalog.
+    pub(crate) async fn foresee_turn(&self, entry: &CollectionEntry) -> Result<Option<CollectionEntry>, Cause> {
+        let Some(current) = entry.moves.handing_over() else { return Ok(None) };
+        self.share_choice(entry, current, &self.ask_donor(entry, current).await?)
+    }
+
+    /// The donor's choice is final, so routers may go by it even if the catalog is down. It claims no new revision, since
+    /// the catalog may give that to another change. `None` if somebody stored it long ago.
+    fn share_choice(
+        &self,
+        entry: &CollectionEntry,
+        current: &Move,
+        chosen: &Placement,
+    ) -> Result<Option<CollectionEntry>, Cause> {
+        let choice = CollectionEntry { revision: entry.revision, ..entry.finish_turn(current, chosen)? };
+        if chosen.collection.version != choice.version || chosen.collection.dropped {
+            return Ok(None);
+        }
+        self.call_each(&[current.donor, current.recipient], |_| Request::Install(choice.install())).detach();
+        Ok(Some(choice))
     }
 
     async fn ask_donor(&self, entry: &CollectionEntry, current: &Move) -> Result<Placement, Cause> {

@@ -58,15 +58,25 @@ impl Worker {
         let known = stale.map(|stale| CollectionRef { id: stale.id, version: stale.version });
         let request = Request::FetchCopy { name: NameHash::of(namespace), known };
         let mut calls = self.call_each(&self.process().directory.groups(), |_| request.clone());
-        while let Some((_, answer)) = calls.next().await {
+        while let Some((group, answer)) = calls.next().await {
             if let Ok(Reply::Copy(Some(copy))) = answer.result
                 && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
                 // A copy keeps its old name until a rename has ended.
                 && entry.namespace == namespace
-                && self.cache_copy(entry, copy.restored_batches).await.is_ok()
-                && let Some(route) = cached()
+                && let Ok(copied) = self.cache_copy(entry, copy.restored_batches).await
             {
-                return Some(route);
+                // The group is ahead of its own copy if it has handed a range over, and the move's router has died.
+                let is_outrun = known == Some(CollectionRef { id: copied.entry().id, version: copied.entry().version })
+                    && copied.entry().moves.handing_over().is_some_and(|moving| moving.donor == group);
+                if is_outrun
+                    && cached().is_none()
+                    && let Ok(Some(choice)) = self.foresee_turn(copied.entry()).await
+                {
+                    self.cache_copy(choice, copy.restored_batches).await.ok();
+                }
+                if let Some(route) = cached() {
+                    return Some(route);
+                }
             }
         }
         None

@@ -63,6 +63,24 @@ fn a_move_holds_nothing_up_wherever_it_loses_the_catalog() {
 }
 
 #[test]
+fn nor_if_its_router_dies_at_the_same_moment() {
+    for steps in 0.. {
+        let mut cluster = Cluster::with_stock();
+        let moving = cluster.start(0, async |client| move_first_site(&mut client.begin().await?).await);
+        cluster.pass(steps);
+        if moving.is_done() {
+            return;
+        }
+        cluster.lose_primary(GroupId::CATALOG);
+        cluster.kill_router(0);
+        add_everywhere(&mut cluster);
+        cluster.elect(GroupId::CATALOG);
+        cluster.run(1, async |client| move_first_site(&mut client.begin().await?).await).unwrap();
+        assert_eq!(cluster.counts(), [1, 1, 1]);
+    }
+}
+
+#[test]
 fn a_move_holds_no_other_group_up_wherever_it_loses_its_donor() {
     for steps in 0.. {
         let mut cluster = Cluster::with_stock();
