@@ -14,5 +14,5 @@ fail if the token is not dropped, or a view is not resolved again.
 **Cost.** A new field in the catalog's entry. To change or drop a view now waits for its sponsor's election: if one of the two could change
 it alone, the other could not answer for it. Every router asks each view's sponsor once in half an hour. Not measured.
 
-**What still waits.** A router that has not read the view since its last change, or a snapshot from before it did: the definition is data that the catalog
-owns. So does a view whose change lost its router half way, until it is given a new token within that half hour.
+**What still waits.** A router that has not read the view since its last change, or a snapshot from before it did. The sponsor could keep a
+copy, so that is still open: `tests/bugs/first_read_of_a_view_waits_for_the_catalog.py`. So does a view whose change lost its router half way, until it is given a new token within that half hour.

@@ -900,3 +900,13 @@ fn sharding_ends_though_each_move_that_it_calls_off_is_followed_by_another() {
     let begun = movers.parked(HoldPoint::MoveBegun);
     assert!(begun < MOVERS / 4, "it waited for {begun} moves");
 }
+
+#[test]
+fn a_view_does_not_hold_up_the_removal_of_its_sponsor() {
+    for group in ["g0", "g1"] {
+        let mut cluster = with_database();
+        remove(&mut cluster, group);
+        on(&mut cluster, 1, async |it| it.drop_collection(C).await).unwrap();
+        assert_eq!(count_views(&mut cluster), 0);
+    }
+}
