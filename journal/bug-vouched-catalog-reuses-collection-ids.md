@@ -13,3 +13,12 @@ clock in seconds. That gave the same ids again after a second vouching, unless t
 
 **The cost.** A new request. After the catalog has been vouched for, no collection can be made until every listed group has answered once, and each vouching uses up about a
 seven-hundredth of the ids. Vouching for an old disk is still outside the promises: whatever else the catalog forgets stays forgotten.
+
+## Independent check
+
+The drawing of ids was read for two routers at once, a group that is silent or was itself forgotten, and a second vouching. No id comes twice. But the leap **destroyed documents**, as the earlier one had.
+Some hours after any drop, a router tells the groups which ids up to the counter are still in use, and they drop the rest. That now covered the collections that the catalog had forgotten, whose
+documents were whole on sound disks, where `waybill given-up --all` can print them.
+
+A catalog that has ever been vouched for now tells the groups no such list (`router/src/ddl/forget.rs`). `groups_keep_the_documents_of_a_collection_that_such_a_catalog_has_forgotten` lost all ten without that.
+The cost is that its groups then keep a bit for each dropped collection, for good, and the definition of any whose last range they had given away.

@@ -34,7 +34,8 @@ range away before the drop. A group could forget old bits if it knew that *every
 difficulty is a router that has drawn an id and paused: the list would rule out a collection that is yet to be stored. A time
 limit would rest on clocks. But a collection is stored over an entry that was read before its id was drawn, and the catalog
 already deletes such entries after an hour. So a router notes the last id, then lists the unused entries, and once it has deleted
-those, no earlier id can ever be stored. It then sends the groups the survivors. What they keep follows the live collections.
+those, no earlier id can ever be stored. It then sends the groups the survivors. What they keep follows the live collections,
+unless the catalog [has been vouched for](bug-vouched-catalog-reuses-collection-ids.md#independent-check).
 
 **Marks.** A replacement member's folder is now cleared with its cluster's other marks, or once its own data has been deleted.
 

@@ -7,13 +7,14 @@
 //!
 //! Groups are then told which of the older ids are still in use, so that they too can let go. A collection is stored
 //! over an entry that was read before its id was drawn. Once every such entry has changed or gone, no old id can come back.
+//! That ends for good once the catalog has been vouched for: it may have forgotten a collection that nobody dropped.
 
 use std::sync::{Arc, Mutex};
 
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Forgotten, Route, Stage, SystemCollection};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Timestamp};
+use waybill_protocol::{CollectionId, GroupId, Instant, Request, Survivors, Term, Timestamp};
 
 use super::IfProvisional;
 use crate::Worker;
@@ -151,6 +152,9 @@ impl Worker {
         };
         let in_use = rawdoc! { "$or": [{ "stage": { "$ne": "dropped" } }, { "sponsor": { "$exists": true } }] };
         self.walk_catalog(SystemCollection::Collections, in_use, add).await?;
+        if self.0.links.borrow().term(GroupId::CATALOG).was_vouched_since(Term(0)) {
+            return Ok(());
+        }
         // A group that misses it is told the next time.
         self.call_each(&self.active_groups().await?, |_| Request::DropAllBut(survivors.clone())).detach();
         Ok(())

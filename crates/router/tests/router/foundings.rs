@@ -6,6 +6,7 @@ use bson::rawdoc;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
 use waybill_router::{HoldPoint, RangeChoice, RemovalState, Result};
+use waybill_storage::Table;
 
 use crate::client::*;
 use crate::cluster::{Cluster, Lose};
@@ -114,6 +115,25 @@ fn nor_does_one_that_is_vouched_for_twice_in_a_second() {
     cluster.run(1, write).unwrap();
     let count = async |client: Client| client.begin().await?.count(NOTES, query(rawdoc! {}), 0, None).await;
     assert_eq!(cluster.run(2, count).unwrap(), 1);
+}
+
+#[test]
+fn groups_keep_the_documents_of_a_collection_that_such_a_catalog_has_forgotten() {
+    const NOTES: &str = "public.notes";
+    let mut cluster = Cluster::new(1);
+    let old = cluster.store_of(GroupId::CATALOG);
+    fill(&mut cluster);
+    let documents = |cluster: &Cluster| cluster.rows(GroupId(0), Table::Documents, &[]);
+    let before = documents(&cluster);
+    cluster.vouch_for(GroupId::CATALOG, old);
+    let make_and_drop = async |client: Client| {
+        client.begin().await?.write(NOTES, vec![insert(rawdoc! {})], true).await?;
+        client.begin().await?.drop_collection(NOTES).await
+    };
+    cluster.run(1, make_and_drop).unwrap();
+    // Until the drop has been forgotten, and whatever was dropped then has left the history.
+    cluster.pass(600_000);
+    assert_eq!(documents(&cluster), before);
 }
 
 /// Its router dies once it has listed g1, and before it has told it anything.
