@@ -13,10 +13,14 @@ left alone, so expiry waits a second longer. Where all clocks are right, every d
 
 **The cost.** Documents expire a second later. A primary adds a small message to each answer to a ping; speed was not measured. A primary that has heard from only one
 backup since it started cannot tell which of them is wrong, and stamps by the faster clock.
-If every clock is put back at once, dates follow them only after ten seconds.
+If every clock is put back at once, dates follow them only after ten to twenty seconds.
 
 **What was left at first.** A slow machine's stamps were as old as its latest messages, so a pause or a held-up link made them expire early.
 `a_slow_clocks_stamps_keep_up_while_every_message_is_held_up` failed on that. A link on which *every* message takes most of a second, for ten seconds on end, still
 cannot be told from witnesses whose clocks were put back. And see [a router that has heard from nobody](bug-slow-router-stamps-before-it-has-heard.md).
 
 **An independent check** ran the script and read the fix, and found nothing. It staged nothing else.
+
+**A second** found that carrying the time forward worked only if the last prompt message had also been the quickest. Nearly every one is a little slower, so the ten seconds were always running, and whichever message
+ended them was believed, however late. The *best* of those ten seconds is now believed. `so_they_do_whenever_that_begins_though_few_messages_are_as_quick_as_the_quickest` failed before. It found no way for
+right clocks to give a wrong date: a reading is timed after it has been read, so it can only seem early.

@@ -22,8 +22,9 @@ struct Heard {
     latest: Timestamp,
     /// What that clock would have read when this process started. It serves on if the witness falls silent.
     origin: Duration,
-    /// Since when its readings have been too early for that. They may only have been delayed.
-    behind_since: Option<Instant>,
+    /// Since when its readings have been too early for that, and the highest origin among them. They may only have been
+    /// delayed, and nearly all are, a little.
+    behind: Option<(Instant, Duration)>,
 }
 
 /// All that they come to. The default is that of no witness, and leaves a clock as it is.
@@ -49,10 +50,12 @@ impl<K> Default for Witnesses<K> {
 impl<K: Ord> Witnesses<K> {
     pub fn hear(&mut self, now: Instant, witness: K, wall: Timestamp) {
         let origin = wall.to_unix().saturating_sub(now.0);
-        let heard = self.heard.entry(witness).or_insert(Heard { latest: wall, origin, behind_since: None });
+        let heard = self.heard.entry(witness).or_insert(Heard { latest: wall, origin, behind: None });
         heard.latest = wall;
-        if origin >= heard.origin || now - *heard.behind_since.get_or_insert(now) > DELAY_MAX {
-            (heard.origin, heard.behind_since) = (origin, None);
+        let (since, highest) = heard.behind.get_or_insert((now, origin));
+        *highest = origin.max(*highest);
+        if origin >= heard.origin || now - *since > DELAY_MAX {
+            (heard.origin, heard.behind) = (*highest, None);
             let mut origins: Vec<_> = self.heard.values().map(|heard| heard.origin).collect();
             let middle = (origins.len() - 1) / 2;
             self.testimony.origin = *origins.select_nth_unstable(middle).1;
@@ -124,6 +127,20 @@ mod tests {
                 witnesses.hear(at(second, 0).instant, peer, at(second, -delay).wall);
             }
             assert_eq!(witnesses.testimony().stamp(at(31, error)), at(31, 0).wall, "off by {error}");
+        }
+    }
+
+    #[test]
+    fn so_they_do_whenever_that_begins_though_few_messages_are_as_quick_as_the_quickest() {
+        for held_from in 1..40 {
+            let mut witnesses = Witnesses::default();
+            for second in 0..held_from + 8 {
+                let jitter = Duration::from_millis(second.into());
+                let sent = if second < held_from { second } else { held_from };
+                witnesses.hear(at(second, 0).instant + jitter, 1, at(sent, 0).wall);
+                let stamp = witnesses.testimony().stamp(at(second + 1, -7200));
+                assert!(stamp > at(second, 0).wall, "held up from {held_from}, at {second}");
+            }
         }
     }
 
