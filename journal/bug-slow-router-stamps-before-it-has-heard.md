@@ -12,3 +12,8 @@ date before any reply, so one has been heard by then. A thread that has heard no
 **Test.** `test_nor_does_a_slow_router_that_has_yet_to_hear_from_a_primary`, which fails at 8d0580a.
 
 **The cost.** None: such a command needed the key for its route anyway.
+
+## Independent check
+
+By reading. A primary's date follows its announcement at once, ahead of any reply, also through a relay; the key comes only from the catalog, even now that routes may come from the groups; and each command that
+stores a date waits for the key first. Nothing was found.

@@ -22,5 +22,7 @@ cannot be told from witnesses whose clocks were put back. And see [a router that
 **An independent check** ran the script and read the fix, and found nothing. It staged nothing else.
 
 **A second** found that carrying the time forward worked only if the last prompt message had also been the quickest. Nearly every one is a little slower, so the ten seconds were always running, and whichever message
-ended them was believed, however late. The *best* of those ten seconds is now believed. `so_they_do_whenever_that_begins_though_few_messages_are_as_quick_as_the_quickest` failed before. It found no way for
-right clocks to give a wrong date: a reading is timed after it has been read, so it can only seem early.
+ended them was believed, however late. The *best* of those ten seconds is now believed. `so_they_do_whenever_that_begins_though_few_messages_are_as_quick_as_the_quickest` failed before.
+
+It also found that a router kept the word of removed groups for ever. If they were most of its witnesses, and their clocks had been fast, it went on giving fast dates though every clock that was left was right. It now
+forgets them (`the_clocks_of_groups_that_have_been_removed_date_nothing`). Clocks that have always been right give no wrong date: a reading is timed after it has been read, so it can only seem early.

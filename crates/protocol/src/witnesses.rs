@@ -56,11 +56,26 @@ impl<K: Ord> Witnesses<K> {
         *highest = origin.max(*highest);
         if origin >= heard.origin || now - *since > DELAY_MAX {
             (heard.origin, heard.behind) = (*highest, None);
-            let mut origins: Vec<_> = self.heard.values().map(|heard| heard.origin).collect();
-            let middle = (origins.len() - 1) / 2;
-            self.testimony.origin = *origins.select_nth_unstable(middle).1;
+            self.testimony.origin = self.middle_origin();
         }
-        self.testimony.latest = self.heard.values().map(|heard| heard.latest).max();
+        self.testimony.latest = self.latest();
+    }
+
+    /// It has left for good, so it would never say that its clock has been put right.
+    pub fn dismiss(&mut self, witness: K) {
+        if self.heard.remove(&witness).is_some() {
+            self.testimony = Testimony { latest: self.latest(), origin: self.middle_origin() };
+        }
+    }
+
+    fn latest(&self) -> Option<Timestamp> {
+        self.heard.values().map(|heard| heard.latest).max()
+    }
+
+    fn middle_origin(&self) -> Duration {
+        let mut origins: Vec<_> = self.heard.values().map(|heard| heard.origin).collect();
+        origins.sort_unstable();
+        origins.get(origins.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     pub fn testimony(&self) -> Testimony {

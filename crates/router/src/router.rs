@@ -126,9 +126,9 @@ pub(crate) struct Process {
     pub(crate) narrowed: Counter,
     pub(crate) not_narrowed: Counter,
     pub(crate) read_again: Counter,
-    /// When some worker should next tidy up for the whole process.
     /// The latest that any worker has heard, for those that have heard nothing yet.
     pub(crate) testimony: Mutex<waybill_protocol::Testimony>,
+    /// When some worker should next tidy up for the whole process.
     pub(crate) housekeeping_due: Mutex<Instant>,
     pub(crate) expiry_due: Mutex<Instant>,
     pub(crate) publication_due: Mutex<Option<Instant>>,

@@ -36,7 +36,7 @@ pub(crate) struct Core {
     router: Router,
     now: Cell<Now>,
     wall_clock: RefCell<WallClock>,
-    witnesses: RefCell<Witnesses<GroupId>>,
+    pub(crate) witnesses: RefCell<Witnesses<GroupId>>,
     executor: Executor,
     pub(crate) timers: RefCell<Timers>,
     pub(crate) links: RefCell<Links>,

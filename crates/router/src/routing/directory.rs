@@ -72,6 +72,7 @@ impl Worker {
         for (&group, addresses) in lock(&self.process().directory.0).iter() {
             if self.process().directory.is_removed(group) {
                 links.remove_group(self.now().instant, group);
+                self.0.witnesses.borrow_mut().dismiss(group);
             } else {
                 links.add_group(self.now().instant, group, addresses);
             }

@@ -179,6 +179,14 @@ impl Cluster {
         self.groups.get_mut(&id).unwrap().lead = lead;
     }
 
+    /// Every router hears that group's primary give a date this far ahead. Returns the true one.
+    pub(crate) fn tell_date(&mut self, id: GroupId, lead: Duration) -> Timestamp {
+        for worker in self.workers.iter().flatten() {
+            worker.handle_message(self.now, node(id), NodeMessage::Date(self.now.wall.after(lead)));
+        }
+        self.now.wall
+    }
+
     pub(crate) fn set_disk_full(&mut self, id: GroupId, full: bool) {
         self.groups.get_mut(&id).unwrap().shard.as_mut().unwrap().set_disk_full(full);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bson::rawdoc;
-use waybill_protocol::{Request, Transfer};
+use waybill_protocol::{GroupId, Request, Transfer};
 use waybill_router::*;
 
 use crate::client::*;
@@ -117,6 +117,21 @@ fn a_group_whose_disks_are_full_can_be_removed_unswept() {
     ask(&mut cluster).unwrap();
     cluster.pass(60_000);
     assert_eq!(ask(&mut cluster).unwrap().state, RemovalState::Completed);
+}
+
+#[test]
+fn the_clocks_of_groups_that_have_been_removed_date_nothing() {
+    let mut cluster = Cluster::with_balancer(4, Some(Duration::from_secs(1)));
+    for (group, name) in [(1, "g1"), (2, "g2"), (3, "g3")] {
+        cluster.tell_date(GroupId(group), Duration::from_secs(3600));
+        let remove = async move |client: Client| client.begin().await?.remove_group(name).await;
+        while cluster.run(0, remove).unwrap().state != RemovalState::Completed {
+            cluster.pass(1000);
+        }
+    }
+    cluster.pass(1000);
+    let [_, truth] = [G0, GroupId::CATALOG].map(|group| cluster.tell_date(group, Duration::ZERO));
+    assert_eq!(cluster.worker(0).object_id()[..4], truth.seconds().to_be_bytes());
 }
 
 #[test]
