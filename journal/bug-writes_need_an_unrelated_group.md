@@ -22,3 +22,8 @@ Writes by one open-ended range keep their receipts in one group.
 
 **What is left.** A filter that can match no key, or narrows it only by `$expr`, and an insert with an invalid shard key, still use the session's receipt group.
 They name no key on which every copy would agree.
+
+**Independent check.** By reading: a chosen key's owner changes only by a move, sharding, a drop, a rename or a group's removal, and each passes receipts
+on. A `let` variable can only be named within `$expr`, and the ranges' work budget is the same for every copy. A witness that is being removed refuses its
+vote, and a router that is asked to repeat the commit without a token's groups polls them all. But a filter that gives the shard key and excludes it
+[did lose its receipt](bug-filter_that_excludes_its_own_shard_key.md), which is mended.

@@ -1,8 +1,9 @@
 //! A collection's entry, parsed once, for finding the groups that a document or a filter belongs to.
 
+use std::borrow::Cow;
 use std::sync::OnceLock;
 
-use bson::{RawArray, RawBsonRef, RawDocument, RawDocumentBuf};
+use bson::{RawArrayBuf, RawBsonRef, RawDocument, RawDocumentBuf};
 use smallvec::{SmallVec, smallvec};
 use waybill_document::{Filter, FilterCache, IndexSpec, KeyPattern, KeyRange, Result, Validator, WorkMeter, field};
 use waybill_protocol::{CollectionRef, GlobalIndex, GroupId, Posting, SessionId, SightingKey, Timestamp};
@@ -177,29 +178,32 @@ impl Route {
     }
 
     pub fn targets_of(&self, filter: &Filter) -> Groups {
-        let mut targets = Groups::new();
+        let owners = self.owners_of_matches(filter);
+        if owners.is_empty() { smallvec![self.groups[0]] } else { owners }
+    }
+
+    /// None if no shard key can match, or there is no shard key.
+    fn owners_of_matches(&self, filter: &Filter) -> Groups {
+        let mut owners = Groups::new();
         for keys in self.shard_key.iter().flat_map(|key| key.ranges(filter)) {
             let first = place_of(&self.starts, &keys.start);
             let more = self.starts[first + 1..].iter().take_while(|start| **start < keys.end).count();
             for range in &self.entry.layout.ranges[first..=first + more] {
-                if let Err(place) = targets.binary_search(&range.group) {
-                    targets.insert(place, range.group);
+                if let Err(place) = owners.binary_search(&range.group) {
+                    owners.insert(place, range.group);
                 }
             }
         }
-        if targets.is_empty() {
-            targets.push(self.groups[0]);
-        }
-        targets
+        owners
     }
 
-    /// The one group that can hold a match, if the filter gives the whole shard key. Unlike a filter that merely has
-    /// one target today, such a filter has one target however the ranges are split and moved.
+    /// The owner of the one key that can match, if the filter gives the whole shard key. Unlike a filter that merely has
+    /// one target today, such a filter has one target however the ranges are split and moved, and so has every copy of it.
     pub fn pinned_owner(&self, filter: &RawDocument) -> Result<Option<GroupId>> {
         let Some(key) = &self.shard_key else { return Ok(Some(self.groups[0])) };
-        let filter = Filter::parse(filter)?;
+        let filter = Filter::parse(&without_expressions(filter)?)?;
         let pinned = key.paths().all(|path| filter.equality(path).is_some());
-        Ok(if let (true, [group]) = (pinned, &self.targets_of(&filter)[..]) { Some(*group) } else { None })
+        Ok(if let (true, [group]) = (pinned, &self.owners_of_matches(&filter)[..]) { Some(*group) } else { None })
     }
 
     /// Whether no second document could ever match: the filter gives the whole shard key, and a whole `_id` or a whole
@@ -252,17 +256,27 @@ fn pick<T>(choices: &[T], session: SessionId) -> &T {
 }
 
 /// The clauses that every copy of a filter has alike. In an `$expr`, each has its own value in place of `$$NOW`.
-fn without_expressions(filter: &RawDocument) -> Result<RawDocumentBuf> {
+fn without_expressions(filter: &RawDocument) -> Result<Cow<'_, RawDocument>> {
+    let may_have_one = |bytes: &[u8]| bytes.windows(6).any(|text| text == b"$expr\0");
+    if !may_have_one(filter.as_bytes()) {
+        return Ok(Cow::Borrowed(filter));
+    }
     let mut kept = RawDocumentBuf::new();
     for clause in filter {
         let (name, value) = clause?;
-        let has_one = |list: &RawArray| list.as_bytes().windows(6).any(|text| text == b"$expr\0");
-        let is_logical = name.as_str().starts_with('$');
-        if name.as_str() != "$expr" && !(is_logical && value.as_array().is_some_and(has_one)) {
-            kept.append(name, value);
+        match (name.as_str(), value.as_array().filter(|list| may_have_one(list.as_bytes()))) {
+            ("$expr", _) | ("$or" | "$nor", Some(_)) => {}
+            ("$and", Some(list)) => {
+                let is_alike = |it: &RawBsonRef| !it.as_document().is_some_and(|it| may_have_one(it.as_bytes()));
+                let alike: RawArrayBuf = list.into_iter().flatten().filter(is_alike).collect();
+                if !alike.is_empty() {
+                    kept.append(name, alike);
+                }
+            }
+            _ => kept.append(name, value),
         }
     }
-    Ok(kept)
+    Ok(Cow::Owned(kept))
 }
 
 /// Two paths into one array can match different elements, and the index has no key for that pair of values.

@@ -150,6 +150,40 @@ fn copies_whose_expressions_differ_share_a_receipt() {
 }
 
 #[test]
+fn an_expression_that_excludes_the_shard_key_does_not_hide_the_receipt() {
+    for (sites, count) in [([2, 1], 1), ([1, 2], 0)] {
+        for is_nested in [false, true] {
+            let mut cluster = Cluster::with_stock();
+            for (router, site) in sites.into_iter().enumerate() {
+                let is_site = rawdoc! { "$eq": ["$site", site] };
+                let filter = match is_nested {
+                    true => rawdoc! { "$and": [{ "site": 2 }, { "$expr": is_site }] },
+                    false => rawdoc! { "site": 2, "$expr": is_site },
+                };
+                let change = update(filter, rawdoc! { "$inc": { "count": 1 } }, false, false);
+                let applied = Sent::new(&cluster, id(1), change).deliver_to(&mut cluster, router).unwrap();
+                assert_eq!(applied.modified, count as u64);
+            }
+            assert_eq!(cluster.counts(), [0, 0, count]);
+        }
+    }
+}
+
+/// Such a filter is sent to the lowest group, and a move between two others can change which that is.
+#[test]
+fn an_upsert_whose_filter_can_match_nothing_inserts_once() {
+    let mut cluster = Cluster::with_sites();
+    empty_and_move(&mut cluster, 0, "g1");
+    let change = update(rawdoc! { "site": { "$eq": 1, "$gt": 5 } }, rawdoc! { "$inc": { "count": 1 } }, true, false);
+    let sent = Sent::new(&cluster, id(1), change);
+    let answer = sent.deliver(&mut cluster).unwrap();
+    let range = RangeChoice::Holding(bytes(rawdoc! { "site": 2 }));
+    cluster.run(0, async |client| client.begin().await?.move_range(STOCK, range, "g0").await).unwrap();
+    assert_eq!(sent.deliver_late(&mut cluster).unwrap(), answer);
+    assert_eq!(cluster.counts(), [1]);
+}
+
+#[test]
 fn an_idle_session_loses_its_receipts_but_none_of_its_writes_runs_again() {
     let mut cluster = Cluster::with_stock();
     let sent = Sent::new(&cluster, id(1), add(1, 1));
