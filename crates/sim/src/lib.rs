@@ -24,6 +24,8 @@
 mod agenda;
 mod batch;
 mod busy_item;
+#[cfg(test)]
+mod bystanders;
 mod check;
 mod client;
 mod clock;
