@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from drills.chaos import checks, faults, global_indexes, schedule, schema
+from drills.chaos.checks import coverage
 from drills.chaos.record import APPEND, FAILED, OK, READ, UNKNOWN, Change, Fault, Insert, Operation, Probe, Record
 
 X, Y = 0, 1
@@ -289,6 +290,14 @@ def test_an_errand_waits_for_a_group_that_it_does_not_need():
     assert judged("a join", (12, 16), "g0", "g2") == judged("a view", (12, 16), "catalog") == {"others-serve"}
     assert judged("a transaction", (12, 16), "g0") == {"others-serve"}
     assert not judged("a transaction", (12, 16), "g0", "catalog")
+
+
+def test_an_errand_that_stops_working_for_good_is_noticed():
+    def complaints(acknowledged):
+        record = Record(errands=[Probe("g1", "router", acknowledged, errand="a join")], load=[0, 60])
+        return len(list(coverage.check(coverage.LEAST, record)))
+
+    assert [complaints([]), complaints([5, 20]), complaints([5, 50])] == [1, 1, 0]
 
 
 def test_a_probe_is_owed_nothing_before_its_group_comes_or_after_it_goes():

@@ -59,6 +59,10 @@ def check(exercised: dict, record: Record) -> Iterator[Violation]:
     for name, least in wanted.items():
         if exercised.get(name, 0) < least:
             yield Violation("enough-exercised", f"{name} is {exercised.get(name, 0)}, short of {least}")
+    # A silence is excused if any fault touches its group meanwhile, so one that never ends would always be.
+    late = {(it.group, it.errand) for it in record.errands if max(it.acknowledged, default=0) > sum(record.load) / 2}
+    for group, errand in sorted({(it.group, it.errand) for it in record.errands} - late):
+        yield Violation("enough-exercised", f"{errand} in {group} never succeeded in the second half of the load")
 
 
 def count(history: History) -> dict:
