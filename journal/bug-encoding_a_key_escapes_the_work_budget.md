@@ -18,3 +18,12 @@ It takes about 3,600 such decimals in one value to spend a budget. The longest `
 and `test_no_command_makes_keys_without_a_budget`.
 
 **Cost.** One spilled group with over a million distinct values in `$addToSet` may now fail with error 146, a little before its 100 MiB.
+
+**Independent check.** Thirty commands were run on documents whose shard key or `_id` held 1,000 such decimals, which is within the budget. Seven
+deposed a primary, and one commit then deposed each successor for minutes. A budget bounds one key, but an update makes its document's a dozen times,
+and a commit made all of its documents' without counting them.
+
+So the key is now cheap: the decimal is compared with its double as two whole numbers, and nothing is printed. Its bytes are the same, and so is its
+charge, and with that what can be stored. A commit also counts this work towards its turn. None of the thirty now takes two seconds or causes an election.
+The tests are `the_double_below_a_decimal_is_the_one_that_printing_finds`, `the_double_below_a_tiny_decimal_is_found_without_printing_it` and
+`a_commit_counts_the_work_of_making_its_shard_keys`.

@@ -329,7 +329,7 @@ impl Shard {
     fn stage_committed(&mut self, edit: SealedEdit, time: Timestamp, secrecy: Secrecy) {
         let bodies = [edit.before.body.as_ref(), edit.after.as_ref()];
         self.effort += rows_to_stage(&self.collections, &edit.stored.key, bodies, &edit.stored.entries);
-        self.stage_edit(edit, time, secrecy);
+        self.metered(|shard, _| shard.stage_edit(edit, time, secrecy));
     }
 
     fn end_committed(&mut self, store: &dyn Store, ending: Ending, time: Timestamp) -> Result<(), StoreError> {

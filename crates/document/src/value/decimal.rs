@@ -253,16 +253,120 @@ impl Scientific {
         Self { exponent: exponent.parse().expect("a formatted exponent"), digits, more: all.any(|digit| digit != b'0') }
     }
 
-    /// The greatest double that is not above this, and whether it is equal.
+    /// The greatest double that is not above this decimal, and whether it is equal.
+    ///
+    /// It must stay cheap, though it is charged as if it printed the double. A budget bounds one key, and a primary makes
+    /// a document's shard key a dozen times in one statement, and those of many documents in one commit.
     pub(crate) fn floor_double(self) -> (f64, bool) {
         if self == Self::INFINITY {
             return (f64::INFINITY, true);
+        } else if self == Self::ZERO {
+            return (0.0, true);
         }
-        let text = format!("{}e{}", self.digits, i32::from(self.exponent) - (DIGITS as i32 - 1));
-        let nearest: f64 = text.parse().expect("a formatted number");
-        match Self::from_double(nearest).cmp(&self) {
+        // So few digits never take the parser's slow path, and are still far finer than a double.
+        let leading = (self.digits / 10u128.pow(DIGITS - 19)) as u64;
+        let near: f64 = format!("{leading}e{}", i32::from(self.exponent) - 18).parse().expect("a formatted number");
+        if near == 0.0 {
+            return (0.0, false);
+        }
+        charge_exact(near);
+        match if near.is_finite() { self.compare_near(near) } else { Ordering::Less } {
+            Ordering::Less => (near.next_down(), false),
+            order => (near, order.is_eq()),
+        }
+    }
+
+    /// With a positive double that is within a factor of two. Both are scaled to whole numbers.
+    fn compare_near(self, double: f64) -> Ordering {
+        let (biased, fraction) = ((double.to_bits() >> 52) as i32, double.to_bits() & ((1 << 52) - 1));
+        let (mantissa, twos) = (fraction | u64::from(biased > 0) << 52, biased.max(1) - 1075);
+        let tens = i32::from(self.exponent) - (DIGITS as i32 - 1);
+        let own = Wide::new(self.digits).times_power(5, tens).times_power(2, tens - twos);
+        own.cmp(&Wide::new(mantissa.into()).times_power(5, -tens).times_power(2, twos - tens))
+    }
+}
+
+/// A whole number, highest limb first. A double's mantissa times 5^357 has under 900 bits.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Wide([u64; 15]);
+
+impl Wide {
+    fn new(value: u128) -> Self {
+        let mut limbs = [0; 15];
+        limbs[13..].copy_from_slice(&[(value >> 64) as u64, value as u64]);
+        Self(limbs)
+    }
+
+    /// A negative power changes nothing.
+    #[inline]
+    fn times_power(mut self, base: u64, power: i32) -> Self {
+        let (mut left, step_max) = (power.max(0).cast_unsigned(), u64::MAX.ilog(base));
+        while left > 0 {
+            let step = left.min(step_max);
+            let (factor, mut carry) = (u128::from(base.pow(step)), 0);
+            for limb in self.0.iter_mut().rev() {
+                let product = u128::from(*limb) * factor + carry;
+                (*limb, carry) = (product as u64, product >> 64);
+            }
+            assert_eq!(carry, 0, "a power of {base} has overflowed");
+            left -= step;
+        }
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::time::Instant;
+
+    use super::*;
+
+    /// How the keys that are already stored were made.
+    fn floor_by_printing(decimal: Scientific) -> (f64, bool) {
+        let nearest: f64 = format!("{}e{}", decimal.digits, i32::from(decimal.exponent) - 33).parse().unwrap();
+        match work::bounded(|| Ok(Scientific::from_double(nearest))).unwrap().cmp(&decimal) {
             Ordering::Greater => (nearest.next_down(), false),
             order => (nearest, order.is_eq()),
         }
+    }
+
+    fn floor(decimal: Scientific) -> (f64, bool) {
+        work::bounded(|| Ok(decimal.floor_double())).unwrap()
+    }
+
+    #[test]
+    fn the_double_below_a_decimal_is_the_one_that_printing_finds() {
+        let scrambled =
+            (0..2047u64).map(|biased| biased << 52 | (biased + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 12);
+        let edges = (0..2047).step_by(11).map(|biased| biased << 52).chain([1, 2, 1 << 52, f64::MAX.to_bits()]);
+        let short = (-60..120).map(|power| (3.0 * 2f64.powi(power)).to_bits());
+        let mut decimals = vec![Scientific::ZERO];
+        for double in scrambled.chain(edges).chain(short).map(f64::from_bits).filter(|double| *double > 0.0) {
+            let Scientific { digits, exponent, .. } = work::bounded(|| Ok(Scientific::from_double(double))).unwrap();
+            let around = [digits - 1, digits, digits + 1, digits / 2, digits + (digits >> 53), digits - (digits >> 54)];
+            let around = around.into_iter().filter(|digits| *digits < 10u128.pow(DIGITS));
+            decimals.extend(around.map(|digits| Scientific::new(digits, i32::from(exponent) - 33)));
+        }
+        let exponents = (-360..-320).chain(270..312).chain([-6176, 6111]);
+        decimals
+            .extend(exponents.flat_map(|it| [1, 25, 10u128.pow(DIGITS) - 1].map(|digits| Scientific::new(digits, it))));
+        for decimal in decimals {
+            assert_eq!(floor(decimal), floor_by_printing(decimal), "{decimal:?}");
+        }
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "both ways are charged alike, so only a clock can tell them apart")]
+    fn the_double_below_a_tiny_decimal_is_found_without_printing_it() {
+        let least_time = |find: fn(Scientific) -> (f64, bool)| {
+            let time = |_| {
+                let began = Instant::now();
+                black_box(find(black_box(Scientific::new(11, -301))));
+                began.elapsed()
+            };
+            (0..500).map(time).min().unwrap()
+        };
+        assert!(4 * least_time(floor) < least_time(floor_by_printing));
     }
 }

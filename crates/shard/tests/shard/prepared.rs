@@ -198,6 +198,21 @@ fn a_commit_counts_the_work_of_finding_its_shard_keys() {
 }
 
 #[test]
+fn a_commit_counts_the_work_of_making_its_shard_keys() {
+    let mut primary = with_stock(0);
+    primary.collection.id = CollectionId(8);
+    primary.collection.shard_key = Some(bytes(rawdoc! { "key": "hashed" }));
+    primary.collection.ownership = Ownership { starts: vec![(Default::default(), GROUP)], ..Ownership::default() };
+    primary.install();
+    let tiny: bson::RawArrayBuf = (0..100).map(|_| "1.1E-300".parse::<bson::Decimal128>().unwrap()).collect();
+    let mut transaction = primary.begin();
+    let inserts = (0..5).map(|id| Change::Insert(bytes(rawdoc! { "_id": id, "key": { "of": tiny.clone() } })));
+    write_all(&mut primary, &mut transaction, inserts);
+    let decision = prepare(&mut primary, &transaction);
+    assert_eq!(most_written_in_a_turn(&mut primary, decision), 1);
+}
+
+#[test]
 fn a_large_transaction_in_one_group_is_prepared_so_that_it_can_take_turns_too() {
     let mut primary = with_stock(0);
     let small = inserting(&mut primary, 0..10);
