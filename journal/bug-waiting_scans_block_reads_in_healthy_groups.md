@@ -16,3 +16,8 @@ only if another is waiting for memory.
 **Cost.** Such pages are read twice. During an outage a router may hold a quarter more than `query_memory_mib`, and past that some queries that need
 the missing group fail where they used to wait. A silent primary is noticed after about a second, and reads can wait for that long. Each read of over
 16 KiB sets a timer.
+
+**Independent check.** A scan could still keep its memory for a whole election at one remove: behind a prepared write that needs the electing group, or
+waiting for a route from the catalog. Now, while any group has no primary and others wait for memory, a page that takes half a second strands its scan
+too. The patience doubles each time, so a slow group is still read. `scans_that_one_group_holds_up_during_an_outage_of_another_keep_no_pages` fails
+without that. By reading, only plain reads are dropped and repeated, never a transaction's locking one.

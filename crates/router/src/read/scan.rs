@@ -16,6 +16,7 @@ use waybill_catalog::{Groups, Route};
 use waybill_document::{Code, Filter, Resources, Sort, Sorter, trusted};
 use waybill_protocol::{Document, GroupId, Page, Query, Read, ReadTime, Rule, SightingKey, Timestamp, Yield};
 
+use self::stranded::Asks;
 use super::buffer::Buffer;
 use super::pins::Pin;
 use super::{shared, trim};
@@ -411,17 +412,26 @@ impl Scan {
     }
 
     async fn read_each(&self, operation: &Operation, places: &[usize], time: ReadTime) -> Result<Vec<Fetched>, Fault> {
-        let read = || try_join_all(places.iter().map(|&place| self.read_on_loan(operation, place, time)));
-        self.outlast_outages(operation, places, time, read).await
+        let asks = Asks::default();
+        let read = || try_join_all(places.iter().map(|&place| self.read_on_loan(operation, place, time, &asks)));
+        self.outlast_outages(operation, places, time, &asks, read).await
     }
 
     async fn read(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
-        self.outlast_outages(operation, &[place], time, || self.read_on_loan(operation, place, time)).await
+        let asks = Asks::default();
+        let read = || self.read_on_loan(operation, place, time, &asks);
+        self.outlast_outages(operation, &[place], time, &asks, read).await
     }
 
     /// Most first pages are small, so none is paid for in advance. One that proves too large for the memory that is free
     /// is dropped, and read again when there is room.
-    async fn read_on_loan(&self, operation: &Operation, place: usize, time: ReadTime) -> Result<Fetched, Fault> {
+    async fn read_on_loan(
+        &self,
+        operation: &Operation,
+        place: usize,
+        time: ReadTime,
+        asks: &Asks,
+    ) -> Result<Fetched, Fault> {
         // A write keeps its IDs while it waits for locks, so a lock's holder must not come to wait for their memory.
         let borrower = || operation.borrower().filter(|_| !self.plan.yields.is_ids());
         let (mut loan, mut bytes) = (Loan::default(), self.streams[place].page_bytes);
@@ -432,7 +442,9 @@ impl Scan {
                 // With a margin, or every page that is a little larger than the last would be read twice.
                 Box::pin(borrower.grow(&mut loan, bytes + bytes / 8, &operation.worker)).await;
             }
+            asks.begin(place, operation.worker.now().instant);
             let page = self.ask(operation, place, time).await?;
+            asks.end(place);
             bytes = page.documents.iter().map(Document::len).sum();
             if loan.covers(bytes) || borrower().is_none_or(|borrower| borrower.grow_now(&mut loan, bytes)) {
                 return Ok(Fetched { page, bytes, loan });

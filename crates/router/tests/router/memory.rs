@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use bson::{RawDocumentBuf, rawdoc};
 use waybill_document::Code;
-use waybill_protocol::{Change, Request};
+use waybill_protocol::{Change, GroupId, Request};
 use waybill_router::*;
 
 use crate::client::*;
@@ -77,6 +77,22 @@ fn scans_that_are_stranded_with_half_a_batch_stand_aside_or_fail_clearly() {
     let results: Vec<_> = scans.into_iter().map(|it| cluster.finish(it).map_err(|error| error.cause.code)).collect();
     assert!(results.contains(&Ok(PER_SITE)), "{results:?}");
     assert!(results.iter().all(|it| [Ok(PER_SITE), Err(Code::ExceededMemoryLimit)].contains(it)), "{results:?}");
+}
+
+/// Its primary answers pings, but its reads wait, as they do for a prepared write whose other group is electing.
+#[test]
+fn scans_that_one_group_holds_up_during_an_outage_of_another_keep_no_pages() {
+    let mut cluster = short_of_memory();
+    cluster.lose(|group, request| match request {
+        Request::Read(_) if group == G2 => Lose::Request,
+        _ => Lose::Nothing,
+    });
+    cluster.lose_primary(GroupId::CATALOG);
+    let scans: Vec<_> = (0..40).map(|_| start_read(&mut cluster, rawdoc! {})).collect();
+    cluster.pass(10);
+    assert_g0_is_served(&mut cluster);
+    cluster.heal();
+    scans.into_iter().for_each(|scan| assert_eq!(cluster.finish(scan), Ok(3 * PER_SITE)));
 }
 
 #[test]
