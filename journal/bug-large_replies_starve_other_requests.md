@@ -18,8 +18,15 @@ Now every reader gets 21 to 24 answers in 45 s, the longest read waits 3 s, and 
 `a_small_message_passes_large_ones_and_none_is_dropped` and `a_link_whose_sender_does_not_heed_it_is_broken`.
 
 **Cost.** A new kind of frame on links, which the golden description does not cover. A large message is copied and checksummed once more at each end.
-On a busy link a large read is run twice.
+On a busy link a large read is run twice, or at most three times.
 
 **Not covered.** A backup that relays for a router cannot slow the router, nor the primary if the router's link is the slower. It still drops relayed
 messages of over 64 KiB when 64 MiB are unsent, and the router sends those again. Small ones are never dropped. That is still open, as `relay_drops_large_messages`:
 of 100 clients with queries of 15 MB, 63 waited over 10 s. It needs the far end of a tunnel to acknowledge what it has taken, which is a new message.
+
+**Independent check.** Transfers, aborts, timeouts, counters and sums, with requests and replies of up to 12 MiB, ran through twelve faults: killed and paused
+primaries, a paused router and backup, and relays. No answer was wrong, and no request hung. Nothing was found that relies on a link's order for safety,
+and the simulator's storms have always reordered every kind of message.
+
+One read could still starve. If it met a prepared write or the disk when its turn came, others took the room, and its page was dropped again, each time.
+Now at most two of a read's pages are dropped (`a_large_read_that_meets_a_prepared_write_at_each_of_its_turns_is_answered`).

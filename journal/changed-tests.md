@@ -53,7 +53,7 @@ placements, and that the change of shard key succeeds, there and back, in all th
 
 In `server/src/net/tests.rs`, `messages_of_any_size_arrive_in_order_from_the_callers_own_address` and `a_node_that_does_not_read_costs_messages_and_not_memory`
 now call `offer`, which keeps the order and the dropping that `send` had. No assertion changed. Dropping in `send` was
-[the bug](bug-large_replies_starve_other_requests.md), and it has two new tests. Awaiting an independent check.
+[the bug](bug-large_replies_starve_other_requests.md), and it has two new tests. An independent check found them as strict: `offer` is what entries use, and `send`'s own order and bound are tested.
 
 ## Checks that had been loosened before this round
 

@@ -151,6 +151,8 @@ pub(crate) struct Progress {
     pub(crate) first_blocked: Option<Instant>,
     pub(crate) round: Option<Round>,
     parks: Parks,
+    /// For want of room on its link.
+    dropped_pages: u8,
 }
 
 impl Shard {
@@ -689,8 +691,9 @@ impl Shard {
         let bytes = encoded_size(&result);
         let result = check_size(bytes).map_err(Failure::Error).and(result);
         let is_page = matches!(result, Ok(Reply::Page(_)));
-        if is_page && !self.waiting.windows.admit_page(task.link, task.arrived, bytes) {
-            self.park(Task { progress: Progress::default(), ..task }, Wait::Link(Need::LargePage));
+        if is_page && !self.waiting.windows.admit_page(task.link, task.arrived, bytes, task.progress.dropped_pages) {
+            let progress = Progress { dropped_pages: task.progress.dropped_pages + 1, ..Progress::default() };
+            self.park(Task { progress, ..task }, Wait::Link(Need::LargePage));
             return Ok(());
         }
         self.waiting.windows.hold(task.link, task.id, bytes, is_page);

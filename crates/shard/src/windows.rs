@@ -4,7 +4,8 @@
 //! waits for a link is run in the end, in the order of arrival.
 //!
 //! Nobody knows how large a reply will be. So a read is run, and if its page proves large while the link is busy, the
-//! page is dropped and the read waits to be run again. Small reads and writes go on meanwhile.
+//! page is dropped and the read waits to be run again. Small reads and writes go on meanwhile. A read may lose its turn by
+//! waiting for a lock or the disk, and could do so every time, so only a few of its pages are dropped.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,8 @@ const BUSY_BYTES: usize = 16 << 20;
 const FULL_BYTES: usize = 64 << 20;
 /// Smaller replies count only once the link has them.
 const COUNTED_BYTES_MIN: usize = 16 << 10;
+/// Of one read.
+const DROPPED_PAGES_MAX: u8 = 2;
 
 /// What a request needs room for.
 #[derive(Clone, Copy, Debug)]
@@ -55,10 +58,10 @@ impl Windows {
         self.0.get(&link).is_none_or(|window| window.admits(Need::Run, arrived))
     }
 
-    /// If so, it must be sent.
-    pub(crate) fn admit_page(&mut self, link: LinkId, arrived: Instant, bytes: usize) -> bool {
+    /// If so, it must be sent. `dropped` counts the read's earlier pages.
+    pub(crate) fn admit_page(&mut self, link: LinkId, arrived: Instant, bytes: usize, dropped: u8) -> bool {
         let Some(window) = self.0.get_mut(&link).filter(|_| bytes >= LARGE_MESSAGE_BYTES) else { return true };
-        let is_admitted = window.admits(Need::LargePage, arrived);
+        let is_admitted = dropped >= DROPPED_PAGES_MAX || window.admits(Need::LargePage, arrived);
         if is_admitted {
             window.passed_bytes = 0;
         }

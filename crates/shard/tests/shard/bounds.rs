@@ -180,3 +180,27 @@ fn a_busy_link_gets_large_pages_in_turn_and_small_replies_at_once() {
     assert_eq!(answered(&mut primary, &waiting), [0, 1, 4]);
     assert_eq!(answered(&mut primary, &waiting), [2, 3]);
 }
+
+#[test]
+fn a_large_read_that_meets_a_prepared_write_at_each_of_its_turns_is_answered() {
+    let mut primary = Primary::new(ShardConfig::default());
+    for id in 0..2 {
+        primary.write(Change::Insert(bytes(rawdoc! { "_id": id, "image": "x".repeat(100_000) })));
+    }
+    primary.shard.set_unsent([(LINK, 20 << 20)].into_iter());
+    let time = ReadTime::Fresh { floor: Timestamp::ZERO };
+    let read = primary.send(Request::Read(primary.read_request(query(rawdoc! { "_id": 0 }), time, None)));
+    let is_answered = (0..5).any(|_| {
+        let mut transaction = primary.begin();
+        primary.write_in(&mut transaction, update(rawdoc! { "_id": 0 }, rawdoc! { "$inc": { "n": 1 } }));
+        let Vote::Prepared { ballot, time } = primary.seal(&transaction, &[GROUP, GroupId(1)]) else { panic!() };
+        // Its turn comes, and others have filled the link again before the decision does.
+        primary.shard.set_unsent([].into_iter());
+        primary.pass(1);
+        primary.shard.set_unsent([(LINK, 20 << 20)].into_iter());
+        primary.call(Request::Decide { attempt: ballot.attempt, decision: Decision::Commit(time) }).unwrap();
+        primary.pass(20);
+        primary.answer(read).is_some()
+    });
+    assert!(is_answered);
+}
