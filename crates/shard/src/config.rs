@@ -59,7 +59,7 @@ impl Default for ShardConfig {
             overlay_bytes_max: 64 << 20,
             share_increments: true,
             transaction_bytes_max: 32 << 20,
-            open_bytes_max: 384 << 20,
+            open_bytes_max: 640 << 20,
             prepared_rows_max: 500_000,
             transaction_lifetime: Duration::from_secs(60),
             session_timeout: Duration::from_secs(30 * 60),
