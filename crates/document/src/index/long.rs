@@ -5,6 +5,8 @@
 
 use std::borrow::Cow;
 
+use aws_lc_rs::digest::{SHA256, digest};
+
 use super::KeyRange;
 use super::range::after;
 
@@ -15,13 +17,9 @@ pub(super) fn is_long(key: &[u8]) -> bool {
     key.len() > WHOLE_BYTES_MAX
 }
 
-/// A long key's start, and a hash of all of it. Still none is a prefix of another.
+/// A long key's start, and a hash of all of it that no client can make collide. Still none is a prefix of another.
 pub fn stored_key(key: &[u8]) -> Cow<'_, [u8]> {
-    if is_long(key) {
-        [&key[..WHOLE_BYTES_MAX], &xxhash_rust::xxh3::xxh3_128(key).to_be_bytes()].concat().into()
-    } else {
-        key.into()
-    }
+    if is_long(key) { [&key[..WHOLE_BYTES_MAX], digest(&SHA256, key).as_ref()].concat().into() } else { key.into() }
 }
 
 /// Sorted, disjoint ranges that hold the stored form of each key in these. With `are_points`, each of these is one whole key.
@@ -48,5 +46,25 @@ pub(super) fn stored_ranges(ranges: &[KeyRange], are_points: bool) -> Vec<KeyRan
 impl KeyRange {
     pub(super) fn is_long(&self) -> bool {
         is_long(&self.start) || is_long(&self.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_128;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_were_made_to_collide_in_a_fast_hash_are_stored_apart() {
+        // Words that begin as xxh3's published secret does are only added up, so the rest of them can change places.
+        let key = |first: u8, second: u8| {
+            let mut key = vec![1; 2 * WHOLE_BYTES_MAX];
+            key[WHOLE_BYTES_MAX..][..5].copy_from_slice(&[0xB8, 0xFE, 0x6C, 0x39, first]);
+            key[WHOLE_BYTES_MAX + 64..][..5].copy_from_slice(&[0x7C, 0x01, 0x81, 0x2C, second]);
+            key
+        };
+        assert_eq!(xxh3_128(&key(2, 3)), xxh3_128(&key(3, 2)));
+        assert!(stored_key(&key(2, 3)) != stored_key(&key(3, 2)));
     }
 }
