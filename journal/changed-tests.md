@@ -55,6 +55,11 @@ In `server/src/net/tests.rs`, `messages_of_any_size_arrive_in_order_from_the_cal
 now call `offer`, which keeps the order and the dropping that `send` had. No assertion changed. Dropping in `send` was
 [the bug](bug-large_replies_starve_other_requests.md), and it has two new tests. An independent check found them as strict: `offer` is what entries use, and `send`'s own order and bound are tested.
 
+## `long_keys_stay_out_of_memory_and_are_spread_over_files`
+
+It counts the files that hold rows, and told them from the others, of 1,587 bytes, by a size of over 10,000. With [shorter indexes](bug-long_ids_swell_a_members_memory.md) the same four
+files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are not cut. Awaiting an independent check.
+
 ## Checks that had been loosened before this round
 
 - **`check_tidy`** (17102c9) could wait 90 s for each late move. All its waits for moves share one 90 s again.

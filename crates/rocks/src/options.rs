@@ -11,7 +11,7 @@ use waybill_storage::{Table, VERSION_SUFFIX_BYTES};
 use crate::background::{Background, Listener, SweeperFactory};
 use crate::by_key::set_filter_by_key;
 use crate::dropped_ranges::compact_dropped_ranges;
-use crate::long_keys::cut_files_at_long_keys;
+use crate::long_keys::allow_for_long_keys;
 use crate::no_wait::{is_after_miss, use_own_files};
 
 const MIB: usize = 1 << 20;
@@ -100,7 +100,6 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
     let mut options = Options::default();
     options.set_write_buffer_size(budget.write_buffer_bytes);
     options.set_max_write_buffer_number(4);
-    cut_files_at_long_keys(&mut options);
     options.set_compression_type(DBCompressionType::Lz4);
     // A stall would stop the thread that also sends heartbeats, so these sit far beyond any ordinary backlog.
     options.set_level_zero_slowdown_writes_trigger(64);
@@ -133,6 +132,7 @@ fn family(table: Table, budget: Budget, cache: &Cache, background: &Arc<Backgrou
         compact_dropped_ranges(&mut options);
     }
     options.set_block_based_table_factory(&blocks);
+    allow_for_long_keys(&mut options);
     options
 }
 

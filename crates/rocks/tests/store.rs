@@ -199,7 +199,33 @@ fn long_keys_stay_out_of_memory_and_are_spread_over_files() {
     eventually(|| (store.property("rocksdb.block-cache-pinned-usage") < 4 << 20).then_some(()));
     let files = std::fs::read_dir(directory.path().join("live")).unwrap().map(|entry| entry.unwrap().path());
     let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
-    assert!(tables.filter(|path| path.metadata().unwrap().len() > 10_000).count() >= 4);
+    assert!(tables.filter(|path| path.metadata().unwrap().len() > 3_000).count() >= 4);
+}
+
+#[test]
+fn a_flushed_files_index_is_a_small_part_of_its_long_keys() {
+    // Alike but for their ends, in runs of that many. In pairs, no prefix is common to what the index would hold.
+    for run in [2, 200] {
+        let directory = tempfile::tempdir().unwrap();
+        let budget = Budget { block_cache_bytes: 64 << 20, write_buffer_bytes: 64 << 20 };
+        let mut store = RocksStore::open(directory.path(), budget).unwrap();
+        let key = |number: u8| [&[number / run][..], &[b'x'; 60_000], &[number], &[0; 16]].concat();
+        let mut batch = Batch::default();
+        for number in 0..200 {
+            batch.push(Mutation::Put { table: Table::Indexes, key: &key(number), value: &IndexEntry::Live.encode() });
+        }
+        apply(&mut store, batch.into_entry(), position(1)).unwrap();
+        persist(&mut store);
+        drop(store);
+
+        let store = RocksStore::open(directory.path(), budget).unwrap();
+        // Opening a file reads its top-level index. Each of the three tables counts the one cache.
+        assert!(store.property("rocksdb.block-cache-usage") < 4 << 20);
+        let found = rows(&store, whole(Table::Indexes)).unwrap();
+        assert!(found.iter().map(|(key, _)| key.to_vec()).eq((0..200).map(key)));
+        // Not one key stays pinned, once the scrub has done with the file.
+        eventually(|| (store.property("rocksdb.block-cache-pinned-usage") < 60_000).then_some(()));
+    }
 }
 
 /// Ten rounds of large versions of 200 documents, with all but the last two beneath the horizon.
