@@ -34,3 +34,14 @@ transaction to `FreshRead`.
 - Protocol: the requests `RollCall` and `Foretell`, and the reply `Acknowledged`.
 
 **Limits.** A snapshot session's later reads keep the time of its first, as before, which is fresh only for the documents that that one examined.
+
+**An independent check** found that this had brought a hang. A router whose route still named a group that had been removed and stopped failed every
+transaction there with `TransientTransactionError`, until some plain request replaced the route: the roll call failed before the read or write that
+would have done so. Such a group is now passed over, since it can serve nothing
+(`a_transaction_gets_past_a_route_that_names_a_group_which_has_been_removed_and_stopped`).
+
+- A write to a range that had moved to a group with a fast clock is seen, by a router that has heard of neither
+  (`a_snapshot_covers_a_write_to_a_range_that_has_moved_to_a_group_with_a_fast_clock`).
+- With no fault, none of 2,439 transactions that only read five busy groups had to be run again. With clocks jumping, and faults, up to 1 in 100 failed.
+- The `promises` drill now fails a transaction that misses an earlier write, where it only counted them. [Its runs](one-fate.md#how-it-is-checked) include global indexes and moves.
+- A failover between a vote and `Foretell`, and a full disk there, were only read. Nothing was found.

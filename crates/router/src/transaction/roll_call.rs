@@ -12,7 +12,6 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
 use rustc_hash::FxHashMap;
 use waybill_catalog::Groups;
@@ -114,19 +113,26 @@ impl Operation {
     pub(crate) async fn catch_up_with(&mut self, unheard: &[GroupId]) -> Result<bool, Cause> {
         let (Some(transaction), Some((hearing, _))) = (self.transaction(), self.hearing()) else { return Ok(false) };
         let worker = &self.worker;
-        let unanswered = unheard.iter().filter(|&&group| hearing.roll.answer(group).is_none()).map(|&group| {
-            let call = worker.call(group, Request::RollCall, transaction.watch(group));
-            // The roll's own answer has usually come meanwhile, and is the earlier.
-            call.map(move |answer| worker.heed_roll_call(answer).map(|it| hearing.roll.answer(group).unwrap_or(it)))
-        });
-        let late = try_join_all(unanswered).await.map_err(or_conflict)?;
-        let answers = unheard.iter().filter_map(|&group| hearing.roll.answer(group)).chain(late);
-        let is_behind = answers.max().is_some_and(|time| time > transaction.snapshot);
+        let hear = async |group| {
+            if let Some(time) = hearing.roll.answer(group) {
+                return Ok(Some((group, time)));
+            }
+            match worker.heed_roll_call(worker.call(group, Request::RollCall, transaction.watch(group)).await) {
+                // The roll's own answer has usually come meanwhile, and is the earlier.
+                Ok(late) => Ok(Some((group, hearing.roll.answer(group).unwrap_or(late)))),
+                // Nothing can be read or written there, and only a try at that replaces the route which names it.
+                Err(_) if worker.0.links.borrow().is_gone(group) => Ok(None),
+                Err(cause) => Err(or_conflict(cause)),
+            }
+        };
+        let answers = try_join_all(unheard.iter().copied().map(&hear)).await?;
+        let is_behind = answers.iter().flatten().any(|&(_, time)| time > transaction.snapshot);
+        let heard: Groups = answers.into_iter().flatten().map(|(group, _)| group).collect();
         if is_behind {
-            self.move_to_the_present_of(unheard).await?;
+            self.move_to_the_present_of(&heard).await?;
         }
         if let Some(hearing) = self.transaction_mut().and_then(|transaction| transaction.hearing.as_mut()) {
-            hearing.caught_up.extend_from_slice(unheard);
+            hearing.caught_up.extend(heard);
         }
         Ok(is_behind)
     }

@@ -495,3 +495,48 @@ fn a_write_after_the_roll_call_moves_no_snapshot() {
     cluster.elect(G0);
     assert_eq!(count_at(&mut cluster, 0), [0]);
 }
+
+#[test]
+fn a_transaction_gets_past_a_route_that_names_a_group_which_has_been_removed_and_stopped() {
+    for writes in [false, true] {
+        let mut cluster = Cluster::with_balancer(3, Some(std::time::Duration::from_secs(1))).split_by_site();
+        cluster.run(2, async |client| client.write(insert(rawdoc! { "_id": 1, "site": 1, "count": 0 })).await).unwrap();
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": 1 }));
+        alone(&mut cluster, async |it| it.move_range(STOCK, range, "g0").await);
+        let mut states = std::iter::repeat_with(|| {
+            cluster.pass(200);
+            alone(&mut cluster, async |it| it.remove_group("g1").await).state
+        });
+        assert!(states.by_ref().take(100).any(|state| state == RemovalState::Completed));
+        cluster.lose_primary(G1);
+        cluster.pass(20_000);
+        let first = cluster.run(2, async move |client| match client.in_transaction(id(1)) {
+            client if writes => client.write(add(1, 1)).await.map(drop),
+            client => client.find(find(rawdoc! { "site": 1 })).await.map(|found| assert_eq!(found.len(), 1)),
+        });
+        first.unwrap();
+        cluster.commit(2, id(1), None).unwrap();
+        assert_eq!(cluster.counts(), [i32::from(writes)]);
+    }
+}
+
+#[test]
+fn a_snapshot_covers_a_write_to_a_range_that_has_moved_to_a_group_with_a_fast_clock() {
+    for has_election in [false, true] {
+        let mut cluster = Cluster::with_stock();
+        cluster.paused = Some(0);
+        cluster.set_clock_ahead(G2, std::time::Duration::from_secs(30));
+        let range = RangeChoice::Holding(bytes(rawdoc! { "site": 0 }));
+        alone(&mut cluster, async |it| it.move_range(STOCK, range, "g2").await);
+        cluster.set_clock_ahead(G2, std::time::Duration::from_secs(60));
+        write_alone(&mut cluster, STOCK, vec![add(0, 1)]);
+        if has_election {
+            cluster.elect(G0);
+        }
+        cluster.paused = None;
+        cluster.lose(|to, _| if to == G2 || to == GroupId::CATALOG { Lose::Request } else { Lose::Nothing });
+        assert_eq!(count_at(&mut cluster, 1), [0]);
+        cluster.heal();
+        assert_eq!(count_at(&mut cluster, 0), [1]);
+    }
+}
