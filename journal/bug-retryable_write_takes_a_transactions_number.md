@@ -9,8 +9,8 @@ effect. There was no fault. No stock driver uses a number twice.
 attempt, so a retry is granted on any router. If a seat has given the number to a transaction, or has seen a higher one, the write gets `TransactionTooOld`. A
 transaction that comes second is refused as it would be by another transaction (`claim_for_write` in `router/src/transaction/claim.rs`).
 
-**What remains, and why no fix exists.** The write goes on without three rulings if those seats' groups have no primary, are short of room, or have not
-answered in half a second. `tests/bugs/retryable_write_takes_a_number_without_its_seats.py` shows both taking effect then. Promise 5 demands it:
+**What remains, and why no fix exists.** The write goes on without three rulings if those seats' groups are short of room, or for half a second have
+had no primary or have not answered. `tests/bugs/retryable_write_takes_a_number_without_its_seats.py` shows both taking effect then. Promise 5 demands it:
 
 1. Group C is electing. A transaction in group A must commit, and C does not hear of it.
 2. C is back, and all the other groups are electing. A write to C through another router must be served.
@@ -32,8 +32,17 @@ guards promise 5. The model's `an_id_has_one_fate` has a write that hears from a
   | At 3,000 writes a second: median write, ms | 1.6 (1.2 to 5.1) | 3.6 (2.5 to 7.2) |
   | Flat out: writes per processor-second | 1,652 (1,555 to 1,893) | 1,414 (1,284 to 1,651) |
 
-- While three of a session's seats are silent, and its router has not yet found them without a primary, each write waits half a second.
+- While three of a session's seats are silent, each write waits up to half a second, until its router has known them to lack a primary for that long.
 - Each session that ever makes one leaves five rows of about 40 bytes, for good.
 - A write that is overtaken by its session's next number is now refused whichever group it is for, as on a MongoDB replica set.
 
 No message or row has changed its form.
+
+**An independent check** had both take effect with no outage at all, three times in three, by sending the write to a router that had just started. Its links
+had not yet been answered, and it took that for groups without a primary. A link that broke for a moment did the same. A write now waits for a
+group until that has lacked a primary for half a second (`a_retryable_write_waits_for_seats_whose_links_have_only_just_gone_down`).
+
+- With two and with three groups, stopping one other group or the catalog failed no insert, and none took over 0.03 s. Stopping two failed none either, and
+  the longest took 0.56 s.
+- The argument above holds, but it shows only that two promises conflict, and only once several groups are out at a time. A transaction meets the same conflict, and waits.
+- A status query touches no seat, so a retry after one is answered as before. That, and moving seats, were only read and drilled.

@@ -234,6 +234,10 @@ impl Links {
         self.groups.get(&group).is_some_and(|group| group.troubled_since.is_some()) && !self.removed.contains(&group)
     }
 
+    pub(crate) fn troubled_for(&self, now: Instant, group: GroupId) -> Duration {
+        self.groups.get(&group).and_then(|group| group.troubled_since).map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub(crate) fn any_troubled(&self) -> bool {
         self.groups.iter().any(|(id, group)| group.troubled_since.is_some() && !self.removed.contains(id))
     }

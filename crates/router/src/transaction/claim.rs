@@ -31,7 +31,8 @@ const MAJORITY: usize = SEATS_PER_BUCKET / 2 + 1;
 const PAUSES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
 /// A seat that has been missing for this long is sought in every group, whatever the catalog says.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
-/// How long a retryable write waits for seats that are not known to be down.
+/// How long a retryable write waits for its seats. It does not wait for a group that has had no primary for as long, but a
+/// shorter lack says little: every link begins that way.
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One claim on its way round the seats. Dropping it drops its requests, so a silent group builds up no backlog.
@@ -153,8 +154,8 @@ impl<'w> Canvass<'w> {
         let give_up_at = worker.now().instant + WRITE_PATIENCE;
         loop {
             let (seating, now) = (worker.process().seating.get(), worker.now().instant);
-            let may_rule =
-                |group| !self.declined.contains(&group) && worker.0.links.borrow().serving_term(group).is_some();
+            let is_down = |group| worker.0.links.borrow().troubled_for(now, group) >= WRITE_PATIENCE;
+            let may_rule = |group| !self.declined.contains(&group) && !is_down(group);
             if now >= give_up_at || !self.is_majority_without(|seat| !seating.places_of(seat).any(may_rule)) {
                 return self.rulings.into_iter().flatten().max();
             }

@@ -133,6 +133,19 @@ fn a_number_names_one_run_whichever_groups_and_routers_it_reaches() {
     assert_eq!(cluster.counts(), [1, 1, 0]);
 }
 
+/// As they also are in a router that has just started.
+#[test]
+fn a_retryable_write_waits_for_seats_whose_links_have_only_just_gone_down() {
+    let mut cluster = Cluster::with_stock();
+    run(&mut cluster, 0, id(1), vec![add(0, 1)]).unwrap();
+    let groups = [G0, G1, G2];
+    groups.into_iter().for_each(|group| cluster.drop_link(1, group));
+    let write = cluster.start(1, async |client| client.retryable(id(1)).write(add(1, 1)).await);
+    cluster.pass(100);
+    groups.into_iter().for_each(|group| cluster.mend_link(1, group));
+    assert_eq!(cluster.finish(write).unwrap_err().cause.code, Code::TransactionTooOld);
+}
+
 #[test]
 fn a_retryable_write_needs_only_its_own_group() {
     for is_full in [false, true] {
