@@ -82,3 +82,8 @@ Two tests in `test_tools_lose_nothing.py` demanded that a restore leave out what
 a validator, which is now restorable, so it spoils a partial filter, with the same assertions. For the same reason, one case of
 `test_the_check_finds_what_a_restore_would_refuse` became two: a validator that is no object, and such a filter. Awaiting an independent check.
 An independent check found it as strict: every order and count is still demanded, and no timer of a millisecond or more can fire early.
+
+## Stale transactions in the `promises` drill
+
+`check_steps.go` only counted a transaction that missed a write acknowledged before it began. Promise 3 now forbids that, so it fails the run, in any of the transaction's
+reads. The example that allowed it became four that must fail, and the two examples of `no-order` now have their transactions overlap the writes, so that they are not stale as well.
