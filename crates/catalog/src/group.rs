@@ -2,7 +2,7 @@
 
 use bson::{RawArrayBuf, RawDocument, RawDocumentBuf, rawdoc};
 use waybill_document::{Code, Error, Result};
-use waybill_protocol::{Founding, GroupId};
+use waybill_protocol::{CollectionId, Founding, GroupId};
 
 use crate::fields::{list, malformed, number};
 
@@ -11,6 +11,9 @@ pub struct GroupEntry {
     pub id: GroupId,
     /// Nodes of any other are not this group, though they have its name and addresses.
     pub founding: Founding,
+    /// The last id that had been drawn when it took the place of a lost group, if it did. It cannot know which routes of
+    /// those collections its predecessor would have refused.
+    pub forgot_through: CollectionId,
     /// In the order of the members' ids.
     pub addresses: Vec<String>,
     /// Of the group's roster, when `addresses` were last corrected by it. The group has the last word.
@@ -70,6 +73,7 @@ impl GroupEntry {
             "_id": i64::from(self.id.0),
             "name": Self::name_of(self.id),
             "founding": self.founding.0.cast_signed(),
+            "forgot_through": i64::from(self.forgot_through.0),
             "addresses": addresses,
             "roster_version": i64::from(self.roster_version),
             "joining": self.joining,
@@ -83,6 +87,7 @@ impl GroupEntry {
         Ok(Self {
             id: GroupId(number(document, "_id")?),
             founding: Founding(document.get_i64("founding")?.cast_unsigned()),
+            forgot_through: CollectionId(number(document, "forgot_through")?),
             addresses: list(document, "addresses", |address| address.as_str().map(str::to_owned))?,
             roster_version: number(document, "roster_version")?,
             joining: document.get_bool("joining")?,

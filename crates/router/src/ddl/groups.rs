@@ -98,8 +98,16 @@ impl Worker {
                     let (founding, addresses) = (self.identify(id, &addresses).await?, addresses.clone());
                     // Of two clusters that add it at once, only one may list it.
                     self.enrol(id).await?;
-                    let standing = Standing::Active;
-                    let entry = GroupEntry { id, founding, addresses, roster_version: 0, joining: true, standing };
+                    let (standing, forgot_through) = (Standing::Active, Default::default());
+                    let entry = GroupEntry {
+                        id,
+                        founding,
+                        forgot_through,
+                        addresses,
+                        roster_version: 0,
+                        joining: true,
+                        standing,
+                    };
                     self.insert_in_catalog(groups, entry.to_document()).await?;
                 }
             }
@@ -201,7 +209,12 @@ impl Worker {
         if founding != entry.founding {
             self.write_off(entry.id, false).await?;
             let filter = rawdoc! { "_id": i64::from(entry.id.0), "founding": entry.founding.0.cast_signed() };
-            let fields = rawdoc! { "founding": founding.0.cast_signed(), "roster_version": 0_i64, "joining": true };
+            let fields = rawdoc! {
+                "founding": founding.0.cast_signed(),
+                "forgot_through": i64::from(self.last_collection_id().await?.0),
+                "roster_version": 0_i64,
+                "joining": true,
+            };
             self.replace_in_catalog(SystemCollection::Groups, filter, rawdoc! { "$set": fields }).await?;
         }
         Ok(founding != entry.founding)

@@ -164,7 +164,10 @@ impl Worker {
     }
 
     async fn ask_sponsor(&self, sponsor: Sponsor, drops: bool, time: Timestamp) -> Result<Occupancy, Cause> {
-        self.probe(sponsor.group, CollectionRef { id: sponsor.token, version: 0 }, drops, time).await
+        let said = self.probe(sponsor.group, CollectionRef { id: sponsor.token, version: 0 }, drops, time).await?;
+        // Its predecessor may have dropped the token.
+        let is_unsure = self.process().foundings.may_have_forgotten(sponsor.group, sponsor.token);
+        Ok(if is_unsure { Occupancy::Dropped } else { said })
     }
 
     async fn view_in_catalog(&self, namespace: &str, at: Option<Timestamp>) -> Result<Option<View>, Cause> {

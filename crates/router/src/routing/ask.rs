@@ -6,6 +6,7 @@ use waybill_catalog::Route;
 use waybill_document::Code;
 use waybill_protocol::{Failure, GroupId, Page, Post, Read, ReadTime, Reply, Request, Write, Written};
 
+use super::routes::replaces;
 use crate::Operation;
 use crate::error::{Cause, Fault, unexpected_reply};
 use crate::runtime::Answer;
@@ -54,6 +55,9 @@ impl Operation {
             if self.has_left(group, &request, &result) && route.entry().involves(group) {
                 self.worker.take_out_of(group, &route.entry().namespace).await?;
                 result = Err(Failure::StaleRouting);
+            } else if matches!(result, Err(Failure::UnknownCollection)) && self.is_stale_unawares(group, &route).await?
+            {
+                result = Err(Failure::StaleRouting);
             }
             match result {
                 Ok(reply) => return Ok((request, reply)),
@@ -88,6 +92,13 @@ impl Operation {
             Err(Failure::StaleRouting) => self.worker.process().directory.is_removed(group),
             _ => false,
         }
+    }
+
+    /// Whether the route is stale, although the group cannot tell, having replaced the one that could.
+    async fn is_stale_unawares(&self, group: GroupId, route: &Route) -> Result<bool, Cause> {
+        let entry = route.entry();
+        Ok(self.worker.process().foundings.may_have_forgotten(group, entry.id)
+            && self.worker.load_route(&entry.namespace).await?.is_none_or(|now| replaces(&now, Some(entry))))
     }
 
     /// Whether a request that was planned by one route is right for a later one.

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bson::rawdoc;
+use waybill_catalog::View;
 use waybill_document::Code;
 use waybill_protocol::{GroupId, Request};
-use waybill_router::{HoldPoint, RangeChoice, RemovalState, Result};
+use waybill_router::{HoldPoint, RangeChoice, RemovalState, Result, ViewChange};
 use waybill_storage::Table;
 
 use crate::client::*;
-use crate::cluster::{Cluster, Lose};
+use crate::cluster::{Cluster, Lose, SESSION_TIMEOUT};
 
 fn fill(cluster: &mut Cluster) {
     let documents = (0..10).map(|id| insert(rawdoc! { "_id": id })).collect();
@@ -54,6 +55,66 @@ fn a_listed_group_that_was_formed_again_serves_only_once_its_loss_is_accepted() 
     assert_eq!(found(&mut cluster, 1).unwrap(), 0);
     fill(&mut cluster);
     assert_eq!(found(&mut cluster, 2).unwrap(), 10);
+}
+
+fn replace_with_successor(cluster: &mut Cluster, group: GroupId) {
+    let name = format!("g{}", group.0);
+    cluster.form_again(group);
+    cluster.run(0, async move |it| it.begin().await?.add_group_again(&name, vec![name.clone()]).await).unwrap();
+}
+
+#[test]
+fn a_successor_does_not_serve_a_route_that_its_predecessor_knew_to_be_stale() {
+    let changes: [fn(&mut Cluster); 2] = [
+        |cluster| {
+            let moving = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+            cluster.run(0, moving).unwrap();
+        },
+        |cluster| {
+            cluster.run(0, async |it| it.begin().await?.drop_collection(STOCK).await).unwrap();
+            fill(cluster);
+            let moving = async |it: Client| it.begin().await?.move_range(STOCK, RangeChoice::Everything, "g1").await;
+            cluster.run(0, moving).unwrap();
+        },
+    ];
+    for change in changes {
+        let mut cluster = Cluster::new(1);
+        fill(&mut cluster);
+        cluster.add_group(1);
+        assert_eq!([1, 2].map(|router| found(&mut cluster, router).unwrap()), [10; 2]);
+        change(&mut cluster);
+        replace_with_successor(&mut cluster, G0);
+        cluster.run(1, async |client| client.write(insert(rawdoc! { "_id": 10 })).await).unwrap();
+        assert_eq!([0, 1, 2].map(|router| found(&mut cluster, router).unwrap()), [11; 3]);
+    }
+}
+
+#[test]
+fn nor_does_it_sponsor_a_view_that_has_been_changed() {
+    const SOME: &str = "freight.some";
+    let define = |cluster: &mut Cluster, limit: i32, change| {
+        let view = View { source: "stock".into(), stages: vec![bytes(rawdoc! { "$limit": limit })] };
+        cluster.run(0, async move |it| it.begin().await?.define_view(SOME, view, change).await).unwrap();
+    };
+    let count = async |it: Client| it.begin().await?.count(SOME, query(rawdoc! {}), 0, None).await;
+    let mut cluster = Cluster::new(1);
+    define(&mut cluster, 1, ViewChange::Create);
+    assert_eq!(cluster.run(2, count).unwrap(), 0);
+    define(&mut cluster, 2, ViewChange::Replace);
+    replace_with_successor(&mut cluster, G0);
+    fill(&mut cluster);
+    assert_eq!(found(&mut cluster, 2).unwrap(), 10);
+    cluster.lose_primary(GroupId::CATALOG);
+    let reading = cluster.start(2, count);
+    cluster.pass(1500);
+    cluster.elect(GroupId::CATALOG);
+    assert_eq!(cluster.finish(reading).unwrap(), 2);
+
+    // By then the view has a sponsor that can speak for it.
+    cluster.pass(2 * SESSION_TIMEOUT.as_millis() as u64);
+    assert_eq!(cluster.run(2, count).unwrap(), 2);
+    cluster.lose_primary(GroupId::CATALOG);
+    assert_eq!(cluster.run(2, count).unwrap(), 2);
 }
 
 #[test]
