@@ -53,7 +53,9 @@ impl Operation {
         loop {
             let Answer { mut request, mut result } = answer;
             if self.has_left(group, &request, &result) && route.entry().involves(group) {
-                self.worker.take_out_of(group, &route.entry().namespace).await?;
+                let (worker, stale) = (&self.worker, route.entry());
+                let is_out_already = async || worker.route_from_groups(&stale.namespace, Some(stale)).await.map(drop);
+                worker.with_stand_in(worker.take_out_of(group, &stale.namespace), is_out_already).await?;
                 result = Err(Failure::StaleRouting);
             } else if matches!(result, Err(Failure::UnknownCollection)) && self.is_stale_unawares(group, &route).await?
             {

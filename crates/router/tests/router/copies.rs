@@ -1,5 +1,7 @@
 //! While the catalog has no primary, healthy groups go on serving, and no answer is stale.
 
+use std::time::Duration;
+
 use bson::rawdoc;
 use waybill_catalog::{RangeChoice, View};
 use waybill_protocol::{GroupId, Request};
@@ -114,6 +116,25 @@ fn a_name_leads_to_its_latest_collection_without_the_catalog() {
     cluster.pass(3000);
     cluster.elect(GroupId::CATALOG);
     assert!(cluster.finish(old).unwrap().is_empty());
+}
+
+#[test]
+fn a_route_to_a_removed_group_is_replaced_without_the_catalog() {
+    let mut cluster = Cluster::with_balancer(1, Some(Duration::from_millis(500)));
+    change(&mut cluster, async |it| it.write(ARCHIVE, vec![insert(rawdoc! {})], true).await);
+    cluster.add_group(1);
+    assert_eq!(count(&mut cluster, ARCHIVE), 1);
+    // So that it is not the balancer's, and does not hear of the move.
+    cluster.paused = Some(2);
+    while cluster.run(0, async |it| it.begin().await?.remove_group("g0").await).unwrap().state
+        != RemovalState::Completed
+    {
+        cluster.pass(100);
+    }
+    cluster.paused = None;
+    cluster.run(2, async |it| it.begin().await?.list_groups().await).unwrap();
+    cluster.lose_primary(GroupId::CATALOG);
+    assert_eq!(count(&mut cluster, ARCHIVE), 1);
 }
 
 // Views.
