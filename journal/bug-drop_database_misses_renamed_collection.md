@@ -14,8 +14,8 @@ paused router spares whatever has been put in the database since.
 `a_drop_of_a_database_that_others_finished_spares_what_is_put_there_afterwards`, in `crates/router/tests/router/changes.rs`.
 
 **Cost.** Two more writes of the catalog for the command, and one more read in each round of the balancer; the time was not
-measured. The record must fit in one document, which allows about a million collections, or 50,000 views with the longest names.
-A collection that was created meanwhile stayed, until [a later fix](bug-drop_database_keeps_an_earlier_write.md).
+measured.
+A collection that was created meanwhile stayed, until [a later fix](bug-drop_database_keeps_an_earlier_write.md), which also did away with the list of ids.
 
 **An independent check** found no collection missed in [the same search](bug-rename_misjudges_its_own_outcome.md). One late finish did harm. A router died with its record stored; a collection was renamed out of the database, a second
 `dropDatabase` succeeded, and the collection was renamed back. The balancer then dropped it. A `dropDatabase` now finishes the

@@ -23,7 +23,7 @@ finds either the new version or the intent, and finishes the change itself. Ther
 | `createIndexes` | add it as building; install; await every group; mark the whole build built, or remove it |
 | `collMod`, `dropIndexes` | store the new rules as untold; install; mark them told |
 | `renameCollection` | take a ticket; mark the source leaving; replace the target; install; mark the ticket; end both entries |
-| `dropDatabase` | record what it holds; mark each entry; finish each drop; repeat until it is empty; delete the record |
+| `dropDatabase` | store a record; begin a round in it; mark each entry; finish each drop; repeat until it is empty; delete the record |
 
 Tests kill the router after each round trip of these, and check the result from other routers with stale caches.
 

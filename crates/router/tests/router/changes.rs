@@ -572,6 +572,37 @@ fn a_drop_of_a_database_that_others_finished_spares_what_is_put_there_afterwards
 }
 
 #[test]
+fn a_collection_that_comes_back_as_its_databases_drop_ends_keeps_the_writes_that_follow() {
+    let turns = (3..6).flat_map(|first| (0..8).flat_map(move |second| (2..7).map(move |help| (first, second, help))));
+    for (first, second, help) in turns {
+        let mut cluster = with_a();
+        let pass = |cluster: &mut Cluster, router, steps| {
+            cluster.awake = Some(router);
+            cluster.pass(steps);
+        };
+        // It has found no drop under way.
+        let returning = cluster.start(1, async |it| it.begin().await?.rename_collection("other.a", A, false).await);
+        pass(&mut cluster, 1, 1);
+        let dropping = cluster.start(0, async |it| it.begin().await?.drop_database("freight").await);
+        pass(&mut cluster, 0, first);
+        cluster.awake = Some(2);
+        on(&mut cluster, 2, async |it| it.rename_collection(A, "other.a", false).await).ok();
+        pass(&mut cluster, 0, second);
+        cluster.awake = Some(1);
+        cluster.finish(returning).ok();
+        let helping = cluster.start(2, async |it| it.begin().await?.rename_collection(C, B, false).await);
+        pass(&mut cluster, 2, help);
+        (cluster.awake, cluster.paused) = (None, Some(2));
+        cluster.finish(dropping).unwrap();
+        put(&mut cluster, 1, A, rawdoc! { "_id": 2 }).unwrap();
+        cluster.paused = None;
+        cluster.finish(helping).unwrap_err();
+        let is_kept = contents(&mut cluster).get(A).is_some_and(|ids| ids.contains(&2));
+        assert!(is_kept, "after {first}, {second} and {help} steps");
+    }
+}
+
+#[test]
 fn a_second_drop_of_a_database_leaves_nothing_of_the_first_to_come() {
     die_at_every_step(
         with_database,

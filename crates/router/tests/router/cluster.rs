@@ -33,6 +33,8 @@ pub(crate) struct Cluster {
     workers: Vec<Option<Worker>>,
     /// A router that does nothing, and finds its replies waiting when it goes on.
     pub(crate) paused: Option<usize>,
+    /// All the routers but this one are paused.
+    pub(crate) awake: Option<usize>,
     /// A primary that is in one long turn, and sends nothing until that ends.
     pub(crate) busy: Option<GroupId>,
     /// Every link lacks room for a request of this size.
@@ -81,6 +83,7 @@ impl Cluster {
             groups: BTreeMap::new(),
             workers: Vec::new(),
             paused: None,
+            awake: None,
             no_room_from: usize::MAX,
             busy: None,
             loss: Box::new(|_, _| Lose::Nothing),
@@ -280,7 +283,8 @@ impl Cluster {
     }
 
     fn run_router(&mut self, router: usize) {
-        let Some(worker) = self.workers[router].clone().filter(|_| self.paused != Some(router)) else { return };
+        let is_awake = self.paused != Some(router) && self.awake.is_none_or(|awake| awake == router);
+        let Some(worker) = self.workers[router].clone().filter(|_| is_awake) else { return };
         let (mut dialled, mut sent) = (Vec::new(), Vec::new());
         let meter = WorkMeter::start();
         worker.run(self.now);
