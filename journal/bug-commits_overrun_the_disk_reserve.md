@@ -15,3 +15,12 @@ Decisions, and the polls that settle a ballot, are never refused.
 that takes others being prepared or written at the time. If three of a session's seats are in groups with no room, it can start no transaction, even to read: the router waits as for an election, and then hangs up.
 
 **What is not counted.** Definitions of collections, receipts handed on by a drop, and an increment whose turn it is to store its whole document. Nor is compaction, or another program's use of the disk. They have the other half of the reserve.
+
+## Independent check
+
+The counting of votes was read, and the script passes. But **claims and statuses were refused too soon**. On a real cluster with gigabytes free, though under half its reserve, a transaction that only read hung for a minute and lost its
+connection, and a status that should have been `aborted` was an error. Both had worked before, and one such group is enough to stop every `aborted`, against promise 4.
+
+Those rows are about a hundred bytes, so they now have room of their own, down to an eighth of the reserve or 32 MiB, whichever is less (`Replica::last_room_bytes`). The tests are `the_last_room_is_for_a_status_and_for_a_claim_that_cannot_go_elsewhere`
+and `test_a_transaction_reads_and_a_status_settles_far_below_the_reserve`. Below that they are still refused: neither can be given without a durable row, and the alternative is to stop all reads a little later.
+There, a catalog also cannot vote for a removed group, so a ballot that names one waits for space.

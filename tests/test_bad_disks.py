@@ -262,3 +262,15 @@ def test_a_failed_sync_stops_the_node_and_loses_nothing(own, pallets):
     trap.unlink()
     start(own, primary)
     assert ids(pallets.find(sort=[("_id", 1)])) == list(range(20))
+
+
+def test_a_transaction_reads_and_a_status_settles_far_below_the_reserve():
+    with Cluster.running(groups=1) as cluster, cluster.router(0) as client:
+        client.db.pallets.insert_one({"_id": 0})
+        cluster.run("restart", f"--set=disk_reserve_mib={2**24}", "g0-a", "g0-b", "g0-c")
+        with pytest.raises(PyMongoError, match="nearly full"):
+            client.db.pallets.insert_one({"_id": 1})
+        status = client.admin.command("transactionStatus", sessionId=new_session(), transactionNumber=Int64(1))
+        assert status["status"] == "aborted"
+        with client.start_session() as session, session.start_transaction():
+            assert client.db.pallets.find_one(session=session) == {"_id": 0}

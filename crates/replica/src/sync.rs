@@ -34,6 +34,9 @@ const STALL: f64 = 3.0;
 /// Well after `STALL`, so that members whose stores all find an entry hard hear it of each other first.
 const STUCK: f64 = 5.0;
 
+/// A larger reserve gives reads no more than the usual one does.
+const KEPT_FOR_READS_BYTES_MAX: u64 = 32 << 20;
+
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 /// One long sync is a stall, and says little about the next.
 const SLOW_SYNC_COUNTS_MAX: Duration = Duration::from_millis(800);
@@ -145,14 +148,24 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
     }
 
     /// What a majority with this member in it can still take, and yet keep half its reserve for its stores' buffers and
-    /// for reads. Recent entries count twice, for the log and the store, since the measurements may have missed them.
+    /// for reads.
     pub fn room_bytes(&self) -> u64 {
+        self.room_beyond(self.config.disk_reserve_bytes / 2)
+    }
+
+    /// What it can take of small rows, and yet keep enough for reads.
+    pub fn last_room_bytes(&self) -> u64 {
+        self.room_beyond((self.config.disk_reserve_bytes / 8).min(KEPT_FOR_READS_BYTES_MAX))
+    }
+
+    /// Recent entries count twice, for the log and the store, since the measurements may have missed them.
+    fn room_beyond(&self, kept_bytes: u64) -> u64 {
         let backups = self.leading.iter().flat_map(|leading| &leading.backups);
         let backups = backups.filter(|backup| backup.is_responsive() && !backup.health.out_of_reach);
         let roomiest = backups.filter_map(|backup| backup.health.free_bytes).max();
         let free_bytes = self.free_bytes().into_iter().chain(roomiest).min().unwrap_or(u64::MAX);
         let recent_bytes = self.log().appended_bytes() - self.syncer.appended_when_measured[0];
-        free_bytes.saturating_sub(self.config.disk_reserve_bytes / 2 + 2 * recent_bytes)
+        free_bytes.saturating_sub(kept_bytes + 2 * recent_bytes)
     }
 
     /// The log or the store has met a disk with no byte left.

@@ -140,7 +140,7 @@ impl Shard {
         match self.vote_cast(store, id, attempt)? {
             Some(vote) => Ok(vote),
             // Any client can ask a status. A ballot is polled only to free the locks that it holds elsewhere.
-            None if attempt.is_none() && !self.has_room() => Err(disk_full()),
+            None if attempt.is_none() && !self.has_room_to_rule() => Err(disk_full()),
             None => Ok(self.refuse(store, id, FENCED)?),
         }
     }

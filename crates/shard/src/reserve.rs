@@ -3,8 +3,9 @@
 //! Invariant: there is room to carry out every vote that has been given, and then to go on logging the ceilings that
 //! reads need.
 //!
-//! Statements are refused first, at the reserve. Half of that is then *room* for transactions that are already open,
-//! and for the small rows that any client can cause without writing. The rest is never promised to anything.
+//! Statements are refused first, at the reserve. Half of that is then *room* for transactions that are already open.
+//! The small rows that rule on an ID may take most of the rest, since no transaction can read, nor status settle, without
+//! one. The last of it is never promised to anything.
 
 use waybill_protocol::Attempt;
 
@@ -24,7 +25,16 @@ impl Shard {
         self.room_bytes = room_bytes;
     }
 
-    /// For anything that would otherwise grow without bound while statements are refused.
+    /// Likewise, for claims and the refusals that a status leaves, which may have more.
+    pub fn set_room_for_rulings(&mut self, room_bytes: u64) {
+        self.ruling_room_bytes = room_bytes;
+    }
+
+    pub(crate) fn has_room_to_rule(&self) -> bool {
+        self.promised_bytes(0) < self.room_bytes.max(self.ruling_room_bytes)
+    }
+
+    /// For anything else that would grow without bound while statements are refused.
     pub(crate) fn has_room(&self) -> bool {
         self.has_room_for(0)
     }
@@ -37,6 +47,10 @@ impl Shard {
     }
 
     fn has_room_for(&self, bytes: usize) -> bool {
-        COPIES * ((self.overlay.bytes() + self.sealed.unwritten_bytes() + bytes) as u64) < self.room_bytes
+        self.promised_bytes(bytes) < self.room_bytes
+    }
+
+    fn promised_bytes(&self, more: usize) -> u64 {
+        COPIES * (self.overlay.bytes() + self.sealed.unwritten_bytes() + more) as u64
     }
 }

@@ -107,6 +107,7 @@ pub struct Shard {
     pub(crate) disk_full: bool,
     /// See `reserve`.
     pub(crate) room_bytes: u64,
+    pub(crate) ruling_room_bytes: u64,
     testimony: Testimony,
     pub(crate) drain: Drain,
     /// First statements that this drain has refused, counting repeats.
@@ -227,6 +228,7 @@ impl Shard {
             counters: ShardCounters::default(),
             disk_full: false,
             room_bytes: u64::MAX,
+            ruling_room_bytes: 0,
             testimony: Testimony::default(),
             drain: Drain::Off,
             turned_away: 0,
@@ -538,7 +540,7 @@ impl Shard {
                 let unreplicated = matches!(vote, Vote::Prepared { .. }) && !Rule::ReplicatePrepare.holds();
                 (Reply::Vote(vote), if unreplicated { Gate::default() } else { self.gate_on_all() })
             }
-            Request::Claim(claim) if !claim.insists && self.is_short_of_room() || !self.has_room() => {
+            Request::Claim(claim) if !claim.insists && self.is_short_of_room() || !self.has_room_to_rule() => {
                 (Reply::Done, Gate::default())
             }
             Request::Claim(claim) => {

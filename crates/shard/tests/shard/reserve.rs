@@ -60,3 +60,18 @@ fn with_no_room_no_row_is_written_for_a_claim_or_a_status_and_doubts_are_still_s
     assert!(matches!(vote(status), Vote::Committed { .. }));
     assert!(matches!(vote(primary.call(Request::Poll { id, attempt: Some(attempt) })), Vote::Refused { .. }));
 }
+
+#[test]
+fn the_last_room_is_for_a_status_and_for_a_claim_that_cannot_go_elsewhere() {
+    let mut primary = Primary::new(ShardConfig::default());
+    let (asked_about, sealed) = (open_with_a_scan(&mut primary, 0), open_with_a_scan(&mut primary, 1));
+    primary.shard.set_disk_full(true);
+    primary.shard.set_room(0);
+    primary.shard.set_room_for_rulings(SCAN_BYTES * 10);
+    assert!(lacks_space(primary.seal(&sealed, &[GROUP])));
+    let Participation { id, attempt, .. } = asked_about.participation;
+    let claim = |insists| Request::Claim(Claim { id, attempt, is_committing: false, is_contended: false, insists });
+    assert!(matches!(primary.call(claim(false)), Ok(Reply::Done)));
+    assert!(matches!(primary.call(claim(true)), Ok(Reply::Rulings(_))));
+    assert!(matches!(vote(primary.call(Request::Poll { id, attempt: None })), Vote::Refused { .. }));
+}
