@@ -1,5 +1,8 @@
 //! Replacing a member that is well, while the third one lags.
 
+use rand::Rng;
+
+use crate::chaos::{for_each_seed, repair};
 use crate::harness::{ALL, Group};
 
 /// The old node runs on, as the twin.
@@ -73,4 +76,45 @@ fn so_it_is_under_a_later_primary_even_the_old_node_itself() {
         go_on_from_the_laggard(&mut group, roles);
     }
     assert_eq!(winners, [true; 2]);
+}
+
+/// The newcomer goes away once it is accepted, so the old node may lead, and the entry may be rolled back.
+#[test]
+fn so_it_is_whatever_happens_meanwhile_and_the_group_does_not_stay_stuck() {
+    for_each_seed(|seed| {
+        let (mut group, [primary, old, laggard]) = replace_beside_a_laggard(seed);
+        group.crash(old);
+        group.swap_twins();
+        (group.twin, group.write_every_ms, group.noise) = (None, Some(7), [0.0, 0.1][seed as usize % 2]);
+        group.isolate(laggard);
+        for _ in 0..30 {
+            let (member, other) = (group.random.random_range(0..3), group.random.random_range(0..3));
+            match group.random.random_range(0..9) {
+                0 => group.crash(member),
+                1 => group.lose_power(member),
+                2 => group.isolate(member),
+                3 => group.cut[member][other] = true,
+                4 => group.members[member].sync_ms = group.random.random_range(0..2000),
+                _ => {
+                    repair(&mut group);
+                    group.isolate([laggard, member][other % 2]);
+                }
+            }
+            let until = group.now_ms + group.random.random_range(0..2500);
+            group.run_until("time passes", |group| group.now_ms == until || has_taken_effect(group));
+            if has_taken_effect(&group) {
+                let running = group.members.iter().filter_map(|member| member.replica.as_ref());
+                let committed = running.map(|replica| replica.majority_committed()).max().unwrap();
+                for member in [primary, laggard] {
+                    group.lose_power(member);
+                    group.start(member);
+                    assert!(group.status(member).last_index >= committed, "lost writes: {member} lacks some");
+                }
+                return;
+            }
+        }
+        repair(&mut group);
+        let goal = group.history.len() + 100;
+        group.run_until("it goes on", |group| group.history.len() > goal || has_taken_effect(group));
+    });
 }
