@@ -16,3 +16,9 @@ which is ordinary after a power loss and must not stop the group. Only a second 
 [two lost disks](../docs/guarantees.md#the-fault-model).
 
 **The cost.** At most one more flush in five minutes; none while under half the reserve is free. A daily read of the log on the node's thread, 256 KiB or one frame at a time. Neither was measured.
+
+## Independent check
+
+The scrub was read for segments that are dropped, reused or rolled back under it, for a frame in flight, and for damage to entries that are not yet applied. It drops nothing that the store lacks. But it read through the
+kernel's cache, where a quiet log can stay for ever, and so would not have seen the disk at all. It now has each file dropped from the cache first (`a_scrub_reads_the_disk_and_not_the_kernels_cache`). The *store's* scrub still reads
+whatever the kernel has cached; that was left, since emptying the cache daily would slow every read.

@@ -29,6 +29,8 @@ pub(crate) struct Image {
     pub(crate) has_no_room_aside: bool,
     /// The only other row that a replica reads. No checkpoint carries it.
     pub(crate) roster: Option<Vec<u8>>,
+    /// What reads of the log's files give, until they are told to go to the disk.
+    pub(crate) cached: BTreeMap<FileNumber, Vec<u8>>,
     pub(crate) full: bool,
     /// The store finishes no write, though the log does.
     pub(crate) is_store_stuck: bool,
@@ -100,8 +102,13 @@ impl LogFiles for Disk {
         if image.is_unreadable {
             return Err(io::Error::other("a bad sector"));
         }
-        let bytes = image.log.get(&file).and_then(|bytes| bytes.get(offset as usize..offset as usize + length));
+        let bytes = image.cached.get(&file).or(image.log.get(&file));
+        let bytes = bytes.and_then(|bytes| bytes.get(offset as usize..offset as usize + length));
         bytes.map(<[u8]>::to_vec).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn uncache(&self, file: FileNumber) {
+        self.0.borrow_mut().cached.remove(&file);
     }
 
     fn write(&mut self, file: FileNumber, offset: u64, bytes: &[u8]) -> io::Result<()> {

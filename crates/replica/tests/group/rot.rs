@@ -57,6 +57,19 @@ fn rot_anywhere_in_a_running_members_log_is_mended_before_a_restart_can_meet_it(
 }
 
 #[test]
+fn a_scrub_reads_the_disk_and_not_the_kernels_cache() {
+    let mut group = Group::new(2, |_| {});
+    group.write(200);
+    group.settle();
+    let mut image = group.members[0].disk.0.borrow_mut();
+    image.cached = image.log.clone();
+    image.log.values_mut().for_each(|file| file[1000] ^= 1);
+    drop(image);
+    let_time_pass(&mut group, 25 * 60 * MINUTE_MS);
+    assert_eq!(group.status(0).counters.damaged_logs, 1);
+}
+
+#[test]
 fn a_scrub_finds_nothing_in_a_sound_log_that_is_being_written_rolled_back_and_cut() {
     for is_tiny in [false, true] {
         let mut group = Group::new(3, if is_tiny { crate::resync::tiny } else { |_: &mut _| {} });

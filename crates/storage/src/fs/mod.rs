@@ -81,6 +81,13 @@ impl LogFiles for LogDirectory {
         Ok(bytes)
     }
 
+    /// If it cannot be opened, the read will say so.
+    fn uncache(&self, file: FileNumber) {
+        if let Ok(file) = File::open(self.path_of(file)) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        }
+    }
+
     /// A reused file may have left the kernel's cache, and writing part of a page would then wait for the disk to read
     /// the rest. So every piece ends where a page does, and the last is filled up with zeros.
     fn write(&mut self, file: FileNumber, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {

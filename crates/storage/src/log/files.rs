@@ -14,6 +14,9 @@ pub trait LogFiles {
     /// Exactly `length` bytes, or an error.
     fn read(&self, file: FileNumber, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// Has the next reads of a synced file go to the disk. A quiet log could stay in the kernel's cache for ever.
+    fn uncache(&self, _: FileNumber) {}
+
     /// Creates the file if need be. `offset` is never past its end. A power loss before `sync` may keep any part of
     /// the write, or none. A full disk is `io::ErrorKind::StorageFull`. The log has no more use for what lay after the
     /// write in that file, so some of that may become zeros.

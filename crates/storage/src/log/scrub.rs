@@ -30,6 +30,7 @@ impl Scrub {
     pub(super) fn read_slice(&mut self, files: &impl LogFiles, salt: u64, segment: Segment) -> bool {
         if self.sync <= segment.first_sync {
             (self.sync, self.offset) = (segment.first_sync, 0);
+            files.uncache(segment.file);
         }
         let (start, left) = (self.offset, segment.used_bytes - self.offset);
         let read = |length: u64| files.read(segment.file, start, length.min(left) as usize).unwrap_or_default();
