@@ -1,16 +1,16 @@
 # Limits that were thought unavoidable
 
 For each, either an argument that no fix keeps the other promises, or what was changed. They are under the promises that they bound, in
-[the guarantees](../docs/guarantees.md). No independent check has read this page yet.
+[the guarantees](../docs/guarantees.md). An independent check's verdicts are [at the end](#independent-check).
 
 ## Two of a group's three disks are lost while the third lags
 
 A write counts once two members have it: that is the brief. If those two disks go, no copy is left, so no design recovers it. Waiting for all three would stop
 writes whenever one member is away, against promise 5.
 
-What can be asked is that the loss is not silent. It is not, if either member knows that it lost its disk, or if the third has heard of the write: the group
-[stops until an operator vouches](restart-gate.md). It is silent only if both come back on older disks that look sound, on rebooted machines. Then every byte in the
-group is as in a story in which all three lost power before the write, and there the group must come back by itself. Only a witness outside the group could tell them apart, and it would have to
+What can be asked is that the loss is not silent. It is not, if both members know that they lost their disks, or if the third has [heard that the write was committed](bug-laggard_keeps_quiet_about_lost_writes.md) and has run since: the group
+[stops until an operator vouches](restart-gate.md). It is silent if one comes back on an older disk that looks sound, on a rebooted machine, and the other does too or is empty. Then every byte in the
+group is as in a story in which those two lost power before the write, and at most one its disk, and there the group must come back by itself. Only a witness outside the group could tell them apart, and it would have to
 record each write before its acknowledgement. That is a fourth copy of the log's position in another group, whose election would then stop this one, against promise 5.
 A witness that is told afterwards narrows the window and leaves the case.
 
@@ -49,3 +49,18 @@ out is to fail the cursor whenever its session has read or written since, which 
 
 Its commit changes nothing, so both answers describe the same data, and the answer is still given once and for good. A client that lost the reply and is told `aborted` reads again, which is harmless. This one *could* be
 changed, by a durable write in every such commit. Likewise a group that a transaction only read has no effect to lose, so it stores nothing, unless [a pin](checking-shared-increments.md) depends on it.
+
+## Independent check
+
+Each argument was read against the code, for a claim that is untrue and for a fix that it overlooks.
+
+| Limit | Verdict |
+|---|---|
+| Two lost disks | The argument holds, but two claims were untrue. One member that knows of its loss does not stop the group, and cannot; the text is corrected. Nor did a laggard that had heard of the write; that is now fixed. |
+| A machine restored with its memory | Holds, if the laggard heard nothing. One that had heard of the commit could refuse its vote, which would narrow the case. That was not built: it needs a new way for an operator to overrule it. |
+| Both peers after a reboot | Holds for a loss of power. It overlooks a *planned* reboot: a member that stops cleanly could leave its mark with one peer, to be used once. That would gain only availability, and was not built. |
+| A prepared transaction's documents | A choice, as it says, and not an impossibility. The brief allows it. |
+| Three keepers | Holds. |
+| `_id` within a group | Holds. |
+| A cursor's time | Holds. |
+| A transaction that only read | True of the code. It is a choice too, and no data can contradict either answer. |

@@ -195,13 +195,13 @@ pub(crate) struct Rival {
     pub(crate) is_active: bool,
 }
 
-/// A member's word on its own disk. All of it is durable before it is sent.
+/// A member's word on its own disk. All that it says of that is durable before it is sent.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(crate) founding: Option<Founding>,
     pub(crate) term: Term,
     pub(crate) end: LogPosition,
-    /// Its floor, if it is a learner.
+    /// Its floor, if it is a learner, or a later entry that it lacks and has heard to be majority-committed.
     pub(crate) floor: Option<LogPosition>,
     /// It knows that it has lost data, and does not yet know how much.
     pub(crate) lost: bool,

@@ -52,6 +52,8 @@ pub(crate) struct Backup {
 pub(crate) struct Following {
     /// The latest from the latest term.
     pub(crate) heartbeat: Option<Heartbeat>,
+    /// The latest entry that it has heard to be majority-committed, whether or not it holds it.
+    pub(crate) heard_committed: Option<LogPosition>,
     /// Since it started, or last resynced.
     pub(crate) caught_up: bool,
     /// When it caught up, last led, or was last told that it keeps up.
@@ -384,6 +386,10 @@ impl<S: ReplicaStore, F: LogFiles, M: MarkFile> Replica<S, F, M> {
             let previous = self.following.heartbeat;
             if previous.is_none_or(|previous| (previous.term, previous.base, previous.target) <= (term, base, target)) {
                 self.following.heartbeat = Some(heartbeat);
+            }
+            // A term's first target may be a log's end. It rises only once that is committed.
+            if previous.is_some_and(|previous| previous.term == term && previous.target < target) {
+                self.following.heard_committed = Some(LogPosition { term, index: target });
             }
             if heartbeat.keeps_up || !self.following.caught_up {
                 self.following.kept_up_at = self.now;

@@ -300,3 +300,41 @@ fn a_damaged_log_is_kept_while_it_may_hold_what_a_learner_waits_for() {
     group.write(10);
     group.settle();
 }
+
+#[test]
+fn a_laggard_that_has_only_heard_of_writes_stops_a_group_whose_other_disks_have_lost_them() {
+    for is_one_empty in [false, true] {
+        let mut group = Group::new(4, crate::resync::tiny);
+        group.write(10);
+        let [primary, backup, laggard] = group.roles();
+        group.run(1000);
+        let mut images = [primary, backup].map(|member| group.members[member].disk.0.borrow().clone());
+        if is_one_empty {
+            images[1] = Image::default();
+        }
+        // It falls out of the log's reach, and has no room for a copy.
+        group.isolate(laggard);
+        group.write(500);
+        group.run(2000);
+        group.members[laggard].disk.0.borrow_mut().full = true;
+        group.heal();
+        group.write_every_ms = Some(20);
+        group.run(2000);
+        group.write_every_ms = None;
+        [primary, backup].into_iter().for_each(|member| group.lose_power(member));
+        group.run(1000);
+        for (member, image) in [primary, backup].into_iter().zip(images) {
+            group.members[member].disk.0.replace(image);
+            group.start(member);
+        }
+        group.members[laggard].disk.0.borrow_mut().full = false;
+        group.run(10_000);
+        assert_eq!(group.primary(), None);
+        waits_for(&group, primary, "an operator");
+
+        group.history.truncate(group.members[laggard].disk.0.borrow().store.1.len());
+        assert!(group.vouch(primary));
+        group.write(10);
+        group.settle();
+    }
+}
