@@ -25,3 +25,9 @@ validator until `--skip-validator` named it. A partial index that no longer pars
 anyone can put such a scope in a partial filter or `customData`. The catalog's entries and users may now hold a packed field, which is a change of format.
 
 **Left.** A collection that loses its shard key *and* has two documents with one `_id` cannot be loaded.
+
+## Independent check
+
+Nothing was found. The deepest document, `_id`, shard key, partial filter, validator, view and `customData` that a client can send were stored. The documents went through 14 pipelines,
+updates, index builds, sharding and failovers, and all of it through a backup and a restore. What would have grown or been written again failed alone, with error 15.
+So `$out` cannot replace a collection that has such a validator.

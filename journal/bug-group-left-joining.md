@@ -13,3 +13,8 @@ needed it from then on. But `listShards` did not show it, and `removeShard` said
 
 **Cost.** An `addShard` that failed may take effect later. One that is only slow has its work done twice. If a joining group's nodes are gone, it must be
 [formed again](../docs/repair.md) before it can be removed, like any other.
+
+## Independent check
+
+A second `addShard` and two `removeShard`s were begun together at 44 moments, before, as and after the balancer finished the joining. The removal always completed, and the cluster then
+did without the group. A late finisher cannot give seats back to it, since `Seating` remembers who has departed.

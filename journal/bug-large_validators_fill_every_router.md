@@ -15,3 +15,8 @@ install an abridged entry is a broken invariant, so work that needs one reads it
 
 **Cost.** A listing reads each large entry twice. A router that uses over 32 MiB of large definitions loads them again and again. The catalog still
 sends every entry whole for each round of the balancer, and a router's memory still grows with the *number* of collections.
+
+## Independent check
+
+Every reader of a list of entries was followed, and none stores or installs an abridged one. A provisional entry is stored as listed, but has no options or indexes.
+Five clients then ran 5,500 commands of 20 kinds on large validators, filters and views, while routers and primaries were killed and a group was removed. Nothing panicked, and no definition was cut short.

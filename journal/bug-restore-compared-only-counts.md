@@ -12,3 +12,7 @@ and compares the two before any collection gets its real name, and again if it c
 
 **Cost.** One router reads every restored document once, a collection at a time; not measured. A collection that an interrupted restore had already given
 its real name is still only counted, since it may have been written to.
+
+## Independent check
+
+Four restores of 50,000 documents with a TTL index, empty timestamps and long shard keys, while primaries were killed, raised no false alarm.

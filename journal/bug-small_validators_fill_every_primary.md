@@ -11,3 +11,8 @@ patterns.
 `filters_are_compiled_one_a_turn_when_they_are_used_and_none_is_skipped` in `crates/shard/tests/shard/definitions.rs`.
 
 **Cost.** Beyond 128 MiB, filters are compiled again as they are used.
+
+## Independent check
+
+A validator that cannot be compiled refused every insert, update and upsert, in a transaction or not, whether strict or moderate, and even if it only warns. Its collection could still be moved
+and emptied. By reading, a partial filter that cannot be compiled fails the write, and no plan chooses its index. Eviction was checked by reading only.

@@ -12,3 +12,7 @@ one collection ask for one.
 **Test.** `a_group_tells_of_many_collections_a_page_at_a_time` in `crates/router/tests/router/definitions.rs`.
 
 **Cost.** A change to two messages. Pages are of different moments, which is harmless since each collection's figures are judged by themselves.
+
+## Independent check
+
+The test fails when a page has no limit.

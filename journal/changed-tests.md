@@ -80,7 +80,8 @@ refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm o
 Two tests in `test_tools_lose_nothing.py` demanded that a restore leave out what is too deep, and stop at a validator that no longer parses. They now demand that
 [all of it comes back](bug-first-release-backup-refused-whole.md), and fail at 8d0580a. `test_a_backup_that_could_not_be_restored_is_kept_and_fails` spoiled
 a validator, which is now restorable, so it spoils a partial filter, with the same assertions. For the same reason, one case of
-`test_the_check_finds_what_a_restore_would_refuse` became two: a validator that is no object, and such a filter. Awaiting an independent check.
+`test_the_check_finds_what_a_restore_would_refuse` became two: a validator that is no object, and such a filter.
+An independent check accepted all four. The first two demand more than they did, still cover `--skip-validator`, and fail at 8d0580a. The other two keep their assertions, and pass there too.
 An independent check found it as strict: every order and count is still demanded, and no timer of a millisecond or more can fire early.
 
 ## Stale transactions in the `promises` drill
