@@ -4,6 +4,8 @@ import contextlib
 import itertools
 import re
 
+from bson import Decimal128
+
 from .compare import agrees, canonical, dumps
 from .layouts import INVALID_TEXT
 
@@ -70,10 +72,11 @@ def reason(case, layout, answer, peer):
         return "MongoDB's decimal logarithm of infinity is positive to any base"
     if mentions("$sum", "$avg") and dumps(expected) == dumps(answer) and '"$numberDecimal":"NaN"' in dumps(answer):
         return "a decimal NaN that a sum makes has no sign"
-    if mentions("$add", "$mod") and canonical(expected, True) == canonical(answer, True):
+    if mentions("$add", "$mod") and is_widened(expected, answer, may_be_double=mentions("$mod"), loose=case.get("loose")):
         return "$add rounds at each step, and $mod has the wider type, as in 8.0"
-    if mentions("$dateToString") and mentions("timezone") and re.sub(r'(\.\d{3})Z"', r'\1"', dumps(expected)) == dumps(answer):
-        return "a date in another zone does not end in Z, as in 8.0"
+    if any(map(lacks_format_and_utc, operands(command, "$dateToString"))):
+        if re.sub(r'(\.\d{3})Z"', r'\1"', dumps(expected)) == dumps(answer):
+            return "a date in another zone does not end in Z, as in 8.0"
     if mentions("$add", "$subtract") and mentions("$date") and answer == {"error": 15} and "error" not in expected:
         return "a date that overflows is an error"
     unchanged = dumps(expected.get("main")) == dumps(case["collections"]["main"])
@@ -122,6 +125,30 @@ def upsert_made_twins(command, answer):
     filters = [dumps(statement["q"]) for statement in statements if statement.get("upsert")]
     ids = [canonical(document["_id"], True) for document in answer.get("main", [])]
     return len(set(ids)) < len(ids) and any('"k"' in text or '"_id"' not in text for text in filters)
+
+
+def is_widened(expected, answer, may_be_double, loose):
+    """Whether all that differs is a decimal's last digits, or an integer that has become the same double."""
+    if isinstance(expected, dict) and isinstance(answer, dict) and list(expected) == list(answer):
+        return is_widened(list(expected.values()), list(answer.values()), may_be_double, loose)
+    if canonical(expected, loose) == canonical(answer, loose):
+        return True
+    if isinstance(expected, list) and isinstance(answer, list) and len(expected) == len(answer):
+        return all(is_widened(*pair, may_be_double, loose) for pair in zip(expected, answer))
+    may_differ = type(expected) is type(answer) is Decimal128 or may_be_double and isinstance(expected, int) and type(answer) is float
+    return may_differ and canonical(expected, True) == canonical(answer, True)
+
+
+def operands(item, operator):
+    if isinstance(item, dict) and operator in item:
+        yield item[operator]
+    for inner in item.values() if isinstance(item, dict) else item if isinstance(item, list) else []:
+        yield from operands(inner, operator)
+
+
+def lacks_format_and_utc(operand):
+    is_utc = lambda zone: re.fullmatch(r'(\{"\$literal":)?"(UTC|[+-]00:?(00)?)"\}?', dumps(zone))
+    return isinstance(operand, dict) and "format" not in operand and not is_utc(operand.get("timezone", "UTC"))
 
 
 def is_small(case):
