@@ -22,3 +22,7 @@ that did not would give a wrong value in place of a wrong order.
 **Seeds 7001 to 7016 of the comparison**, 16,000 cases, do not give the same cases from run to run. The last run left 7 unexcused, all of kinds that
 [what differs](../docs/query-language.md#what-differs) or the list of what is missing admits to: four `$dateFromString` refused with 238, an expression with two faults, one with a null
 and a fault, and a `$sum` of 1e-7, 1 and -1, which here is exact.
+
+**Independent check.** It ran random pipelines on this build and on 8d0580a, and compared all but the order of fields. That found a new bug: a `$lookup` of a
+lone document put its `localField`, holes and all, into a filter, which the group could not decode (900010). It now reads the document without them
+(`test_a_join_on_a_document_that_has_lost_a_field`).

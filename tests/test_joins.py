@@ -30,6 +30,16 @@ def test_a_join_on_fields(orders):
     assert joined == {key: [3 * key, 3 * key + 1, 3 * key + 2] for key in range(300)}
 
 
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_join_on_a_document_that_has_lost_a_field(db, count):
+    """Several are joined by one search, and a lone one by a filter of its own."""
+    db.boxes.insert_one({"_id": 0, "size": {"height": 2}})
+    db.crates.insert_many({"_id": key, "size": {"width": key, "height": 2}} for key in range(count))
+    join = {"from": "boxes", "localField": "size", "foreignField": "size", "as": "size"}
+    joined = db.crates.aggregate([{"$unset": "size.width"}, {"$lookup": join}])
+    assert [ids(crate["size"]) for crate in joined] == [[0]] * count
+
+
 def test_a_join_with_a_pipeline(orders):
     joined = [ids(order["lines"]) for order in orders.aggregate([BY_ID, CORRELATED])]
     assert joined == [[3 * key + 2, 3 * key + 1] for key in range(300)]

@@ -132,8 +132,9 @@ impl Lookup {
             let pipeline = Pipeline::on_documents(candidates.having(values)?, documents, &specs, &self.context)?;
             return Ok(gather(pipeline, self.context.reserve(), host).await?.0);
         }
-        let local =
-            |(local, foreign): &(String, String)| any_of(foreign, &local_values((&waiting.document).into(), local));
+        let local = |(local, foreign): &(String, String)| {
+            any_of(foreign, &local_values((&*visible(&waiting.document, self.has_holes)).into(), local))
+        };
         let filter = self.fields.as_ref().map(local);
         if let Some(filter) = &filter {
             specs.insert(usize::from(self.from.is_none()), ("$match", filter.view()));
