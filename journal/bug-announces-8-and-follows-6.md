@@ -10,3 +10,6 @@ integer, and `$dateToString` put a `Z` after a time that was not UTC's.
 **Test.** `sums_remainders_and_zoned_dates_are_as_in_mongodb_8`. No 8.0 server has confirmed it, and other changes since 6.0 may have gone unnoticed.
 
 **Cost.** A stored view or validator that uses one of them changes with it.
+
+**Independent check.** By reading only, with no 8.0 server. It narrowed [the two excuses](changed-tests.md), and 3,600 new random commands then left
+nothing unexplained.

@@ -20,3 +20,7 @@ Both fail without the fix. `a_join_is_fresh_in_a_group_that_has_not_answered_for
 held as a sort's are.
 
 **What is left.** It goes back to waiting if there is no room for its results, or after 16 runs that each searched for something new in a group that has not answered.
+
+**Independent check.** Twelve readers joined, by `$lookup`, `$unionWith`, `$graphLookup` and `$facet` and into `$out` and `$merge`, two documents that transactions kept equal,
+through 95 range moves, 18 drawn-out elections and 9 kills. None of 5,479 answers was stale or torn, and no `$merge` wrote twice. With a group down, 180 MB
+of results kept their order, and a drop or a rename of the joined collection during the runs gave an answer wholly from one side of it. `$rand` is not supported.

@@ -10,3 +10,5 @@ called it off again. After 20 rounds, in under half a second, the move gave up.
 **Test.** `a_move_that_is_called_off_lets_the_change_through`. `medley` is unchanged.
 
 **Cost.** That wait, also for a move that an index build or an election has ended.
+
+**Independent check.** By reading only. The waits add up to about ten seconds, and a move holds no turn during them.

@@ -19,3 +19,6 @@ that follows no `$sort`.
 every group, and waits for any that is electing**, where it usually asked two. It did so already in smaller clusters, in transactions, and whenever a sighting
 was missing; so did every retryable write by `_id`, which waits for no more groups than before. A write that is not retryable could use a sighting, and no
 longer does. We know no cheaper way: one group cannot tell that another has a twin, and [claiming each `_id`](twins.md) would slow every insert. Not measured.
+
+**Independent check.** Reads by `_id` gave twins in the order of their shard keys in each of 1,218 rounds, while
+[they changed keys, ranges moved and primaries failed](bug-write_to_a_twin_stops_update_many.md).

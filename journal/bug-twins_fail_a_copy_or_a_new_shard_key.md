@@ -15,3 +15,6 @@ the first place, so a read's pin on that is refused once the `_id` has twins.
 its group has the `_id`, which is a promise; so whether it can *make* a twin does depend on placement. An import reports each such refusal, and a restore keeps all twins.
 
 **Cost.** A transaction that reads a twin by `_id` does not share a counter. Not measured.
+
+**Independent check.** In [the same run](bug-write_to_a_twin_stops_update_many.md), 617 changes were refused as duplicates. No snapshot lacked a twin, or had two with one
+shard key, and each change was applied once. By reading, a successor keeps the lock on the first place, as a pin, and a range's copy waits for a numbered place that is locked.

@@ -19,3 +19,7 @@ An outage fails the whole command, whose outcome is unknown and has no counts.
 
 **Cost.** A new kind of row in prepare records, and `Yield::IdsPresentSince` in place of `IdsUnchangedSince`. A change of shard key within a group stores
 two more small rows until the horizon passes. A statement whose document has been written since the scan reads its versions since then. Not measured.
+
+**Independent check.** Six sets of three twins changed their shard keys 1,278 times, alone and in transactions, through 150 range moves and 25 elections.
+No `updateMany` wrote a document twice, and each of the 254 that succeeded wrote all once and counted them. About as many failed with 175, which that much change allows.
+By reading, neither compaction nor the removal of old deletions takes the version that lies just above one.

@@ -39,14 +39,15 @@ One recorded case in `tests/differential/cases/found.jsonl`, an upsert by an `_i
 just deleted a file that it had listed. It now asks `CURRENT`, which is always there. No assertion changed, and an independent check found it sound.
 
 The simulator no longer excuses an acknowledged insert that comes back after a drop, if it had been retried (`workload/placement.rs`). That is stricter, and seeds 0 to 2,499 pass.
-
-just deleted a file that it had listed. It now asks `CURRENT`, which is always there. No assertion changed.
+An independent check agrees: all that is excused now was excused before.
 
 ## `twins_fail_a_copy_or_a_new_shard_key`
 
 The script demanded that `$out` copy two documents with one `_id` into an unsharded collection, where `_id` is unique, as it is in MongoDB. That
 could pass only by dropping one or by breaking that promise. It now demands that `$out` is refused and leaves its target alone in each of three
-placements, and that the change of shard key succeeds, there and back, in all three, where it tried two. It still fails at 8d0580a. Not yet checked independently.
+placements, and that the change of shard key succeeds, there and back, in all three, where it tried two. It still fails at 8d0580a.
+An independent check **ran** it there, and found the change justified: the old demand contradicted `_id`'s uniqueness, and the rest is stricter. So that half of the bug
+was never one, and is unchanged.
 
 `Rig::run_for`, in `wire/tests/frontend.rs`, ran its worker exactly twice, and so demanded that 32 queued frames be answered in one turn, which was
 [the bug](bug-pipelined_commands_freeze_a_router.md). It now also runs it whenever `poll_timeout` is within a microsecond, as a server does. No assertion changed.
@@ -62,9 +63,11 @@ files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are
 
 ## Checks that had been loosened before this round
 
-- **`check_tidy`** (17102c9) could wait 90 s for each late move. All its waits for moves share one 90 s again.
+- **`check_tidy`** (17102c9) could wait 90 s for each late move. All its waits for moves share one 90 s again. An independent check found that stricter. The
+  ten-second pauses for old versions to go are not counted in it.
 - **Abandoned transactions.** In `SILENT_SEEDS`, clients walk away from open transactions, and nobody asks about them. Their locks must be gone after the promised 60 s.
-  Seeds 90,000,000 to 90,000,299 pass, and with 1 s in place of the 60, 12 of the first 40 fail.
+  Seeds 90,000,000 to 90,000,299 pass, and with 1 s in place of the 60, 12 of the first 40 fail. An independent check found that no older seed changes.
+  The 60 s run from the workload's end, and the last transaction has 10 s more, so it shows that the locks go, and not that they go within the 60.
 - **`long-partition`** (b204e91) starts again if the lead moves before the cut. Only `drills/fleet.py` raises that, so on one machine it never does. The version for several machines
   could not be run, and is left as it is.
 - **`failed-seeds.txt`** cannot be kept from drifting, since a seed replays its story only on the same code. It says so, and [the stories that mattered](bugs-found-by-simulation.md) have scripts or tests of their own.
@@ -73,7 +76,11 @@ files have 5,865 to 9,419, so the size is now 3,000. It still fails if files are
 
 It no longer excuses the order of fields. It excused any answer to an upsert that MongoDB refused as a duplicate; now only one that has made twins, by a filter
 that gives the shard key or lacks the `_id`. Three narrow excuses are new, each for a line of [what differs](../docs/query-language.md#what-differs): text that is
-refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Two more are for [what follows 8.0](bug-announces-8-and-follows-6.md). Awaiting an independent check.
+refused as a date with 238, the sign of a decimal NaN, and a decimal logarithm of infinity, where MongoDB has the wrong sign. Two more are for [what follows 8.0](bug-announces-8-and-follows-6.md).
+
+An independent check found the first three narrow: one is between two errors, and the others demand the same text but for a sign. **The last two could hide a wrong
+answer**, and it narrowed them. Any command with `$add` or `$mod`, even in a filter, was excused the order of its results and the type of every number; now only a decimal's
+last digits, or with `$mod` an integer that became a double. A missing `Z` was excused for UTC and for a given format too, and now is not.
 
 ## Restoring what only 59a52e3 accepted
 

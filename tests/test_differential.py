@@ -4,7 +4,8 @@ import json
 from pathlib import Path
 
 import pytest
-from differential import arguments, compare
+from bson import Decimal128, Int64
+from differential import arguments, compare, known
 from differential.layouts import LAYOUTS, Subject
 
 CASES = Path(__file__).parent / "differential/cases"
@@ -33,3 +34,12 @@ def test_arguments_that_mongodb_refuses_are_refused_and_change_nothing(client):
         assert "writeErrors" in server.send(command), command
     assert server.state() == server.initial
     client.drop_database(arguments.DATABASE)
+
+
+def test_what_follows_8_excuses_no_other_order_type_or_zone():
+    is_excused = lambda expected, answer: known.is_widened({"v": expected}, {"v": answer}, may_be_double=True, loose=False)
+    assert is_excused([1, Decimal128("1.100000000000000005551115123125783")], [1.0, Decimal128("1.100000000000000")])
+    assert not any(is_excused(*pair) for pair in [([1, 2], [2, 1]), (1, Int64(1)), (1.0, 1), (1, 2.0), (True, 1.0)])
+    assert known.lacks_format_and_utc({"timezone": "+02:00"})
+    others = [{}, {"timezone": {"$literal": "UTC"}}, {"timezone": "+00:00"}, {"timezone": "+02:00", "format": "%LZ"}]
+    assert not any(map(known.lacks_format_and_utc, others))
