@@ -40,6 +40,10 @@ transaction there with `TransientTransactionError`, until some plain request rep
 would have done so. Such a group is now passed over, since it can serve nothing
 (`a_transaction_gets_past_a_route_that_names_a_group_which_has_been_removed_and_stopped`).
 
+It also found a transaction that still missed an earlier write. Its query went through a global index, whose keeper had been deposed and lacked the write's entry, so the
+write's group was never touched and its answer never needed. A transaction now always looks entries up afresh, for which a keeper must prove that it leads. That costs each lookup
+a round to the keeper's backups. The script `deposed_keeper_in_a_transaction` shows the miss without it.
+
 - A write to a range that had moved to a group with a fast clock is seen, by a router that has heard of neither
   (`a_snapshot_covers_a_write_to_a_range_that_has_moved_to_a_group_with_a_fast_clock`).
 - With no fault, none of 2,439 transactions that only read five busy groups had to be run again. With clocks jumping, and faults, up to 1 in 100 failed.

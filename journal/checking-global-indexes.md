@@ -9,8 +9,8 @@ against [the promises](../docs/guarantees.md), and extended the simulator and th
 **One way to a wrong answer, by reading.** A transaction looks entries up at its snapshot, and a deposed primary may rightly answer for
 that time. But the entries of the transaction's *own* writes are later, and only the successor has them. One router thread never
 goes back to an older primary, but a transaction's next statement may reach another thread, which has not yet heard of the election. The
-query would then miss the transaction's own document. Now a transaction that has posted looks up afresh, so the keeper must prove that it
-leads. No seed ever reached this, and its test can only show that the lookup is fresh.
+query would then miss the transaction's own document. Now a transaction looks up afresh, so the keeper must prove that it
+leads. No seed ever reached this, and its test can only show that the lookup is fresh. One that has not posted [must do so too](bug-clock_jump_behind_a_cut_hides_a_write.md).
 
 **One leftover, by seed 400021320.** A transaction had only locked what it read in a group, which was then drained and removed. Routers
 answer for a removed group, so its nodes never heard that the transaction was over. They are now told for as long as they run.

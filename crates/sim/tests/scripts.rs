@@ -14,6 +14,7 @@ scripts!(
     rollback,
     deposed_primary,
     deposed_keeper,
+    deposed_keeper_in_a_transaction,
     lost_keepers,
     new_generation,
     retiring_generation,

@@ -144,8 +144,9 @@ impl Narrowing {
         time: ReadTime,
         entries: usize,
     ) -> Result<Option<Candidates>, Fault> {
-        // A deposed keeper can answer for the snapshot, but lacks the entries of the transaction's own writes.
-        let lookup_time = match operation.transaction().filter(|it| it.posted_at > Timestamp::ZERO) {
+        // A deposed keeper can answer for the snapshot. But it lacks the entries of the transaction's own writes, and those
+        // that lead to groups which the snapshot must catch up with.
+        let lookup_time = match operation.transaction() {
             Some(transaction) => ReadTime::Fresh { floor: transaction.snapshot },
             None => time,
         };
