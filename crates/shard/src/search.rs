@@ -151,7 +151,10 @@ impl Search {
         };
         let candidates: SmallVec<[_; 4]> =
             usable.iter().map(|&(index, multikey)| Candidate { spec: &index.spec, multikey }).collect();
-        let mut plan = plan(&filter, sort.as_ref(), hint, &candidates)?;
+        let killed = || fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped");
+        let has_lost_an_index = bookmark.is_some_and(|bookmark| usable.len() < bookmark.considered.len());
+        let mut plan = plan(&filter, sort.as_ref(), hint, &candidates)
+            .map_err(|error| if has_lost_an_index { killed() } else { error.into() })?;
         if min.is_some() || max.is_some() {
             let spec = plan.index.map_or(IndexSpec::primary(), |chosen| candidates[chosen].spec);
             plan.confine(spec.pattern(), min.and_then(|it| it.as_document()), max.and_then(|it| it.as_document()))?;
@@ -210,7 +213,7 @@ impl Search {
             considered,
         };
         if bookmark.is_some_and(|bookmark| bookmark.index != search.index()) {
-            return Err(fail(Code::QueryPlanKilled, "the index that the cursor was using has been dropped"));
+            return Err(killed());
         }
         Ok(search)
     }

@@ -70,6 +70,19 @@ fn a_cursor_does_not_resume_on_an_index_that_is_not_built() {
     assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::QueryPlanKilled), "{answer:?}");
 }
 
+/// The hint may be a router's own, so its client must not be told that it gave a bad one.
+#[test]
+fn nor_on_one_that_its_hint_named_and_that_has_been_dropped() {
+    let (mut primary, mut read) = with_an_index_just_built();
+    read.query.hint = Some(bytes(rawdoc! { "hint": "status" }));
+    let resume = page(primary.call(Request::Read(read.clone()))).resume;
+    primary.collection.version += 1;
+    primary.collection.indexes.pop();
+    primary.call(Request::Install(Install::of(primary.collection.clone()))).unwrap();
+    let answer = primary.call(Request::Read(Read { resume, ..primary.read_request(read.query, read.time, None) }));
+    assert!(matches!(&answer, Err(Failure::Error(error)) if error.code == Code::QueryPlanKilled), "{answer:?}");
+}
+
 /// A successor without the note would look for one document, and so repeat it on the next page.
 #[test]
 fn a_page_that_is_planned_for_twins_waits_for_the_note_of_them() {
