@@ -26,3 +26,4 @@ and a fault, and a `$sum` of 1e-7, 1 and -1, which here is exact.
 **Independent check.** It ran random pipelines on this build and on 8d0580a, and compared all but the order of fields. That found a new bug: a `$lookup` of a
 lone document put its `localField`, holes and all, into a filter, which the group could not decode (900010). It now reads the document without them
 (`test_a_join_on_a_document_that_has_lost_a_field`).
+After that, 20,000 more pipelines all agreed.

@@ -27,3 +27,5 @@ They name no key on which every copy would agree.
 on. A `let` variable can only be named within `$expr`, and the ranges' work budget is the same for every copy. A witness that is being removed refuses its
 vote, and a router that is asked to repeat the commit without a token's groups polls them all. But a filter that gives the shard key and excludes it
 [did lose its receipt](bug-filter_that_excludes_its_own_shard_key.md), which is mended.
+It also committed 90 transactions that matched nothing, before, during and after a group's removal, and repeated each commit on another router after
+a failover, with and without its token. Each kept its answer. Four that outlived the removal were aborted (251), as a driver reruns.
