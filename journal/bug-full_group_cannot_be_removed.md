@@ -15,3 +15,7 @@ any file with a range tombstone is compacted, down to the last level (`rocks/src
 **What stays.** Deletions and sweeps are still refused on a full disk, on purpose. Each adds a row to the log and to the store, and frees nothing until the horizon has passed and a compaction has come by. They would only use up the
 room that open transactions and reads depend on. Likewise a [blob file](blob-files.md) that a dropped collection shares with a live one goes only in its turn, since copying its live part takes room first. Where two collections of 2 KB
 documents had been written in step, a drop freed some members' disks and not others'.
+
+## Independent check
+
+By reading. A group that closes unswept still waits for inbound moves, and for readers of what it gave away, so only orphans are left. Nothing was found. Whether a drop's compaction always fits in the reserve was not tried.

@@ -34,3 +34,4 @@ the store is discarded, and that is done even if it will not make enough room.
 
 The argument was read against the code for answers that come late, two members that lack room at once, a restart between the discard and the install, a store too damaged to
 open, and an offer from a donor whose own history was given up. None discards a last copy: the log stays, and the donor holds all that comes before it. The script passes.
+A second reading, with the checks on a donor's files in place, found nothing either.

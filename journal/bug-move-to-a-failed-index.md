@@ -11,3 +11,7 @@ have been unique there, though the catalog called it ready.
 **Test.** `a_group_whose_build_of_an_index_has_failed_takes_no_range`.
 
 **Cost.** That group gets no range of the collection until the index has been dropped.
+
+## Independent check
+
+By reading: the refusal comes before anything of the range is stored, and a build that is still running is waited for as before. Nothing was found.

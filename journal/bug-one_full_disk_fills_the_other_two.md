@@ -15,3 +15,7 @@ is merely too slow does no harm either. A backup that is out of reach gets no gr
 
 **The cost.** A copy that meets a full disk, or whose donors are within twice their reserve, must go on from a new checkpoint if the
 retention is passed meanwhile. What it has staged is reused. The retention itself is still kept for an absent member on a nearly full disk: the operator set it.
+
+## Independent check
+
+The script passes. By reading, no entry is dropped before the store holds it durably, whatever is pinned or free. Nothing was found.

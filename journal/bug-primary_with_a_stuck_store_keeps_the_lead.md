@@ -15,3 +15,7 @@ enough, since the old primary's log still makes a majority with it. A full store
 
 **The cost.** A primary that takes five seconds over one entry, where a backup took less than three or has finished, now hands over, and its open
 transactions run again. A store whose reads alone hang is noticed only if a write needs one of them.
+
+## Independent check
+
+The script passes. It was read for a pause of the process, and for an entry that every store finds hard; neither passes the lead round. Nothing was found.

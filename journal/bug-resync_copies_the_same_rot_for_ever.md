@@ -13,3 +13,7 @@ Scrubbing the donor first would have doubled the time of every resync.
 **Test.** `a_file_that_has_rotted_is_never_served_whole_to_a_peer_in_any_order` and `a_copy_that_turns_out_damaged_is_replaced_from_the_other_member`.
 
 **The cost.** A CRC32C of all that flushes and compactions write, and a second one of each chunk served; neither was measured. Rot in a part of a file that is already garbage now counts as damage, when that file is copied.
+
+## Independent check
+
+The script passes. It was read for chunks that are repeated or out of order, two peers at once, and files with no recorded sum; none makes a sound file seem damaged. Nothing was found.

@@ -11,3 +11,7 @@ a lack of space fatal, the node now stops and says so, where it would have waite
 **Test.** `a_store_resumes_after_a_quota_as_after_a_full_disk`. The quota is staged, there and in the script; no real one was tried, nor NFS.
 
 **The cost.** None that was seen. The reserve is measured with `statvfs`, which knows nothing of a user's or group's quota, so under those reads stop along with writes.
+
+## Independent check
+
+The script passes, and the wrapper changes only the kind of an error that would have been returned anyway. No real quota was tried here either.
