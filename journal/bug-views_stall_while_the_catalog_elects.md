@@ -5,14 +5,14 @@
 **Cause.** Only the catalog could say that a view had not changed, so no router cached one.
 
 **Fix.** Each definition of a view has a *sponsor*: one data group, and a token that the group must drop before the view can be changed or dropped
-(`router/src/ddl/views.rs`). A read still asks the catalog. While that is silent, the router uses its cached definition if the sponsor, having made sure
+(`router/src/ddl/views.rs`). A read still asks the catalog. While that is silent, the router uses its cached definition, or the copy that the sponsor keeps, if the sponsor, having made sure
 of its lead, still has the token. That counts as a read at the snapshot's time, so any change is dated later. No one election holds the read up.
 
-**Tests.** The last four in `crates/router/tests/router/copies.rs`. Two fail without the fix. The others guard against a stale answer, and
+**Tests.** The last five in `crates/router/tests/router/copies.rs`. Three fail without the fix. The others guard against a stale answer, and
 fail if the token is not dropped, or a view is not resolved again.
 
 **Cost.** A new field in the catalog's entry. To change or drop a view now waits for its sponsor's election: if one of the two could change
 it alone, the other could not answer for it. Every router asks each view's sponsor once in half an hour. Not measured.
 
-**What still waits.** A router that has not read the view since its last change, or a snapshot from before it did. The sponsor could keep a
-copy, so that is still open: `tests/bugs/first_read_of_a_view_waits_for_the_catalog.py`. So does a view whose change lost its router half way, until it is given a new token within that half hour.
+**What still waits.** A snapshot from before the view's last change: only the catalog has that definition. And a view whose change lost its router
+half way, if the catalog elects before the view has been given a new token, within that half hour.

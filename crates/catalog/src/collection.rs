@@ -167,13 +167,18 @@ impl CollectionEntry {
     /// Only for an entry that is certain, since any router may be given the copy, and serve requests by it.
     pub fn install(&self) -> Install {
         let is_shared = self.is_served() && self.id.0 > SystemCollection::ID_MAX;
-        let copy = || EntryCopy {
+        Install { copy: is_shared.then(|| self.to_copy()), ..Install::of(self.definition()) }
+    }
+
+    pub(crate) fn to_copy(&self) -> EntryCopy {
+        let entry = self.to_document().into_bytes().into();
+        EntryCopy {
             version: self.version,
             revision: self.revision,
-            entry: self.to_document().into_bytes().into(),
+            entry,
             restored_batches: None,
-        };
-        Install { copy: is_shared.then(copy), ..Install::of(self.definition()) }
+            sent_at: Timestamp::ZERO,
+        }
     }
 
     pub fn is_served(&self) -> bool {

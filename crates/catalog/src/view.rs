@@ -8,7 +8,7 @@ use bson::{DateTime, RawArray, RawArrayBuf, RawDocument, RawDocumentBuf, cstr};
 use waybill_document::{
     Access, Code, Environment, Error, Pipeline, Resources, Result, UpdateContext, Variables, namespaces, trusted,
 };
-use waybill_protocol::{CollectionId, Document, GroupId, Timestamp};
+use waybill_protocol::{Collection, CollectionId, CollectionRef, Document, GroupId, Install, Timestamp};
 
 use crate::fields::{list, shared};
 use crate::packing::check_new_options;
@@ -26,11 +26,18 @@ pub struct View {
 }
 
 /// The group that can tell a router, in the catalog's place, that a view is still as it was. It drops `token`, the id of
-/// a collection that is never made, before the view is changed.
+/// a collection that is never written, before the view is changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sponsor {
     pub group: GroupId,
     pub token: CollectionId,
+}
+
+impl Sponsor {
+    /// The token's only version.
+    pub fn reference(self) -> CollectionRef {
+        CollectionRef { id: self.token, version: 1 }
+    }
 }
 
 impl View {
@@ -115,6 +122,14 @@ impl CollectionEntry {
     pub fn with_view(&self, view: &View) -> Self {
         let next = if self.view().is_none() { self.redefined() } else { self.revised() };
         Self { options: shared(&view.to_options()), sponsor: None, ..next }
+    }
+
+    /// Gives its view's sponsor the token, and with it a copy of this entry, which must have been stored.
+    pub fn install_token(&self, sponsor: Sponsor) -> Install {
+        let (CollectionRef { id, version }, namespace) = (sponsor.reference(), self.namespace.clone());
+        // It owns no key, so it takes no write, and does not keep its group from closing.
+        let token = Collection { version, namespace, ..Collection::blank(id) };
+        Install { copy: Some(self.to_copy()), ..Install::of(token) }
     }
 
     /// The view may still be read at later times than `time`, until this is stored; see `was_view`.

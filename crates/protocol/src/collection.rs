@@ -109,6 +109,8 @@ pub struct EntryCopy {
     pub entry: Document,
     /// The catalog's count of restored outcomes, if the sender has read that since the collection got its name.
     pub restored_batches: Option<u64>,
+    /// A view had this definition by then.
+    pub sent_at: Timestamp,
 }
 
 impl Install {

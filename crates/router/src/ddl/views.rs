@@ -2,7 +2,7 @@
 //!
 //! Invariant: a view is changed or dropped only after its sponsor has dropped its token, and at a later time than any at
 //! which that group has said that it had not. A router asks the catalog for every read of a view. While that is silent it
-//! uses the definition that it has cached, but only on the sponsor's word, so a change is still seen everywhere at once.
+//! uses its own copy or the sponsor's, but only on the sponsor's word, so a change is still seen everywhere at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bson::rawdoc;
 use waybill_catalog::{CollectionEntry, Route, Sponsor, Stage, SystemCollection, View, database_of};
 use waybill_document::{Code, trusted};
-use waybill_protocol::{CollectionRef, Document, Occupancy, Timestamp};
+use waybill_protocol::{Document, Occupancy, Request, Timestamp};
 
 use super::IfProvisional;
 use crate::error::Cause;
@@ -100,12 +100,10 @@ impl Worker {
         let (mut namespace, mut stages) = (namespace.to_owned(), Vec::new());
         for _ in 0..=DEPTH_MAX {
             let without_catalog = async || {
-                if let Some(route) = self.confirmed_view(&namespace, at).await {
-                    return Some(route.entry().view());
-                }
-                // If this route is stale, the read that follows finds that out.
-                let route = self.route_from_groups(&namespace, None).await?;
-                at.is_none_or(|time| route.entry().placed_at <= time).then_some(None)
+                // If this is a collection's route, and stale, the read that follows finds that out.
+                let route = self.route_from_groups(&namespace, None, at).await?;
+                let view = route.entry().view();
+                (view.is_some() || at.is_none_or(|time| route.entry().placed_at <= time)).then_some(view)
             };
             let view = self.with_stand_in(self.view_in_catalog(&namespace, at), without_catalog).await?;
             let Some(view) = view else { return Ok((namespace, stages)) };
@@ -135,7 +133,7 @@ impl Worker {
             self.ask_sponsor(old, true, self.floor()).await?;
         }
         let next = view.map_or_else(|| entry.without_view(self.tick()), |view| entry.with_view(view));
-        self.store_entry(&CollectionEntry { sponsor, ..next }).await
+        self.store_and_tell_sponsor(&CollectionEntry { sponsor, ..next }).await
     }
 
     /// A change that was cut short leaves its view with no token, and a cluster with no groups had no sponsor to give.
@@ -147,11 +145,19 @@ impl Worker {
                 continue;
             }
             if let Some(entry) = self.whole(&listed).await? {
-                self.store_entry(&CollectionEntry { sponsor: self.appoint_sponsor().await?, ..entry.revised() })
-                    .await?;
+                let sponsor = self.appoint_sponsor().await?;
+                self.store_and_tell_sponsor(&CollectionEntry { sponsor, ..entry.revised() }).await?;
             }
         }
         Ok(())
+    }
+
+    pub(crate) async fn store_and_tell_sponsor(&self, next: &CollectionEntry) -> Result<bool, Cause> {
+        let is_stored = self.store_entry(next).await?;
+        if let Some(sponsor) = next.sponsor.filter(|_| is_stored) {
+            self.call(sponsor.group, Request::Install(next.install_token(sponsor)), None).detach();
+        }
+        Ok(is_stored)
     }
 
     async fn appoint_sponsor(&self) -> Result<Option<Sponsor>, Cause> {
@@ -164,7 +170,7 @@ impl Worker {
     }
 
     async fn ask_sponsor(&self, sponsor: Sponsor, drops: bool, time: Timestamp) -> Result<Occupancy, Cause> {
-        let said = self.probe(sponsor.group, CollectionRef { id: sponsor.token, version: 0 }, drops, time).await?;
+        let said = self.probe(sponsor.group, sponsor.reference(), drops, time).await?;
         // Its predecessor may have dropped the token.
         let is_unsure = self.process().foundings.may_have_forgotten(sponsor.group, sponsor.token);
         Ok(if is_unsure { Occupancy::Dropped } else { said })

@@ -54,7 +54,8 @@ impl Operation {
             let Answer { mut request, mut result } = answer;
             if self.has_left(group, &request, &result) && route.entry().involves(group) {
                 let (worker, stale) = (&self.worker, route.entry());
-                let is_out_already = async || worker.route_from_groups(&stale.namespace, Some(stale)).await.map(drop);
+                let is_out_already =
+                    async || worker.route_from_groups(&stale.namespace, Some(stale), None).await.map(drop);
                 worker.with_stand_in(worker.take_out_of(group, &stale.namespace), is_out_already).await?;
                 result = Err(Failure::StaleRouting);
             } else if matches!(result, Err(Failure::UnknownCollection)) && self.is_stale_unawares(group, &route).await?

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use waybill_catalog::{CollectionEntry, Route};
 use waybill_document::trusted;
-use waybill_protocol::{CollectionRef, GroupId, NameHash, Reply, Request};
+use waybill_protocol::{CollectionRef, GroupId, NameHash, Reply, Request, Timestamp};
 
 use crate::Worker;
 use crate::error::Cause;
@@ -45,14 +45,21 @@ impl Worker {
         }
     }
 
-    /// A route that is cached, or that some group has kept. It is later than `stale`.
+    /// A route that is cached, or that some group has kept. It is later than `stale`. A view's has been confirmed, `at` that time too.
     pub(crate) async fn route_from_groups(
         &self,
         namespace: &str,
         stale: Option<&CollectionEntry>,
+        at: Option<Timestamp>,
     ) -> Option<Arc<Route>> {
-        let cached = || self.process().routes.get(namespace).filter(|route| super::routes::replaces(route, stale));
-        if let Some(route) = cached() {
+        let cached = async || {
+            let route = match self.process().routes.get(namespace) {
+                None => self.confirmed_view(namespace, at).await,
+                served => served,
+            };
+            route.filter(|route| super::routes::replaces(route, stale))
+        };
+        if let Some(route) = cached().await {
             return Some(route);
         }
         let known = stale.map(|stale| CollectionRef { id: stale.id, version: stale.version });
@@ -63,18 +70,18 @@ impl Worker {
                 && let Ok(entry) = CollectionEntry::from_document(trusted(&copy.entry))
                 // A copy keeps its old name until a rename has ended.
                 && entry.namespace == namespace
-                && let Ok(copied) = self.cache_copy(entry, copy.restored_batches).await
+                && let Ok(copied) = self.cache_copy(entry, Some(&copy)).await
             {
                 // The group is ahead of its own copy if it has handed a range over, and the move's router has died.
                 let is_outrun = known == Some(CollectionRef { id: copied.entry().id, version: copied.entry().version })
                     && copied.entry().moves.handing_over().is_some_and(|moving| moving.donor == group);
                 if is_outrun
-                    && cached().is_none()
+                    && cached().await.is_none()
                     && let Ok(Some(choice)) = self.foresee_turn(copied.entry()).await
                 {
-                    self.cache_copy(choice, copy.restored_batches).await.ok();
+                    self.cache_copy(choice, Some(&copy)).await.ok();
                 }
-                if let Some(route) = cached() {
+                if let Some(route) = cached().await {
                     return Some(route);
                 }
             }

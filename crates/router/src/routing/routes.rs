@@ -10,7 +10,7 @@ use futures::channel::oneshot;
 use rustc_hash::FxHashMap;
 use waybill_catalog::{CollectionEntry, Route, Stage, SystemCollection};
 use waybill_document::{Code, FilterCache, trusted};
-use waybill_protocol::{CollectionId, Timestamp};
+use waybill_protocol::{CollectionId, EntryCopy, GroupId, Timestamp};
 
 use crate::ddl::{IfProvisional, check_not_view};
 use crate::error::Cause;
@@ -232,10 +232,7 @@ impl Worker {
         if let Some(route) = self.process().routes.get(namespace).filter(|route| replaces(route, stale)) {
             return Ok(Some(route));
         }
-        let from_groups = async || match self.confirmed_view(namespace, None).await {
-            Some(view) if replaces(&view, stale) => Some(Some(view)),
-            _ => self.route_from_groups(namespace, stale).await.map(Some),
-        };
+        let from_groups = async || self.route_from_groups(namespace, stale, None).await.map(Some);
         self.with_stand_in(self.route_from_catalog(namespace, create_at, stale), from_groups).await
     }
 
@@ -312,16 +309,19 @@ impl Worker {
     pub(super) async fn cache_copy(
         &self,
         entry: CollectionEntry,
-        restored_batches: Option<u64>,
+        copy: Option<&EntryCopy>,
     ) -> Result<Arc<Route>, Cause> {
         let route = Arc::new(Route::sharing(entry, self.process().routes.filters.clone())?);
-        self.find_groups(&[route.groups(), &route.entry().layout.receipt_groups].concat()).await?;
-        if let Some(count) = restored_batches {
+        // The entry of a name that has had no collection lists the catalog's group, which is in no directory.
+        let mut groups = route.entry().layout.receipt_holders();
+        groups.retain(|&group| group != GroupId::CATALOG);
+        self.find_groups(&groups).await?;
+        if let Some(count) = copy.and_then(|copy| copy.restored_batches) {
             self.note_restored_batches(count);
         } else if is_served(&route) && !self.process().routes.has(&route.entry().namespace, route.entry().id) {
             self.learn_of_restores().await?;
         }
-        self.process().routes.put(route.clone(), self.floor());
+        self.process().routes.put(route.clone(), copy.map_or_else(|| self.floor(), |copy| copy.sent_at));
         Ok(route)
     }
 }

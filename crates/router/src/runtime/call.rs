@@ -28,10 +28,9 @@ impl Worker {
         }
         if let Request::Install(install) = &mut request {
             install.floor = self.floor();
-            if let Some(copy) = &mut install.copy
-                && self.process().routes.has(&install.collection.namespace, install.collection.id)
-            {
-                copy.restored_batches = Some(self.restored_batches());
+            if let Some(copy) = &mut install.copy {
+                let is_known = self.process().routes.has(&install.collection.namespace, install.collection.id);
+                (copy.restored_batches, copy.sent_at) = (is_known.then(|| self.restored_batches()), install.floor);
             }
         }
         let id = self.0.links.borrow_mut().send(self.now().instant, group, request, watch);

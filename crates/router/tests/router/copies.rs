@@ -226,3 +226,27 @@ fn a_view_whose_change_was_cut_short_gets_another_sponsor() {
     cluster.lose_primary(GroupId::CATALOG);
     assert_eq!(count(&mut cluster, OUTER), 2);
 }
+
+#[test]
+fn a_router_learns_a_view_without_the_catalog_even_after_its_sponsor_has_left() {
+    for leaving in [None, Some("g0"), Some("g1"), Some("g2")] {
+        let mut cluster = Cluster::with_balancer(3, Some(Duration::from_millis(500)));
+        change(&mut cluster, async |it| it.write(STOCK, vec![insert(rawdoc! { "site": 1 })], true).await);
+        change(&mut cluster, async |it| define(it, NEAR, "stock", 1, ViewChange::Create).await);
+        change(&mut cluster, async |it| define(it, OUTER, "near", 9, ViewChange::Create).await);
+        assert_eq!(count(&mut cluster, OUTER), 0);
+        change(&mut cluster, async |it| define(it, NEAR, "stock", 2, ViewChange::Replace).await);
+        while let Some(group) = leaving
+            && cluster.run(0, async move |it| it.begin().await?.remove_group(group).await).unwrap().state
+                != RemovalState::Completed
+        {
+            cluster.pass(500);
+        }
+        cluster.pass(5);
+        cluster.lose_primary(GroupId::CATALOG);
+        assert_eq!(count(&mut cluster, OUTER), 1);
+        let counter =
+            async |it: Client| it.in_transaction(id(1)).begin().await?.count(OUTER, query(rawdoc! {}), 0, None).await;
+        assert_eq!(cluster.run(1, counter).unwrap(), 1);
+    }
+}

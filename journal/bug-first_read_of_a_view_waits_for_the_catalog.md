@@ -1,0 +1,14 @@
+# A router's first read of a view waited for the catalog
+
+**How it showed.** While the catalog elected, a router could not read a view that it had not read since its last change.
+
+**Cause.** [A view's sponsor](bug-views_stall_while_the_catalog_elects.md) could confirm a cached definition, but had none to give.
+
+**Fix.** Once a definition is stored, its sponsor is given the token as a collection that owns no key, and with it a copy of the entry. A router
+fetches that as it does a route, and uses it only when the sponsor has confirmed the token. A token that has been dropped cannot be installed again.
+
+**Test.** `a_router_learns_a_view_without_the_catalog_even_after_its_sponsor_has_left`, in `crates/router/tests/router/copies.rs`. It fails without the fix.
+
+**Cost.** A new field in `EntryCopy`, which changes the format. One group keeps two rows for each view.
+
+**What still waits.** A first read of a view whose router died between storing it and telling its sponsor, until the view is next changed.
