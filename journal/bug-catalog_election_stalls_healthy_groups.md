@@ -17,9 +17,10 @@ other group at any step of a move, which was so already.
 router waits 50 ms for the catalog before it asks every group. Not measured.
 
 **What still waits.** A name that no group has a live collection for: that it is missing is a fact that the catalog alone owns, and a group that has
-never been sent a new collection cannot tell it from a missing one. A rename that loses the catalog half way, since only the catalog can decide it. And the
+not yet been sent a new collection cannot tell it from a missing one. A rename that loses the catalog half way, since only the catalog can decide it. And the
 recipient of a move whose router and donor both fail between the handover and the catalog's record of it: the decision is in the donor's log.
 
 **Independent check.** Read for a copy that outlives a drop, a rename or a move, a choice that the catalog later contradicts, a backup's time, and abridged
 entries. A copy is as safe as a cached route. That was not safe enough after [a lost group was replaced](bug-successor_serves_a_stale_route.md), which is mended.
 A stale route to a group that had been removed still waited for the catalog. It now asks the other groups too: `a_route_to_a_removed_group_is_replaced_without_the_catalog`.
+So did the first use of a collection that `create` had made. Its group is now told at once: `a_collection_that_has_only_been_created_is_used_without_the_catalog`.

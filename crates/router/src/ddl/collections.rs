@@ -83,7 +83,12 @@ impl Worker {
         namespace: &str,
         prepare: &dyn Fn(CollectionEntry) -> Result<CollectionEntry, Cause>,
     ) -> Result<(Arc<Route>, bool), Cause> {
-        self.find_or_create(namespace, IfProvisional::Evict, prepare).await
+        let (route, is_new) = self.find_or_create(namespace, IfProvisional::Evict, prepare).await?;
+        if is_new {
+            // So that its first use needs no catalog.
+            self.call_each(route.groups(), |_| Request::Install(route.entry().install())).detach();
+        }
+        Ok((route, is_new))
     }
 
     async fn find_or_create(

@@ -137,6 +137,15 @@ fn a_route_to_a_removed_group_is_replaced_without_the_catalog() {
     assert_eq!(count(&mut cluster, ARCHIVE), 1);
 }
 
+#[test]
+fn a_collection_that_has_only_been_created_is_used_without_the_catalog() {
+    let mut cluster = Cluster::with_stock();
+    change(&mut cluster, async |it| it.create_collection(ARCHIVE).await);
+    cluster.lose_primary(GroupId::CATALOG);
+    cluster.run(1, async |it| it.begin().await?.write(ARCHIVE, vec![insert(rawdoc! {})], true).await).unwrap();
+    assert_eq!(count(&mut cluster, ARCHIVE), 1);
+}
+
 // Views.
 
 const NEAR: &str = "freight.near";
